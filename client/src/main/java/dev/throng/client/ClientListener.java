@@ -1,0 +1,43 @@
+package dev.throng.client;
+
+import dev.throng.protocol.client.ViewListener;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.AvatarState;
+
+/** Receives a session's events, on the client's thread. */
+public interface ClientListener extends ViewListener {
+    /** Why a session has ended. */
+    enum CloseReason {
+        LOGGED_OUT,
+        /** No server has capacity for the login. */
+        REFUSED,
+        /** Another login took the avatar. */
+        FENCED,
+        /** The avatar was logged out while the client was away. */
+        EXPIRED,
+        UNAUTHORIZED,
+        PROTOCOL_ERROR,
+        CLOSED_BY_APPLICATION
+    }
+
+    default void onLoginPending() {}
+
+    /** Reports the login. The first input has sequence number {@code state.lastInputSequence() + 1}. */
+    default void onLoggedIn(AvatarState state) {}
+
+    /** Reports the own avatar's state after {@link #onViewReset}. */
+    default void onStateReset(AvatarState state) {}
+
+    /** Reports an action's final status exactly once, also across a reset, and before it at most one PENDING. */
+    default void onActionResult(long sequence, ActionStatus status) {}
+
+    default void onVoice(long speakerId, byte[] frame) {}
+
+    /** Reports the gateway that serves the session from now on: after login, a migration, a failover or a reconnect. */
+    default void onGatewayChange(int nodeId) {}
+
+    /** Reports the size of each WebSocket message from a gateway. */
+    default void onBytesReceived(int byteCount) {}
+
+    default void onClosed(CloseReason reason, String detail) {}
+}

@@ -1,0 +1,45 @@
+package dev.throng.client;
+
+import dev.throng.protocol.client.EntityView;
+import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.Input;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** One avatar's session. Call it only on its own thread, on which it also calls its {@link ClientListener}. */
+public interface ThrongClient {
+    /**
+     * Sends an input after {@link ClientListener#onLoggedIn}, and returns its sequence number. The client keeps it, and
+     * resends it after a failover or reconnect, until it is acknowledged.
+     *
+     * @throws IllegalStateException if the input has an action and {@link #canSendAction} is false
+     */
+    long sendInput(Input input);
+
+    /** Returns whether fewer than {@code Limits.MAX_UNRESOLVED_ACTIONS} actions lack a final result. */
+    boolean canSendAction();
+
+    /** Sends an opaque voice frame to the other members of the group. It is not resent. */
+    void sendVoice(byte[] frame);
+
+    /** Adds an avatar to the first tier, or removes that pin. */
+    void setPinned(long avatarId, boolean pinned);
+
+    /** Returns the own avatar's state as of its latest version, or null before login. */
+    @Nullable
+    AvatarState getState();
+
+    Collection<? extends EntityView> getEntities();
+
+    @Nullable
+    EntityView findEntity(long entityId);
+
+    /** Drops every connection, as a network change does, and resumes the session after {@code delayMs}. */
+    void reconnect(long delayMs);
+
+    /** Stops or resumes reading from the connections, as a suspended application does. */
+    void setReading(boolean reading);
+
+    /** Closes the connections. Without a logout action, the avatar stays in the world until its timeout. */
+    void close();
+}

@@ -1,0 +1,2 @@
+/** Java client library. */
+package dev.throng.client;

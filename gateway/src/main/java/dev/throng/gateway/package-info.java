@@ -1,0 +1,2 @@
+/** Region streams, mirror, views and sessions. */
+package dev.throng.gateway;

@@ -1,0 +1,2 @@
+/** Scenarios, bots, history checker, fault injection and local cluster launcher. */
+package dev.throng.loadtest;

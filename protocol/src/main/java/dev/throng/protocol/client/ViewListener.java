@@ -1,0 +1,30 @@
+package dev.throng.protocol.client;
+
+import dev.throng.protocol.game.EntityEvent;
+import java.util.List;
+
+/** Receives a client's view, on the client's thread. */
+public interface ViewListener {
+    default void onEnter(EntityView entity) {}
+
+    /** Reports a newer version: in the first tier, exactly the next one. The own avatar is reported too. */
+    default void onUpdate(EntityView entity, List<EntityEvent> events) {}
+
+    /** Reports, directly after the own avatar's entry or update, the last input that this version includes. */
+    default void onAcknowledged(EntityView ownAvatar, long lastInputSequence) {}
+
+    /** Reports a new tier. A promotion may skip versions; the first tier's order starts at the entity's version. */
+    default void onTierChange(EntityView entity) {}
+
+    default void onStaleChange(EntityView entity) {}
+
+    default void onLeave(EntityView entity) {}
+
+    default void onCrowdSummary(CrowdSummary summary) {}
+
+    /** Reports that versions were lost: every entity is gone, without {@link #onLeave}, and the view starts again. */
+    default void onViewReset() {}
+
+    /** Reports the end of one frame from the gateway. */
+    default void onFrameEnd() {}
+}

@@ -1,0 +1,123 @@
+package dev.throng.protocol.codec;
+
+import java.util.Arrays;
+
+/** Reads what {@link ByteWriter} wrote. Every violated bound throws {@link MalformedMessageException}. */
+public final class ByteReader {
+    private byte[] bytes;
+    private int position;
+    private int limit;
+
+    public ByteReader(byte[] bytes) {
+        this(bytes, 0, bytes.length);
+    }
+
+    public ByteReader(byte[] bytes, int offset, int length) {
+        this.bytes = bytes;
+        this.position = offset;
+        this.limit = offset + length;
+    }
+
+    /** Points this reader at other bytes. */
+    public void wrap(byte[] source, int offset, int length) {
+        bytes = source;
+        position = offset;
+        limit = offset + length;
+    }
+
+    public byte[] array() {
+        return bytes;
+    }
+
+    /** Returns the index in {@link #array()} of the next byte. */
+    public int position() {
+        return position;
+    }
+
+    public int remaining() {
+        return limit - position;
+    }
+
+    public boolean hasRemaining() {
+        return position < limit;
+    }
+
+    public void skip(int byteCount) {
+        require(byteCount);
+        position += byteCount;
+    }
+
+    public byte readByte() {
+        require(1);
+        return bytes[position++];
+    }
+
+    public int readUnsignedByte() {
+        return readByte() & 0xFF;
+    }
+
+    public int readUnsignedShort() {
+        return readUnsignedByte() | (readUnsignedByte() << 8);
+    }
+
+    public long readVarint() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            byte next = readByte();
+            value |= (long) (next & 0x7F) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+        throw new MalformedMessageException("varint is longer than 10 bytes");
+    }
+
+    /** Reads an unsigned varint in 0..{@code max}. */
+    public int readBounded(int max) {
+        long value = readVarint();
+        if (value < 0 || value > max) {
+            throw new MalformedMessageException("varint=%d exceeds max=%d".formatted(value, max));
+        }
+        return (int) value;
+    }
+
+    /** Reads an element or byte count, which cannot exceed the remaining bytes. */
+    public int readLength() {
+        int length = readBounded(Integer.MAX_VALUE);
+        require(length);
+        return length;
+    }
+
+    public long readSigned() {
+        long value = readVarint();
+        return (value >>> 1) ^ -(value & 1);
+    }
+
+    public int readSignedInt() {
+        long value = readSigned();
+        if (value != (int) value) {
+            throw new MalformedMessageException("value=%d exceeds 32 bits".formatted(value));
+        }
+        return (int) value;
+    }
+
+    public byte[] readBytes() {
+        int length = readLength();
+        position += length;
+        return Arrays.copyOfRange(bytes, position - length, position);
+    }
+
+    /** Throws unless every byte has been read. */
+    public void requireEnd() {
+        if (hasRemaining()) {
+            throw new MalformedMessageException("message has trailingBytes=%d".formatted(remaining()));
+        }
+    }
+
+    private void require(int byteCount) {
+        if (byteCount < 0 || byteCount > limit - position) {
+            throw new MalformedMessageException(
+                    "message is truncated: requiredBytes=%d, remainingBytes=%d".formatted(byteCount, remaining()));
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package dev.throng.protocol.codec;
+
+import java.util.Arrays;
+
+/** A growable, reusable output buffer. Fixed-width values are little-endian; varints are LEB128. */
+public final class ByteWriter {
+    private byte[] bytes;
+    private int size;
+
+    public ByteWriter() {
+        this(64);
+    }
+
+    public ByteWriter(int initialCapacity) {
+        bytes = new byte[initialCapacity];
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Returns the backing array, valid up to {@link #size()} and until the next write. */
+    public byte[] array() {
+        return bytes;
+    }
+
+    public void clear() {
+        size = 0;
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    public void writeByte(int value) {
+        reserve(1);
+        bytes[size++] = (byte) value;
+    }
+
+    public void writeShort(int value) {
+        reserve(2);
+        bytes[size++] = (byte) value;
+        bytes[size++] = (byte) (value >> 8);
+    }
+
+    /** Writes {@code value} as an unsigned varint of 1 to 10 bytes. */
+    public void writeVarint(long value) {
+        reserve(10);
+        long remaining = value;
+        while ((remaining & ~0x7FL) != 0) {
+            bytes[size++] = (byte) (remaining | 0x80);
+            remaining >>>= 7;
+        }
+        bytes[size++] = (byte) remaining;
+    }
+
+    /** Writes {@code value} as a zigzag varint. */
+    public void writeSigned(long value) {
+        writeVarint((value << 1) ^ (value >> 63));
+    }
+
+    /** Writes a varint length, then the bytes. */
+    public void writeBytes(byte[] value) {
+        writeVarint(value.length);
+        writeRaw(value, 0, value.length);
+    }
+
+    public void writeRaw(byte[] source, int offset, int length) {
+        reserve(length);
+        System.arraycopy(source, offset, bytes, size, length);
+        size += length;
+    }
+
+    private void reserve(int byteCount) {
+        if (size + byteCount > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + byteCount, bytes.length * 2));
+        }
+    }
+}

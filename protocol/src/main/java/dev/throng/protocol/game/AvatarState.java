@@ -1,0 +1,20 @@
+package dev.throng.protocol.game;
+
+import java.util.List;
+
+/**
+ * Everything that an avatar's own client may know, as of {@code version}.
+ *
+ * @param recentResults the newest final results, oldest first, at most {@link Limits#MAX_UNRESOLVED_ACTIONS}
+ */
+public record AvatarState(
+        long avatarId,
+        long version,
+        long lastInputSequence,
+        Position position,
+        int heading,
+        Roster roster,
+        List<Long> itemIds,
+        List<Trade> openTrades,
+        List<EntityEvent.ActionResult> recentResults,
+        byte[] customState) {}

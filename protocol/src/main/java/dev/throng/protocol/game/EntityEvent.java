@@ -1,0 +1,55 @@
+package dev.throng.protocol.game;
+
+import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.protocol.codec.Tag;
+
+/**
+ * Something that happened in one version of an entity. Away from the world's bounds, a version's position is the
+ * previous one plus the displacements of its inputs and of its {@link Pushed} and {@link Teleported} events.
+ */
+public sealed interface EntityEvent {
+    RecordCodec<EntityEvent> CODEC = RecordCodec.of(EntityEvent.class);
+
+    /** An event that only the avatar's own client receives. */
+    sealed interface Private extends EntityEvent {}
+
+    @Tag(1)
+    record Emoted(int emoteId) implements EntityEvent {}
+
+    /** Chat from the input with {@code sequence}. Unless {@code groupId} is 0, only that group receives it. */
+    @Tag(2)
+    record Chatted(long sequence, long groupId, String text) implements EntityEvent {}
+
+    @Tag(3)
+    record Pushed(long actorId, long actorSequence, int dx, int dy) implements EntityEvent {}
+
+    @Tag(4)
+    record Teleported(long actorId, long actorSequence, int dx, int dy, int dz) implements EntityEvent {}
+
+    @Tag(5)
+    record CustomStateChanged(byte[] state) implements EntityEvent {}
+
+    @Tag(6)
+    record ActionResult(long sequence, ActionStatus status) implements Private {}
+
+    @Tag(7)
+    record ItemAdded(long itemId) implements Private {}
+
+    @Tag(8)
+    record ItemRemoved(long itemId) implements Private {}
+
+    /** A trade has opened, as seen by either party. */
+    @Tag(9)
+    record TradeOpened(Trade trade) implements Private {}
+
+    /** A trade has closed, as seen by either party; {@link ActionStatus#OK} means accepted. */
+    @Tag(10)
+    record TradeClosed(long offererId, long offerSequence, ActionStatus status) implements Private {}
+
+    @Tag(11)
+    record Invited(long groupId, long inviterId) implements Private {}
+
+    /** The avatar's group or its roster has changed. */
+    @Tag(12)
+    record GroupChanged(Roster roster) implements Private {}
+}

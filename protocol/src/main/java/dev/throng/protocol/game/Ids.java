@@ -1,0 +1,26 @@
+package dev.throng.protocol.game;
+
+/** Identifier ranges. Every identifier is below 2^53, so a JavaScript number holds it exactly; 0 means none. */
+public final class Ids {
+    /** The studio chooses avatar and party identifiers in 1..MAX_STUDIO_ID. */
+    public static final long MAX_STUDIO_ID = (1L << 40) - 1;
+
+    public static final long MIN_GRANTED_ITEM_ID = 1L << 44;
+
+    /** Regions allocate the identifiers of ground objects and in-world groups from here up. */
+    public static final long MIN_ALLOCATED_ID = 1L << 52;
+
+    public static final long MAX_ID = (1L << 53) - 1;
+    public static final int STARTER_ITEM_COUNT = 8;
+
+    private Ids() {}
+
+    public static boolean isAvatar(long entityId) {
+        return entityId >= 1 && entityId <= MAX_STUDIO_ID;
+    }
+
+    /** Returns the item at {@code index} in the inventory of a new avatar. */
+    public static long getStarterItemId(long avatarId, int index) {
+        return avatarId * 16 + index;
+    }
+}

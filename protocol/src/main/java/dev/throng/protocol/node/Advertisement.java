@@ -1,0 +1,43 @@
+package dev.throng.protocol.node;
+
+import dev.throng.protocol.codec.Tag;
+import java.util.List;
+
+/** Soft state that nodes gossip. A stale advertisement can cost a hop, never correctness. */
+public sealed interface Advertisement {
+    /**
+     * A node's address and load.
+     *
+     * @param sequence grows with each advertisement, also across restarts
+     * @param load the avatars of the regions that the node leads, with reserved and promised seats
+     * @param spareCount the idle regions that the node leads, which a split can claim
+     */
+    @Tag(1)
+    record Node(NodeDescriptor descriptor, long sequence, boolean draining, int load, int spareCount)
+            implements Advertisement {}
+
+    /**
+     * A home shard or region, as its leader sees it. A greater ({@code term}, {@code sequence}) is newer.
+     *
+     * @param parentId the region that assigned this one its area, or 0
+     * @param leaves the partition of the assigned area; empty for a home shard and a region without an area
+     * @param coverage rectangles that contain every entity that the region owns, at most 300 ms out of date
+     * @param peakLoad the greatest demand within the merge window
+     */
+    @Tag(2)
+    record Shard(
+            int shardId,
+            long term,
+            long sequence,
+            int leaderNodeId,
+            int parentId,
+            List<Leaf> leaves,
+            List<Rectangle> coverage,
+            List<Performer> performers,
+            int avatarCount,
+            int peakLoad)
+            implements Advertisement {}
+
+    /** A performer's approximate position. */
+    record Performer(long avatarId, int x, int y) {}
+}

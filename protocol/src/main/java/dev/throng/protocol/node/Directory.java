@@ -1,0 +1,112 @@
+package dev.throng.protocol.node;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's cache of advertisements: which nodes exist, who leads each shard, and the split tree. */
+public final class Directory {
+    /** Nodes advertise at least once a second. */
+    private static final long LIVENESS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private record NodeEntry(Advertisement.Node advertisement, long receivedNs) {}
+
+    private final ClusterDefinition cluster;
+    private final Clock clock;
+    private final Map<Integer, NodeEntry> nodes = new LinkedHashMap<>();
+    private final Map<Integer, Advertisement.Shard> shards = new LinkedHashMap<>();
+
+    public Directory(ClusterDefinition cluster, Clock clock) {
+        this.cluster = cluster;
+        this.clock = clock;
+    }
+
+    public ClusterDefinition getCluster() {
+        return cluster;
+    }
+
+    /** Stores {@code advertisement} and returns true, unless one at least as new is known. */
+    public boolean update(Advertisement advertisement) {
+        switch (advertisement) {
+            case Advertisement.Node node -> {
+                Advertisement.Node known = findNode(node.descriptor().nodeId());
+                if (known != null && known.sequence() >= node.sequence()) {
+                    return false;
+                }
+                nodes.put(node.descriptor().nodeId(), new NodeEntry(node, clock.nanoTime()));
+            }
+            case Advertisement.Shard shard -> {
+                Advertisement.Shard known = findShard(shard.shardId());
+                if (known != null
+                        && (known.term() > shard.term()
+                                || (known.term() == shard.term() && known.sequence() >= shard.sequence()))) {
+                    return false;
+                }
+                shards.put(shard.shardId(), shard);
+            }
+        }
+        return true;
+    }
+
+    public Advertisement.@Nullable Node findNode(int nodeId) {
+        NodeEntry entry = nodes.get(nodeId);
+        return entry == null ? null : entry.advertisement;
+    }
+
+    public Advertisement.@Nullable Shard findShard(int shardId) {
+        return shards.get(shardId);
+    }
+
+    /** Returns the last known leader of the shard, or 0. */
+    public int findLeaderNodeId(int shardId) {
+        Advertisement.Shard shard = shards.get(shardId);
+        return shard == null ? 0 : shard.leaderNodeId();
+    }
+
+    public boolean isLive(int nodeId) {
+        NodeEntry entry = nodes.get(nodeId);
+        return entry != null && clock.nanoTime() - entry.receivedNs < LIVENESS_TIMEOUT_NS;
+    }
+
+    public List<Advertisement.Node> listNodes() {
+        return nodes.values().stream().map(NodeEntry::advertisement).toList();
+    }
+
+    /** Returns the live nodes that are not draining. */
+    public List<Advertisement.Node> listAvailableNodes() {
+        return listNodes().stream()
+                .filter(node -> !node.draining() && isLive(node.descriptor().nodeId()))
+                .toList();
+    }
+
+    public Collection<Advertisement.Shard> getShards() {
+        return Collections.unmodifiableCollection(shards.values());
+    }
+
+    /** Returns the region whose area contains the point, by descent from the root. */
+    public int findRegionId(int x, int y) {
+        int regionId = cluster.getRootRegionId();
+        int parentId = 0;
+        while (true) {
+            Advertisement.Shard shard = shards.get(regionId);
+            int nextId = regionId;
+            // A region with another parent has an advertisement from another assignment.
+            if (shard != null && shard.parentId() == parentId) {
+                for (Leaf leaf : shard.leaves()) {
+                    if (leaf.bounds().contains(x, y)) {
+                        nextId = leaf.regionId();
+                    }
+                }
+            }
+            if (nextId == regionId) {
+                return regionId;
+            }
+            parentId = regionId;
+            regionId = nextId;
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package dev.throng.protocol.node;
+
+import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.game.Position;
+import java.util.List;
+
+/**
+ * A message from a gateway to the leader of a shard. A node that does not lead the shard drops it, so the gateway
+ * repeats each request until it sees the effect, and at once when the shard's advertised leader changes.
+ */
+public sealed interface GatewayRequest {
+    RecordCodec<GatewayRequest> CODEC = RecordCodec.of(GatewayRequest.class);
+
+    int shardId();
+
+    /**
+     * Asks the avatar's home shard to bring it online at {@code spawn}. The answer is {@link WorldNotice.Located}, also
+     * for an avatar that was online and stays where it is, or {@link WorldNotice.LoginRefused}, within 4.5 s.
+     */
+    @Tag(1)
+    record Login(int shardId, Identity identity, Position spawn) implements GatewayRequest {}
+
+    /**
+     * Binds a session to an avatar. With {@code resume} false, the owner commits a new session epoch that fences
+     * every other {@code sessionId}; a repeat changes nothing. With {@code resume} true it only checks. The answer is
+     * {@link WorldNotice.Attached}, {@link WorldNotice.Fenced} or {@link WorldNotice.Located}.
+     */
+    @Tag(2)
+    record Attach(int shardId, long avatarId, long sessionId, boolean resume) implements GatewayRequest {}
+
+    /** Asks a home shard or a region where avatars are. Each gets a {@link WorldNotice.Located}. */
+    @Tag(3)
+    record Locate(int shardId, List<Long> avatarIds) implements GatewayRequest {}
+
+    /**
+     * Records written by {@link InputRecords}. The next tick applies, in order, each input that follows the avatar's
+     * last one in its current session epoch. It ignores repeats, and retries the others in one more tick. An input of a
+     * fenced session is answered with {@link WorldNotice.Fenced}.
+     */
+    @Tag(4)
+    record Inputs(int shardId, byte[] records) implements GatewayRequest {}
+
+    /**
+     * Reports that the avatar stands within {@link Limits#GROUP_RADIUS} of its group's lowest-id online member, whom
+     * another region owns. The owner hands it to that region. Repeat it every 200 ms while it holds.
+     */
+    @Tag(5)
+    record Gather(int shardId, long avatarId, int anchorRegionId) implements GatewayRequest {}
+}

@@ -1,0 +1,28 @@
+package dev.throng.protocol.node;
+
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.Input;
+
+/** The encoding of an input on its way from a gateway into a region's log. */
+public final class InputRecords {
+    /** The hint of a teleport whose destination is near an online member of the group: it needs no admission. */
+    public static final int STRAGGLER_HINT = 1;
+
+    private InputRecords() {}
+
+    /**
+     * Appends the three identifiers as varints, the input, and after an action the hint as a varint.
+     *
+     * @param hint for an {@link Action.Targeted}, the region that last owned the target; for a teleport,
+     *     {@link #STRAGGLER_HINT}; otherwise, and when unknown, 0
+     */
+    public static void write(ByteWriter writer, long avatarId, int sessionEpoch, long sequence, Input input, int hint) {
+        writer.writeVarint(avatarId);
+        writer.writeVarint(sessionEpoch);
+        writer.writeVarint(sequence);
+        input.write(writer);
+        if (input.action() != null) {
+            writer.writeVarint(hint);
+        }
+    }
+}

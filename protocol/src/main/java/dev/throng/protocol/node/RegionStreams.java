@@ -1,0 +1,31 @@
+package dev.throng.protocol.node;
+
+import java.util.Collection;
+import java.util.List;
+
+/** Publishes the committed frames of a node's region replicas to gateways. It runs on the world thread. */
+public interface RegionStreams extends Component {
+    /** Opens the stream of a replica. {@code entities} is a live view of its committed state. */
+    Stream openStream(int regionId, Collection<? extends PublishedEntity> entities);
+
+    /** The stream of one replica. Every replica of a region is given identical frames. */
+    interface Stream {
+        /**
+         * Retains a frame, and on the leader sends it to the subscribers. {@code frameNumber} grows by 1 from 1. A
+         * region that owns entities has a frame every tick; an empty one has frames only while it receives messages.
+         *
+         * @param ownerNodeId the leader that proposed the tick
+         */
+        void publishFrame(long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities);
+
+        void setLeader(boolean leader);
+
+        /** Returns retained frames for a snapshot, without copying or encoding. Nobody mutates them. */
+        List<byte[]> exportFrames();
+
+        /** Replaces the retained frames, after the replica's state was replaced by a snapshot at {@code frameNumber}. */
+        void importFrames(long frameNumber, List<byte[]> frames);
+
+        void close();
+    }
+}

@@ -1,0 +1,23 @@
+package dev.throng.protocol.node;
+
+/** A shard identifier is the node that it was created for, times 64, plus a slot. 0 means none. */
+public final class ShardIds {
+    public static final int MAX_NODE_ID = 4095;
+    public static final int HOME_SLOT = 0;
+    public static final int SLOT_COUNT = 64;
+
+    private ShardIds() {}
+
+    public static int of(int nodeId, int slot) {
+        return nodeId * SLOT_COUNT + slot;
+    }
+
+    /** Returns the node that leads the shard while it is available and has capacity. */
+    public static int getPreferredNodeId(int shardId) {
+        return shardId / SLOT_COUNT;
+    }
+
+    public static boolean isHome(int shardId) {
+        return shardId % SLOT_COUNT == HOME_SLOT;
+    }
+}

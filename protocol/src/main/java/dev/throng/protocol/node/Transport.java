@@ -1,0 +1,12 @@
+package dev.throng.protocol.node;
+
+/**
+ * Sends messages between nodes. Messages from one component to another arrive in order and at most once, but any may
+ * be lost without notice. A message to the sender's own node is delivered too, never within the call to {@link #send}.
+ */
+public interface Transport {
+    int MAX_MESSAGE_BYTES = 16 << 20;
+
+    /** Queues {@code message}, which nobody mutates afterwards, so one array may go to many nodes. */
+    void send(int nodeId, Service service, byte[] message);
+}

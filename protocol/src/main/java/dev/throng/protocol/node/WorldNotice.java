@@ -1,0 +1,38 @@
+package dev.throng.protocol.node;
+
+import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.game.AvatarState;
+import java.util.List;
+
+/** A message from a world component to a gateway. */
+public sealed interface WorldNotice {
+    RecordCodec<WorldNotice> CODEC = RecordCodec.of(WorldNotice.class);
+
+    /** Every advertisement that the gateway's own node accepts, for the gateway's {@link Directory}. Never lost. */
+    @Tag(1)
+    record Advertised(List<Advertisement> advertisements) implements WorldNotice {}
+
+    /** The own node's {@link Clock} time of a tick; the next ones follow every 50 ms. Sent on each tick. */
+    @Tag(2)
+    record TickPhase(long tickTimeNs) implements WorldNotice {}
+
+    /**
+     * Where {@code senderShardId} last knew the avatar to be, or to be going. From the home shard, {@code regionId} 0
+     * means offline; from a region it means unknown, which includes an avatar that is still on its way there.
+     */
+    @Tag(3)
+    record Located(int senderShardId, long avatarId, int regionId, long ownershipEpoch) implements WorldNotice {}
+
+    @Tag(4)
+    record LoginRefused(long avatarId) implements WorldNotice {}
+
+    /** {@code state} is current as of the region's frame {@code frameNumber}. */
+    @Tag(5)
+    record Attached(int regionId, long frameNumber, long sessionId, int sessionEpoch, AvatarState state)
+            implements WorldNotice {}
+
+    /** The avatar's session is now {@code sessionId} with {@code sessionEpoch}; every other session has ended. */
+    @Tag(6)
+    record Fenced(long avatarId, long sessionId, int sessionEpoch) implements WorldNotice {}
+}

@@ -1,0 +1,61 @@
+package dev.throng.protocol.node;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A node's report on its world component. Counters are totals since the process started, and count only what the node
+ * did as a leader.
+ *
+ * @param ready whether the node knows a live leader for every home shard and every region with an area
+ * @param load as in {@link Advertisement.Node}
+ * @param maxTickMicros the longest recent tick, from when it was due until it was proposed, plus its application
+ * @param maxNeighbourSkewMicros the greatest recent lead of a neighbour's clock, once both clocks had settled
+ * @param recentChanges the newest splits and merges that the node decided
+ * @param recentRefusals the newest refusals that the node decided
+ */
+public record WorldStatus(
+        NodeDescriptor node,
+        boolean ready,
+        boolean draining,
+        int load,
+        List<ShardStatus> shards,
+        Map<String, Long> counters,
+        long maxTickMicros,
+        long maxNeighbourSkewMicros,
+        List<TreeChange> recentChanges,
+        List<Refusal> recentRefusals) {
+    public static final String HANDOFFS = "handoffs";
+    public static final String REPARTITION_MOVES = "repartitionMoves";
+    public static final String SPLITS = "splits";
+    public static final String MERGES = "merges";
+    public static final String TICKS = "ticks";
+    public static final String TICK_OVERRUNS = "tickOverruns";
+    public static final String REFUSALS = "refusals";
+    public static final String STATE_DIVERGENCES = "stateDivergences";
+
+    /**
+     * A shard that the node leads.
+     *
+     * @param area the leaves that the region itself owns; empty for a home shard and a spare region
+     * @param occupied rectangles around the region's entities
+     * @param healthyNodeIds the voters that are caught up and count toward commit
+     */
+    public record ShardStatus(
+            int shardId,
+            boolean home,
+            int parentId,
+            List<Rectangle> area,
+            List<Rectangle> occupied,
+            int avatarCount,
+            int objectCount,
+            List<Integer> memberNodeIds,
+            List<Integer> healthyNodeIds) {}
+
+    /** A split ({@code merge} false) or merge of {@code bounds}. {@code index} counts from 0 in each process. */
+    public record TreeChange(
+            long index, long ageMs, boolean merge, int parentId, int childId, Rectangle bounds, String reason) {}
+
+    /** A refused login or teleport, with the load and capacity of the available nodes at that time. */
+    public record Refusal(long index, long ageMs, int seatCount, long clusterLoad, long clusterCapacity) {}
+}

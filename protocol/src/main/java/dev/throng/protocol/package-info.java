@@ -1,0 +1,2 @@
+/** Wire formats, identifiers and the interfaces between modules. */
+package dev.throng.protocol;

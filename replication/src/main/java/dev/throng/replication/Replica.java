@@ -1,0 +1,25 @@
+package dev.throng.replication;
+
+import java.util.List;
+
+/** A state machine's handle on its shard. */
+public interface Replica {
+    int getShardId();
+
+    /**
+     * Appends {@code entry}, which nobody mutates afterwards. Either it is applied or leadership is lost. Returns false,
+     * having done nothing, on a follower and during a leadership transfer.
+     */
+    boolean propose(byte[] entry);
+
+    /**
+     * Asks this leader to move leadership to {@code nodeId} once that node is a healthy voter, first swapping it into
+     * the membership if necessary. 0 withdraws the request. A leader on a draining node moves without being asked.
+     */
+    void setPreferredLeader(int nodeId);
+
+    List<Integer> getMemberNodeIds();
+
+    /** Returns, on the leader, the voters that are caught up and count toward commit. */
+    List<Integer> getHealthyNodeIds();
+}

@@ -1,0 +1,35 @@
+package dev.throng.replication;
+
+import dev.throng.protocol.node.Component;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.NodeEnvironment;
+import java.util.Map;
+
+/** All replicas of one node, with their shared write-ahead log. It receives {@code Service.REPLICATION}. */
+public interface ShardHost extends Component {
+    /**
+     * Creates this node's replica, unless the definition names another boot nonce or this run has already hosted the
+     * shard. Members that are told late, or never, are caught up or replaced by the others.
+     */
+    void createShard(ShardDefinition definition);
+
+    /** Returns counters and gauges for metrics. */
+    Map<String, Long> getCounters();
+
+    /** Creates the state machine of a created, recovered or added replica, in its initial state. */
+    interface StateMachineFactory {
+        StateMachine createStateMachine(Replica replica);
+    }
+
+    /** Starts a host on a node's storage. It recovers the stored replicas in its first {@code poll}. */
+    interface Factory {
+        /**
+         * Starts the host.
+         *
+         * @param directory the world thread's live directory: failure domains, liveness, load and draining nodes
+         */
+        ShardHost start(
+                NodeEnvironment environment, NodeDescriptor node, Directory directory, StateMachineFactory factory);
+    }
+}

@@ -1,0 +1,2 @@
+/** Replicated shards, write-ahead log, snapshots and channels. */
+package dev.throng.replication;

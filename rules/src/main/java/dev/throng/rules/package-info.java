@@ -1,0 +1,2 @@
+/** Public API for a studio's game rules. */
+package dev.throng.rules;

@@ -1,0 +1,2 @@
+/** Sockets, disks, ZooKeeper, configuration, metrics and admin API. */
+package dev.throng.server;

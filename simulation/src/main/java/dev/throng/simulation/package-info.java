@@ -1,0 +1,2 @@
+/** Seeded whole-cluster simulator. */
+package dev.throng.simulation;
