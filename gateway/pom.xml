@@ -21,5 +21,15 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.nimbusds</groupId>
+      <artifactId>nimbus-jose-jwt</artifactId>
+      <version>10.10</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.throng</groupId>
+      <artifactId>throng-client</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

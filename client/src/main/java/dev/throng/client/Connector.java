@@ -1,0 +1,31 @@
+package dev.throng.client;
+
+/** Opens WebSocket connections for the clients of one {@link ClientLoop}. Every call is made on that loop's thread. */
+public interface Connector {
+    /** Starts connecting to the URL {@code address}. No method calls {@code listener} before it returns. */
+    Connection connect(String address, Listener listener);
+
+    /** The client's end of one connection. */
+    interface Connection {
+        /** Sends and flushes one binary message, after {@link Listener#onOpen}. The bytes are valid during the call. */
+        void send(byte[] bytes, int offset, int length);
+
+        void setReading(boolean reading);
+
+        /** Closes the connection, or abandons the attempt. The client ignores later calls to the listener. */
+        void close();
+    }
+
+    /** Receives a connection's events. */
+    interface Listener {
+        /** The WebSocket close code of a connection that failed, or ended without a close frame. */
+        int ABNORMAL_CLOSURE = 1006;
+
+        void onOpen();
+
+        /** Receives one complete binary message. The bytes are valid during the call. */
+        void onMessage(byte[] bytes, int offset, int length);
+
+        void onClosed(int code, String reason);
+    }
+}

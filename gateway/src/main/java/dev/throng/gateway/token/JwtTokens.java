@@ -1,0 +1,122 @@
+package dev.throng.gateway.token;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSSigner;
+import com.nimbusds.jose.JWSVerifier;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import dev.throng.gateway.TokenVerifier;
+import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Roster;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Date;
+import java.util.List;
+import java.util.Objects;
+
+/** Issues and verifies login tokens as JWTs signed with HS256. Any thread may call it. */
+@SuppressWarnings("JavaUtilDate") // The JWT library's API uses Date.
+public final class JwtTokens implements TokenVerifier {
+    public static final int MIN_SECRET_BYTES = 32;
+
+    private static final String AUDIENCE = "throng";
+    private static final String PERFORMER_CLAIM = "performer";
+    private static final String PARTY_CLAIM = "party";
+    private static final String MEMBERS_CLAIM = "members";
+    private static final JWSHeader HEADER = new JWSHeader(JWSAlgorithm.HS256);
+
+    private final JWSSigner signer;
+    private final JWSVerifier verifier;
+    private final InstantSource wallClock;
+
+    public JwtTokens(byte[] secret, InstantSource wallClock) {
+        Limits.requireRange("secretBytes", secret.length, MIN_SECRET_BYTES, Integer.MAX_VALUE);
+        this.wallClock = wallClock;
+        try {
+            signer = new MACSigner(secret.clone());
+            verifier = new MACVerifier(secret.clone());
+        } catch (JOSEException e) {
+            throw new IllegalArgumentException("secret is not a valid HS256 key", e);
+        }
+    }
+
+    public String issueToken(Identity identity, Duration lifetime) {
+        var claims = new JWTClaimsSet.Builder()
+                .subject(Long.toString(identity.avatarId()))
+                .audience(AUDIENCE)
+                .expirationTime(Date.from(wallClock.instant().plus(lifetime)));
+        if (identity.performer()) {
+            claims.claim(PERFORMER_CLAIM, true);
+        }
+        if (identity.party().groupId() != 0) {
+            claims.claim(PARTY_CLAIM, identity.party().groupId());
+            claims.claim(MEMBERS_CLAIM, identity.party().memberIds());
+        }
+        var token = new SignedJWT(HEADER, claims.build());
+        try {
+            token.sign(signer);
+        } catch (JOSEException e) {
+            throw new IllegalStateException("HS256 signing failed", e);
+        }
+        return token.serialize();
+    }
+
+    @Override
+    public Identity verifyToken(String token) throws InvalidTokenException {
+        JWTClaimsSet claims = verifySignature(token);
+        Instant now = wallClock.instant();
+        Date expiry = claims.getExpirationTime();
+        if (expiry == null || !now.isBefore(expiry.toInstant())) {
+            throw new InvalidTokenException("token has expired or has no exp claim");
+        }
+        Date start = claims.getNotBeforeTime();
+        if (start != null && now.isBefore(start.toInstant())) {
+            throw new InvalidTokenException("token has an nbf claim in the future");
+        }
+        if (!claims.getAudience().contains(AUDIENCE)) {
+            throw new InvalidTokenException("token needs the claim aud=" + AUDIENCE);
+        }
+        try {
+            boolean performer = Boolean.TRUE.equals(claims.getBooleanClaim(PERFORMER_CLAIM));
+            return new Identity(Long.parseLong(claims.getSubject()), performer, readParty(claims));
+        } catch (ParseException | IllegalArgumentException e) {
+            throw new InvalidTokenException("token has an invalid claim: " + e.getMessage());
+        }
+    }
+
+    private JWTClaimsSet verifySignature(String token) throws InvalidTokenException {
+        try {
+            SignedJWT parsed = SignedJWT.parse(token);
+            if (!JWSAlgorithm.HS256.equals(parsed.getHeader().getAlgorithm()) || !parsed.verify(verifier)) {
+                throw new InvalidTokenException("token has no valid HS256 signature");
+            }
+            return parsed.getJWTClaimsSet();
+        } catch (ParseException | JOSEException | RuntimeException e) {
+            // The header is parsed before it is authenticated, so an unchecked exception must not stop the node.
+            throw new InvalidTokenException("token is not a signed JWT");
+        }
+    }
+
+    private static Roster readParty(JWTClaimsSet claims) throws ParseException {
+        Long partyId = claims.getLongClaim(PARTY_CLAIM);
+        if (partyId == null) {
+            return Roster.NONE;
+        }
+        List<Long> memberIds = new ArrayList<>();
+        for (Object member : Objects.requireNonNullElse(claims.getListClaim(MEMBERS_CLAIM), List.of())) {
+            if (!(member instanceof Long memberId) || memberIds.contains(memberId)) {
+                throw new IllegalArgumentException("members must be distinct integers");
+            }
+            memberIds.add(memberId);
+        }
+        return new Roster(partyId, 0, memberIds);
+    }
+}
