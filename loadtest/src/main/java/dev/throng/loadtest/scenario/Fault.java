@@ -1,0 +1,48 @@
+package dev.throng.loadtest.scenario;
+
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** A fault on {@code count} nodes, which ends after {@code durationSeconds} with a restart, a resume or a heal. */
+public record Fault(double atSeconds, Kind action, Target target, int count, double durationSeconds) {
+    /** What happens to the nodes. A scenario file spells the constants in lower camel case. */
+    public enum Kind {
+        KILL,
+        /** Kill, and restart with an empty disk. */
+        WIPE,
+        /** Kill, and restart with an older copy of the disk. */
+        ROLLBACK,
+        /** Kill, losing what was not fsynced. */
+        POWER_CUT,
+        PAUSE,
+        PARTITION,
+        PARTITION_ONE_WAY,
+        CLOCK_SKEW,
+        /** Move all load off the node, and then make it available again. */
+        DRAIN,
+        /** Drain, stop and start the nodes, one after another. */
+        RESTART
+    }
+
+    /** How the nodes are chosen when the fault is due. */
+    public enum Target {
+        /** The nodes that own the most avatars. */
+        BUSIEST,
+        /** The node that owns the most avatars, and replicas of its busiest region. */
+        BUSIEST_AND_REPLICA,
+        RANDOM,
+        /** The ZooKeeper leader, and then other members of the ensemble. */
+        COORDINATOR,
+        /** The nodes with the most sessions. */
+        GATEWAY,
+        /** Every node, whatever the count. */
+        ALL
+    }
+
+    /** Returns the spelling of a {@link Kind} or a {@link Target} in a scenario file. */
+    public static String formatName(Enum<?> constant) {
+        return Pattern.compile("_(.)")
+                .matcher(constant.name().toLowerCase(Locale.ROOT))
+                .replaceAll(match -> match.group(1).toUpperCase(Locale.ROOT));
+    }
+}
