@@ -25,5 +25,9 @@
       <groupId>org.agrona</groupId>
       <artifactId>agrona</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.throng</groupId>
+      <artifactId>throng-server</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,152 @@
+package dev.throng.cli;
+
+import dev.throng.loadtest.cluster.ClusterManifest;
+import dev.throng.loadtest.cluster.ClusterOptions;
+import dev.throng.loadtest.cluster.LocalCluster;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.server.admin.AdminClient;
+import dev.throng.server.admin.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Starts, inspects and stops a local cluster. */
+@Command(
+        name = "cluster",
+        description = "Manages a local cluster with one process per node.",
+        subcommands = {ClusterCommand.Up.class, ClusterCommand.Status.class, ClusterCommand.Down.class})
+final class ClusterCommand {
+    private ClusterCommand() {}
+
+    @Command(
+            name = "up",
+            description = "Starts the nodes, and returns when the world accepts logins.",
+            showDefaultValues = true)
+    static final class Up implements Callable<Integer> {
+        @Mixin
+        StateDirectoryOption state = new StateDirectoryOption();
+
+        @Option(names = "--nodes", paramLabel = "N", description = "The node count.")
+        int nodeCount = ClusterOptions.MIN_NODE_COUNT;
+
+        @Option(
+                names = "--node-capacity",
+                paramLabel = "AVATARS",
+                description = "The most avatars that a node is given.")
+        int nodeCapacity = ClusterOptions.DEFAULT_NODE_CAPACITY;
+
+        @Option(names = "--server-cpus", paramLabel = "LIST", description = "The CPUs of the nodes, such as 0-3,8.")
+        @Nullable
+        String cpuList;
+
+        @Option(names = "--tls", description = "Uses TLS on every connection.")
+        boolean tls;
+
+        @Option(names = "--rules", paramLabel = "JAR", description = "A jar that provides GameRules.")
+        @Nullable
+        Path rulesJar;
+
+        @Option(
+                names = "--base-port",
+                paramLabel = "PORT",
+                description = "The first of 8 ports per node; 0 finds free ones.")
+        int basePort;
+
+        @Option(names = "--fault-injection", description = "Enables the /api/faults endpoints.")
+        boolean faultInjection;
+
+        @Override
+        public Integer call() throws IOException {
+            LocalCluster cluster = LocalCluster.start(new ClusterOptions(
+                    state.directory, nodeCount, nodeCapacity, cpuList, tls, rulesJar, basePort, faultInjection));
+            cluster.detach();
+            System.out.printf("%d nodes accept logins.%n", nodeCount);
+            System.out.println("Clients:     " + String.join(",", cluster.getClientAddresses()));
+            System.out.println("Viewer:      " + cluster.getViewerUrl());
+            System.out.println("Console:     " + cluster.getConsoleUrl());
+            System.out.println("Credentials: " + cluster.getCredentials().directory());
+            return 0;
+        }
+    }
+
+    @Command(name = "status", description = "Prints one line per node. Exits with status 1 unless all are ready.")
+    static final class Status implements Callable<Integer> {
+        private static final String ROW_FORMAT = "%-5s %-12s %7s %8s %9s %8s %7s  %s%n";
+
+        @Mixin
+        StateDirectoryOption state = new StateDirectoryOption();
+
+        @Override
+        public Integer call() throws IOException {
+            ClusterManifest manifest = state.readManifest();
+            List<Integer> runningNodeIds = LocalCluster.listRunningNodeIds(state.directory);
+            Map<Integer, NodeStatus> statuses = new HashMap<>();
+            try (var admin = new AdminClient(ClusterManifest.getCredentials(state.directory))) {
+                admin.fetchStatuses(runningNodeIds.stream()
+                                .map(manifest::getAdminAddress)
+                                .toList())
+                        .forEach(status -> statuses.put(status.world().node().nodeId(), status));
+            }
+            System.out.printf(
+                    ROW_FORMAT, "NODE", "STATE", "REGIONS", "AVATARS", "SESSIONS", "CPU (s)", "RSS (M)", "ADMIN");
+            for (int nodeId : manifest.listNodeIds()) {
+                NodeStatus status = statuses.get(nodeId);
+                if (status == null) {
+                    String description = runningNodeIds.contains(nodeId) ? "unreachable" : "stopped";
+                    System.out.printf(
+                            ROW_FORMAT, nodeId, description, "-", "-", "-", "-", "-", manifest.getAdminAddress(nodeId));
+                } else {
+                    printRow(status);
+                }
+            }
+            long readyCount = statuses.values().stream()
+                    .filter(status -> status.world().ready())
+                    .count();
+            return readyCount == manifest.nodeCount() ? 0 : 1;
+        }
+
+        private static void printRow(NodeStatus status) {
+            WorldStatus world = status.world();
+            List<WorldStatus.ShardStatus> regions =
+                    world.shards().stream().filter(shard -> !shard.home()).toList();
+            System.out.printf(
+                    ROW_FORMAT,
+                    world.node().nodeId(),
+                    describeState(status),
+                    regions.stream().filter(region -> !region.area().isEmpty()).count(),
+                    regions.stream()
+                            .mapToInt(WorldStatus.ShardStatus::avatarCount)
+                            .sum(),
+                    status.sessionCount(),
+                    "%.1f".formatted(status.cpuSeconds()),
+                    status.residentBytes() >> 20,
+                    world.node().adminAddress());
+        }
+
+        private static String describeState(NodeStatus status) {
+            if (status.world().draining()) {
+                return status.drained() ? "drained" : "draining";
+            }
+            return status.world().ready() ? "ready" : "not ready";
+        }
+    }
+
+    @Command(name = "down", description = "Stops the nodes. The world stays on disk, and 'up' resumes it.")
+    static final class Down implements Callable<Integer> {
+        @Mixin
+        StateDirectoryOption state = new StateDirectoryOption();
+
+        @Override
+        public Integer call() throws IOException {
+            System.out.printf("Stopped %d nodes.%n", LocalCluster.stop(state.directory));
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package dev.throng.cli;
+
+import dev.throng.server.CommandLines;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The {@code throng} command. */
+@Command(
+        name = "throng",
+        description = "A cluster of region servers for one shared 3D world.",
+        mixinStandardHelpOptions = true,
+        scope = CommandLine.ScopeType.INHERIT,
+        versionProvider = Main.VersionProvider.class,
+        subcommands = {
+            ClusterCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    static CommandLine createCommandLine() {
+        return CommandLines.create(new Main());
+    }
+
+    /** Reads the version from the jar's manifest. */
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {
+                "throng " + Objects.requireNonNullElse(Main.class.getPackage().getImplementationVersion(), "unpackaged")
+            };
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package dev.throng.cli;
+
+import dev.throng.loadtest.cluster.ClusterManifest;
+import dev.throng.server.UsageException;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The option that selects a local cluster. */
+final class StateDirectoryOption {
+    @Option(
+            names = "--state-directory",
+            paramLabel = "DIRECTORY",
+            description = "The local cluster's credentials, data and logs. Default: ${DEFAULT-VALUE}.")
+    Path directory = Path.of(".throng", "cluster");
+
+    ClusterManifest readManifest() throws IOException {
+        return ClusterManifest.find(directory)
+                .orElseThrow(() ->
+                        new UsageException("--state-directory=%s holds no cluster; start one with 'throng cluster up'"
+                                .formatted(directory)));
+    }
+}

@@ -1,0 +1,51 @@
+package dev.throng.loadtest.cluster;
+
+import dev.throng.protocol.game.Limits;
+import dev.throng.server.UsageException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a {@link LocalCluster}.
+ *
+ * @param stateDirectory holds the credentials, and each node's data directory and log; an existing world is resumed
+ * @param cpuList the CPUs of all nodes in the format of {@code taskset -c}, or null for all
+ * @param basePort the first of 8 consecutive ports per node, or 0 for a free range
+ * @param faultInjection enables the admin endpoints that partitions, clock skew and power cuts need
+ */
+public record ClusterOptions(
+        Path stateDirectory,
+        int nodeCount,
+        int nodeCapacity,
+        @Nullable String cpuList,
+        boolean tls,
+        @Nullable Path rulesJar,
+        int basePort,
+        boolean faultInjection) {
+    public static final int MIN_NODE_COUNT = 5;
+    public static final int MAX_NODE_COUNT = 1000;
+    public static final int DEFAULT_NODE_CAPACITY = 3000;
+    private static final Pattern CPU_LIST = Pattern.compile("\\d+(-\\d+)?(,\\d+(-\\d+)?)*");
+
+    public ClusterOptions {
+        stateDirectory = stateDirectory.toAbsolutePath().normalize();
+        UsageException.requireRange("--nodes", nodeCount, MIN_NODE_COUNT, MAX_NODE_COUNT);
+        UsageException.requireRange("--node-capacity", nodeCapacity, Limits.MAX_GROUP_SIZE, 100_000);
+        if (basePort != 0) {
+            UsageException.requireRange("--base-port", basePort, 1024, 65_536 - nodeCount * PortLayout.PORTS_PER_NODE);
+        }
+        if (cpuList != null && !CPU_LIST.matcher(cpuList).matches()) {
+            throw new UsageException("--server-cpus=%s must be a CPU list such as 0-3,8".formatted(cpuList));
+        }
+        if (rulesJar != null && !Files.isRegularFile(rulesJar)) {
+            throw new UsageException("--rules=%s is not a file".formatted(rulesJar));
+        }
+    }
+
+    /** Returns the options of a load test: free ports, all CPUs, plaintext, no rules jar, and fault injection. */
+    public static ClusterOptions forLoadTest(Path stateDirectory, int nodeCount, int nodeCapacity) {
+        return new ClusterOptions(stateDirectory, nodeCount, nodeCapacity, null, false, null, 0, true);
+    }
+}

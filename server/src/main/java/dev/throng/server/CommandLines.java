@@ -1,0 +1,48 @@
+package dev.throng.server;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+
+/** The error handling that all commands share. */
+public final class CommandLines {
+    private CommandLines() {}
+
+    /**
+     * Creates a parser for {@code command}. Invalid arguments and {@link UsageException} exit with status 2, and an I/O
+     * failure with status 1, each with one line of explanation and no stack trace.
+     */
+    public static CommandLine create(Object command) {
+        return new CommandLine(command)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setUsageHelpWidth(120)
+                .setParameterExceptionHandler((exception, _) -> {
+                    CommandLine commandLine = exception.getCommandLine();
+                    printError(commandLine, exception.getMessage());
+                    commandLine
+                            .getErr()
+                            .printf(
+                                    "See '%s --help'.%n",
+                                    commandLine.getCommandSpec().qualifiedName());
+                    return CommandLine.ExitCode.USAGE;
+                })
+                .setExecutionExceptionHandler((exception, commandLine, _) -> {
+                    if (exception instanceof UsageException) {
+                        printError(commandLine, exception.getMessage());
+                        return CommandLine.ExitCode.USAGE;
+                    }
+                    Throwable cause = exception instanceof UncheckedIOException ? exception.getCause() : exception;
+                    if (!(cause instanceof IOException)) {
+                        throw exception;
+                    }
+                    // The message of a subclass is often only a path.
+                    printError(commandLine, cause.getClass() == IOException.class ? cause.getMessage() : cause);
+                    return CommandLine.ExitCode.SOFTWARE;
+                });
+    }
+
+    private static void printError(CommandLine commandLine, @Nullable Object message) {
+        commandLine.getErr().println(commandLine.getCommandSpec().qualifiedName() + ": " + message);
+    }
+}

@@ -1,0 +1,120 @@
+package dev.throng.server.admin;
+
+import dev.throng.server.UsageException;
+import dev.throng.server.security.Credentials;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+
+/** Calls the admin API of local or remote nodes. An address is a base URL. It is thread-safe. */
+public final class AdminClient implements AutoCloseable {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(15);
+    private static final int MAX_CONCURRENT_REQUESTS = 64;
+
+    private final HttpClient http;
+    private final String authorization;
+
+    /** Creates a client from {@code ca.pem} and {@code admin.token}; it needs no other file. */
+    public AdminClient(Credentials credentials) {
+        authorization = "Bearer " + credentials.readAdminToken();
+        http = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .sslContext(credentials.createTrustingContext())
+                .connectTimeout(STATUS_TIMEOUT)
+                .build();
+    }
+
+    public NodeStatus fetchStatus(String address) throws IOException {
+        return AdminMessages.MAPPER.readValue(
+                send(createRequest(address, "/api/status").timeout(STATUS_TIMEOUT)), NodeStatus.class);
+    }
+
+    /** Fetches concurrently, and returns the status of each node that answers within 2 s, in the given order. */
+    public List<NodeStatus> fetchStatuses(List<String> addresses) {
+        return addresses.stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_REQUESTS, this::findStatus))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    /** Returns the status of every node that the node at {@code address} knows. */
+    public AdminMessages.ClusterStatus fetchClusterStatus(String address) throws IOException {
+        return AdminMessages.MAPPER.readValue(
+                send(createRequest(address, "/api/cluster")), AdminMessages.ClusterStatus.class);
+    }
+
+    /** Starts or cancels a drain, and returns at once; {@link NodeStatus#drained()} reports its end. */
+    public void setDraining(String address, boolean draining) throws IOException {
+        post(address, draining ? "/api/drain" : "/api/undrain", Map.of());
+    }
+
+    /** Grants an item. Repeating the call, after a failure too, never creates a second one. */
+    public void grantItem(String address, long avatarId, long itemId) throws IOException {
+        post(address, "/api/items", new AdminMessages.ItemGrant(avatarId, itemId));
+    }
+
+    /** Needs a node with {@code --fault-injection}. */
+    public void setPartition(String address, AdminMessages.Partition partition) throws IOException {
+        post(address, "/api/faults/partition", partition);
+    }
+
+    /** Needs a node with {@code --fault-injection}. */
+    public void setClockSkew(String address, AdminMessages.ClockSkew skew) throws IOException {
+        post(address, "/api/faults/clock", skew);
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+
+    private Optional<NodeStatus> findStatus(String address) {
+        try {
+            return Optional.of(fetchStatus(address));
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
+    private void post(String address, String path, Object body) throws IOException {
+        send(createRequest(address, path)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(AdminMessages.MAPPER.writeValueAsBytes(body))));
+    }
+
+    private HttpRequest.Builder createRequest(String address, String path) {
+        try {
+            return HttpRequest.newBuilder(URI.create(address).resolve(path))
+                    .timeout(COMMAND_TIMEOUT)
+                    .header("Authorization", authorization);
+        } catch (IllegalArgumentException e) {
+            throw new UsageException("admin address=%s must be an http:// or https:// URL".formatted(address));
+        }
+    }
+
+    private String send(HttpRequest.Builder builder) throws IOException {
+        HttpRequest request = builder.build();
+        HttpResponse<String> response;
+        try {
+            response = http.send(request, HttpResponse.BodyHandlers.ofString());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("request to %s was interrupted".formatted(request.uri()), e);
+        } catch (IOException e) {
+            throw new IOException("request to %s failed: %s".formatted(request.uri(), e), e);
+        }
+        if (response.statusCode() != 200) {
+            throw new IOException(
+                    "%s returned status=%d: %s".formatted(request.uri(), response.statusCode(), response.body()));
+        }
+        return response.body();
+    }
+}

@@ -1,0 +1,33 @@
+package dev.throng.server.admin;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.throng.protocol.node.NodeDescriptor;
+import java.util.List;
+
+/** The JSON bodies of the admin API, other than {@link NodeStatus}. */
+public final class AdminMessages {
+    static final ObjectMapper MAPPER = new ObjectMapper()
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT);
+
+    private AdminMessages() {}
+
+    /** The answer of {@code GET /api/cluster}. */
+    public record ClusterStatus(long generatedAtMs, List<NodeStatus> nodes, List<NodeDescriptor> unreachableNodes) {}
+
+    /** The request of {@code POST /api/items}. */
+    public record ItemGrant(long avatarId, long itemId) {}
+
+    /** The request of {@code POST /api/tokens}. {@code avatarId} 0 selects a random one. */
+    public record TokenRequest(long avatarId, boolean performer) {}
+
+    /** The answer of {@code POST /api/tokens}. */
+    public record TokenResponse(long avatarId, String token, List<String> gatewayAddresses) {}
+
+    /** The request of {@code POST /api/faults/partition}: the directions in which the node's traffic stops. */
+    public record Partition(boolean inbound, boolean outbound) {}
+
+    /** The request of {@code POST /api/faults/clock}. */
+    public record ClockSkew(long offsetMs, double driftPpm) {}
+}

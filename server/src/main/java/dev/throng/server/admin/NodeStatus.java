@@ -1,0 +1,22 @@
+package dev.throng.server.admin;
+
+import dev.throng.protocol.node.WorldStatus;
+import java.util.Map;
+
+/**
+ * The body of {@code GET /api/status}.
+ *
+ * @param drained whether the node is draining, holds no replica that the cluster needs, and has no session
+ * @param cpuSeconds the CPU time of this run of the process
+ * @param residentBytes the resident set size, or 0 where the operating system does not report it
+ * @param counters the counters of replication, the gateway and the network
+ */
+public record NodeStatus(
+        WorldStatus world,
+        int sessionCount,
+        boolean drained,
+        double cpuSeconds,
+        long residentBytes,
+        double uptimeSeconds,
+        boolean zooKeeperLeader,
+        Map<String, Long> counters) {}

@@ -1,0 +1,132 @@
+package dev.throng.server.security;
+
+import dev.throng.server.UsageException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.SecureRandom;
+import java.security.cert.CertificateFactory;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * A credentials directory. Every node of a cluster has a copy of the same one.
+ *
+ * <ul>
+ *   <li>{@code ca.pem}: the certificates that nodes and tools trust.
+ *   <li>{@code node.pem}: the PKCS #8 key and certificate chain for peers, ZooKeeper and the admin API.
+ *   <li>{@code gateway.pem}, optional: the key and chain that clients see instead.
+ *   <li>{@code token.key}: the Base64 secret that signs login tokens.
+ *   <li>{@code admin.token}: the bearer token of the admin API.
+ * </ul>
+ */
+public record Credentials(Path directory) {
+    private static final String AUTHORITY_FILE = "ca.pem";
+    private static final String NODE_FILE = "node.pem";
+    private static final String GATEWAY_FILE = "gateway.pem";
+    private static final String TOKEN_KEY_FILE = "token.key";
+    private static final String ADMIN_TOKEN_FILE = "admin.token";
+    private static final int SECRET_BYTES = 32;
+
+    /** Creates {@code directory}, readable by its owner alone. The certificate names loopback and {@code hosts}. */
+    public static Credentials generate(Path directory, List<String> hosts) throws IOException {
+        if (Files.exists(directory)) {
+            throw new UsageException(
+                    "directory=%s already exists; credentials are never overwritten".formatted(directory));
+        }
+        Certificates certificates = Certificates.generate(hosts);
+        Path parent = Files.createDirectories(directory.toAbsolutePath().resolveSibling("."));
+        Path staging = Files.createTempDirectory(parent, ".credentials");
+        writePrivateFile(staging.resolve(AUTHORITY_FILE), certificates.authorityPem());
+        writePrivateFile(staging.resolve(NODE_FILE), certificates.nodePem());
+        writePrivateFile(staging.resolve(TOKEN_KEY_FILE), Base64.getEncoder().encodeToString(generateSecret()) + "\n");
+        writePrivateFile(staging.resolve(ADMIN_TOKEN_FILE), HexFormat.of().formatHex(generateSecret()) + "\n");
+        Files.move(staging, directory, StandardCopyOption.ATOMIC_MOVE);
+        return new Credentials(directory);
+    }
+
+    /** Returns the key that signs login tokens. */
+    public byte[] readTokenKey() {
+        byte[] key;
+        try {
+            key = Base64.getDecoder().decode(readSecret(TOKEN_KEY_FILE));
+        } catch (IllegalArgumentException e) {
+            throw new UsageException("--credentials: %s is not Base64".formatted(directory.resolve(TOKEN_KEY_FILE)));
+        }
+        UsageException.requireRange("--credentials: byte count of " + TOKEN_KEY_FILE, key.length, SECRET_BYTES, 1024);
+        return key;
+    }
+
+    public String readAdminToken() {
+        String token = readSecret(ADMIN_TOKEN_FILE);
+        UsageException.requireRange("--credentials: length of " + ADMIN_TOKEN_FILE, token.length(), SECRET_BYTES, 1024);
+        return token;
+    }
+
+    public Path getAuthorityFile() {
+        return requireFile(AUTHORITY_FILE);
+    }
+
+    public Path getNodeFile() {
+        return requireFile(NODE_FILE);
+    }
+
+    public Path getGatewayFile() {
+        return Files.exists(directory.resolve(GATEWAY_FILE)) ? requireFile(GATEWAY_FILE) : getNodeFile();
+    }
+
+    /** Returns a JDK context that trusts only {@code ca.pem} and presents no certificate. */
+    public SSLContext createTrustingContext() {
+        try (InputStream input = Files.newInputStream(getAuthorityFile())) {
+            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+                store.setCertificateEntry("authority-" + store.size(), certificate);
+            }
+            var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(store);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trust.getTrustManagers(), null);
+            return context;
+        } catch (IOException | GeneralSecurityException e) {
+            throw new UsageException("--credentials: %s is invalid: %s".formatted(getAuthorityFile(), e));
+        }
+    }
+
+    private String readSecret(String name) {
+        try {
+            return Files.readString(requireFile(name)).strip();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Path requireFile(String name) {
+        Path file = directory.resolve(name).toAbsolutePath();
+        if (!Files.isReadable(file)) {
+            throw new UsageException("--credentials: %s is missing or unreadable".formatted(file));
+        }
+        return file;
+    }
+
+    private static byte[] generateSecret() {
+        var secret = new byte[SECRET_BYTES];
+        new SecureRandom().nextBytes(secret);
+        return secret;
+    }
+
+    private static void writePrivateFile(Path file, String text) throws IOException {
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(file, text, StandardOpenOption.SYNC);
+    }
+}
