@@ -9,7 +9,7 @@ import java.util.Map;
 /** A node's client sessions and their views. */
 public final class Gateway implements Component {
     /** The largest WebSocket message that a client may send. */
-    public static final int MAX_CLIENT_MESSAGE_BYTES = 16 << 10;
+    public static final int MAX_CLIENT_MESSAGE_BYTES = dev.throng.protocol.client.SessionLimits.MAX_CLIENT_MESSAGE_BYTES;
 
     public Gateway(
             NodeEnvironment environment, ClusterDefinition cluster, TokenVerifier verifier, GatewayOptions options) {}

@@ -55,6 +55,9 @@ public interface Views extends Component {
 
         void onRosterChange(Roster roster);
 
+        /** Reports a newly mirrored version of the own avatar with a teleport, so that the session migrates at once. */
+        default void onTeleported() {}
+
         /**
          * Reports that versions which the client needs are no longer retained. The view has closed itself; the session
          * attaches again, resets the client and opens a new view.

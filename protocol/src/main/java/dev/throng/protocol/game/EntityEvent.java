@@ -52,4 +52,8 @@ public sealed interface EntityEvent {
     /** The avatar's group or its roster has changed. */
     @Tag(12)
     record GroupChanged(Roster roster) implements Private {}
+
+    /** A login has taken the avatar. Later inputs and results belong to the session with {@code sessionEpoch}. */
+    @Tag(13)
+    record SessionStarted(int sessionEpoch) implements Private {}
 }

@@ -1,0 +1,51 @@
+package dev.throng.protocol.client;
+
+import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.game.AvatarState;
+import java.util.List;
+
+/** A WebSocket message from a gateway, other than a view frame. */
+public sealed interface GatewayMessage {
+    RecordCodec<GatewayMessage> CODEC = RecordCodec.of(GatewayMessage.class);
+
+    int VIEW_FRAME_TAG = 0;
+
+    /** The connection is authenticated and has no session. It answers a hello and a release. */
+    @Tag(1)
+    record Welcome(long avatarId, Endpoint gateway) implements GatewayMessage {}
+
+    @Tag(2)
+    record LoginPending() implements GatewayMessage {}
+
+    /** The session is on this connection, with a new view whose own avatar enters at {@code state.version()}. */
+    @Tag(3)
+    record Attached(int sessionEpoch, AvatarState state) implements GatewayMessage {}
+
+    /** The session is on this connection, and its view continues from the cursor. */
+    @Tag(4)
+    record Resumed() implements GatewayMessage {}
+
+    /** Versions that the client lacks are no longer retained. No frame follows until it resumes without a cursor. */
+    @Tag(5)
+    record ResetRequired() implements GatewayMessage {}
+
+    /** Asks the client to migrate to {@code gateway}. The session stays here until it does. */
+    @Tag(6)
+    record Redirect(Endpoint gateway, int regionId) implements GatewayMessage {}
+
+    /** The gateways, in other failure domains, from which the client picks its standbys. */
+    @Tag(7)
+    record NearbyNodes(List<Endpoint> gateways) implements GatewayMessage {}
+
+    @Tag(8)
+    record Ready() implements GatewayMessage {}
+
+    /** The gateway is running and has just heard from the cluster. A partitioned gateway does not answer a ping. */
+    @Tag(9)
+    record Pong() implements GatewayMessage {}
+
+    /** A member's voice frame. A migration may repeat some; ({@code sessionEpoch}, {@code sequence}) orders them. */
+    @Tag(10)
+    record Voice(long speakerId, int sessionEpoch, long sequence, byte[] frame) implements GatewayMessage {}
+}
