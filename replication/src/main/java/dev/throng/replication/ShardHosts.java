@@ -1,0 +1,16 @@
+package dev.throng.replication;
+
+import dev.throng.replication.storage.Storage;
+
+/** Creates shard hosts. */
+public final class ShardHosts {
+    private ShardHosts() {}
+
+    public static ShardHost.Factory createFactory(Storage storage) {
+        return createFactory(storage, ReplicationLimits.DEFAULT);
+    }
+
+    public static ShardHost.Factory createFactory(Storage storage, ReplicationLimits limits) {
+        throw new UnsupportedOperationException("the Raft host is not implemented yet");
+    }
+}

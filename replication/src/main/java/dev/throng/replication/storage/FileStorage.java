@@ -1,0 +1,342 @@
+package dev.throng.replication.storage;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Storage in one directory. One thread writes the log; a second writes checkpoints and deletes files, so that a commit
+ * never queues behind them. Deleted segments are recycled, since fdatasync of an overwrite needs no metadata update.
+ */
+public final class FileStorage implements Storage, AutoCloseable {
+    private static final String SEGMENT_SUFFIX = ".wal";
+    private static final String CHECKPOINT_SUFFIX = ".checkpoint";
+    private static final String SPARE_SUFFIX = ".spare";
+    private static final String TEMPORARY_FILE = "checkpoint.tmp";
+    private static final String LOCK_FILE = "wal.lock";
+    private static final int MAX_SPARE_COUNT = 8;
+    private static final int WRITE_BUFFER_BYTES = 256 << 10;
+
+    // The lock file records the end of the last fsynced write. Only discardUnsyncedWrites reads it.
+    private static final int SYNCED_SEGMENT_OFFSET = 0;
+    private static final int SYNCED_LENGTH_OFFSET = 8;
+    private static final int SYNC_MARK_BYTES = 16;
+
+    private interface DiskOperation {
+        void run() throws IOException;
+    }
+
+    private final Path directory;
+    private final Runnable wakeUp;
+    private final FileChannel lockChannel;
+    private final ByteBuffer syncMark;
+    private final ExecutorService logExecutor = createExecutor("throng-wal");
+    private final ExecutorService checkpointExecutor = createExecutor("throng-checkpoint");
+    private final ByteBuffer logBuffer = ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES);
+    private final ByteBuffer checkpointBuffer = ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES);
+    private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
+    private final Queue<Path> spareSegments = new ConcurrentLinkedQueue<>();
+    private volatile @Nullable StorageException failure;
+    private @Nullable FileChannel segmentChannel;
+
+    private FileStorage(Path directory, Runnable wakeUp, FileChannel lockChannel) throws IOException {
+        this.directory = directory;
+        this.wakeUp = wakeUp;
+        this.lockChannel = lockChannel;
+        syncMark = lockChannel.map(FileChannel.MapMode.READ_WRITE, 0, SYNC_MARK_BYTES);
+        Files.deleteIfExists(directory.resolve(TEMPORARY_FILE));
+        for (long number : listNumbers(directory, SPARE_SUFFIX)) {
+            Files.delete(resolveFile(directory, number, SPARE_SUFFIX));
+        }
+        // A killed process leaves writes in the page cache. Recovery treats whatever it reads as durable.
+        for (long number : listNumbers(directory, SEGMENT_SUFFIX)) {
+            Path segment = resolveFile(directory, number, SEGMENT_SUFFIX);
+            syncPath(segment);
+            markSynced(number, Files.size(segment));
+        }
+        syncPath(directory);
+        syncPath(directory.toRealPath().resolve(".."));
+    }
+
+    /**
+     * Creates {@code directory} if necessary, and locks it.
+     *
+     * @param wakeUp called on a disk thread when the driver should poll the world component
+     * @throws StorageException if the directory is in use or not writable
+     */
+    public static FileStorage open(Path directory, Runnable wakeUp) {
+        try {
+            Files.createDirectories(directory);
+            FileChannel lockChannel = lockDirectory(directory);
+            try {
+                return new FileStorage(directory, wakeUp, lockChannel);
+            } catch (IOException e) {
+                lockChannel.close();
+                throw e;
+            }
+        } catch (IOException e) {
+            throw describeFailure("open", directory, e);
+        }
+    }
+
+    /** Emulates a power cut on the directory of a killed node, by dropping every write whose fsync had not returned. */
+    public static void discardUnsyncedWrites(Path directory) {
+        try (FileChannel lockChannel = lockDirectory(directory)) {
+            ByteBuffer mark = lockChannel.map(FileChannel.MapMode.READ_WRITE, 0, SYNC_MARK_BYTES);
+            long syncedNumber = mark.getLong(SYNCED_SEGMENT_OFFSET);
+            for (long number : listNumbers(directory, SEGMENT_SUFFIX)) {
+                Path segment = resolveFile(directory, number, SEGMENT_SUFFIX);
+                if (number > syncedNumber) {
+                    Files.delete(segment);
+                } else if (number == syncedNumber) {
+                    try (FileChannel channel = FileChannel.open(segment, WRITE)) {
+                        channel.truncate(mark.getLong(SYNCED_LENGTH_OFFSET));
+                    }
+                }
+            }
+            Files.deleteIfExists(directory.resolve(TEMPORARY_FILE));
+        } catch (IOException e) {
+            throw describeFailure("discard unsynced writes", directory, e);
+        }
+    }
+
+    @Override
+    public List<Long> listSegments() {
+        return listNumbers(directory, SEGMENT_SUFFIX);
+    }
+
+    @Override
+    public byte[] readSegment(long segmentNumber) {
+        return readFile(resolveFile(directory, segmentNumber, SEGMENT_SUFFIX));
+    }
+
+    @Override
+    public List<Integer> listCheckpoints() {
+        return listNumbers(directory, CHECKPOINT_SUFFIX).stream()
+                .map(Math::toIntExact)
+                .toList();
+    }
+
+    @Override
+    public byte[] readCheckpoint(int shardId) {
+        return readFile(resolveFile(directory, shardId, CHECKPOINT_SUFFIX));
+    }
+
+    @Override
+    public void writeSegment(long segmentNumber, int offset, byte[] bytes, Runnable onDurable) {
+        submitOperation(logExecutor, "write and fsync the log", () -> {
+            FileChannel channel = offset == 0 ? createSegment(segmentNumber) : Objects.requireNonNull(segmentChannel);
+            var padding = new byte[Math.floorMod(-bytes.length, BLOCK_BYTES)];
+            writeParts(channel.position(offset), logBuffer, List.of(bytes, padding));
+            channel.force(false);
+            markSynced(segmentNumber, (long) offset + bytes.length + padding.length);
+            reportCompletion(onDurable);
+        });
+    }
+
+    @Override
+    public void writeCheckpoint(int shardId, List<byte[]> parts, Runnable onDurable) {
+        submitOperation(checkpointExecutor, "write and fsync a checkpoint", () -> {
+            Path temporary = directory.resolve(TEMPORARY_FILE);
+            try (FileChannel channel = FileChannel.open(temporary, CREATE, WRITE, TRUNCATE_EXISTING)) {
+                writeParts(channel, checkpointBuffer, parts);
+                channel.force(false);
+            }
+            Files.move(temporary, resolveFile(directory, shardId, CHECKPOINT_SUFFIX), ATOMIC_MOVE);
+            syncPath(directory);
+            reportCompletion(onDurable);
+        });
+    }
+
+    @Override
+    public void deleteSegment(long segmentNumber) {
+        submitOperation(checkpointExecutor, "delete a log segment", () -> {
+            Path segment = resolveFile(directory, segmentNumber, SEGMENT_SUFFIX);
+            if (spareSegments.size() < MAX_SPARE_COUNT) {
+                spareSegments.add(
+                        Files.move(segment, resolveFile(directory, segmentNumber, SPARE_SUFFIX), ATOMIC_MOVE));
+            } else {
+                Files.delete(segment);
+            }
+        });
+    }
+
+    @Override
+    public void deleteCheckpoint(int shardId) {
+        submitOperation(checkpointExecutor, "delete a checkpoint", () -> {
+            Files.deleteIfExists(resolveFile(directory, shardId, CHECKPOINT_SUFFIX));
+            syncPath(directory);
+        });
+    }
+
+    @Override
+    public long poll() {
+        StorageException reported = failure;
+        if (reported != null) {
+            throw reported;
+        }
+        for (Runnable completion = completions.poll(); completion != null; completion = completions.poll()) {
+            completion.run();
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** Finishes the queued writes and releases the directory. Call it after the world thread has stopped. */
+    @Override
+    public void close() {
+        logExecutor.close();
+        checkpointExecutor.close();
+        try (lockChannel) {
+            if (segmentChannel != null) {
+                segmentChannel.close();
+            }
+        } catch (IOException e) {
+            throw describeFailure("close", directory, e);
+        }
+    }
+
+    /** Queues {@code operation}. Nothing runs after a failure, because a retried fsync can falsely succeed. */
+    private void submitOperation(ExecutorService executor, String description, DiskOperation operation) {
+        executor.execute(() -> {
+            try {
+                if (failure == null) {
+                    operation.run();
+                }
+            } catch (IOException | RuntimeException e) {
+                failure = describeFailure(description, directory, e);
+                wakeUp.run();
+            }
+        });
+    }
+
+    private void reportCompletion(Runnable onDurable) {
+        completions.add(onDurable);
+        wakeUp.run();
+    }
+
+    private FileChannel createSegment(long segmentNumber) throws IOException {
+        if (segmentChannel != null) {
+            segmentChannel.close();
+        }
+        Path segment = resolveFile(directory, segmentNumber, SEGMENT_SUFFIX);
+        Path spare = spareSegments.poll();
+        if (spare != null) {
+            Files.move(spare, segment, ATOMIC_MOVE);
+        }
+        FileChannel channel = FileChannel.open(segment, CREATE, WRITE);
+        segmentChannel = channel;
+        syncPath(directory);
+        return channel;
+    }
+
+    /** Orders the stores so that a kill between any two leaves a mark that covers every fsynced write. */
+    private void markSynced(long segmentNumber, long length) {
+        if (syncMark.getLong(SYNCED_SEGMENT_OFFSET) != segmentNumber) {
+            syncMark.putLong(SYNCED_LENGTH_OFFSET, Long.MAX_VALUE);
+            syncMark.putLong(SYNCED_SEGMENT_OFFSET, segmentNumber);
+        }
+        syncMark.putLong(SYNCED_LENGTH_OFFSET, length);
+    }
+
+    private static void writeParts(FileChannel channel, ByteBuffer buffer, List<byte[]> parts) throws IOException {
+        for (byte[] part : parts) {
+            for (int offset = 0; offset < part.length; ) {
+                int length = Math.min(buffer.remaining(), part.length - offset);
+                buffer.put(part, offset, length);
+                offset += length;
+                if (!buffer.hasRemaining()) {
+                    drainBuffer(channel, buffer);
+                }
+            }
+        }
+        drainBuffer(channel, buffer);
+    }
+
+    private static void drainBuffer(FileChannel channel, ByteBuffer buffer) throws IOException {
+        buffer.flip();
+        while (buffer.hasRemaining()) {
+            channel.write(buffer);
+        }
+        buffer.clear();
+    }
+
+    private static FileChannel lockDirectory(Path directory) throws IOException {
+        FileChannel channel = FileChannel.open(directory.resolve(LOCK_FILE), CREATE, READ, WRITE);
+        boolean locked = false;
+        try {
+            locked = channel.tryLock() != null;
+        } catch (OverlappingFileLockException _) {
+            // This process holds the lock, which is reported below.
+        } finally {
+            if (!locked) {
+                channel.close();
+            }
+        }
+        if (!locked) {
+            throw new StorageException("directory=%s is in use by another node".formatted(directory));
+        }
+        return channel;
+    }
+
+    private static List<Long> listNumbers(Path directory, String suffix) {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(name -> name.endsWith(suffix))
+                    .map(name -> name.substring(0, name.length() - suffix.length()))
+                    .filter(stem -> stem.matches("[0-9]{10}"))
+                    .map(Long::valueOf)
+                    .sorted()
+                    .toList();
+        } catch (IOException e) {
+            throw describeFailure("list files", directory, e);
+        }
+    }
+
+    private static Path resolveFile(Path directory, long number, String suffix) {
+        return directory.resolve(String.format(Locale.ROOT, "%010d%s", number, suffix));
+    }
+
+    private byte[] readFile(Path file) {
+        try {
+            return Files.readAllBytes(file);
+        } catch (IOException e) {
+            throw describeFailure("read " + file.getFileName(), directory, e);
+        }
+    }
+
+    private static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static StorageException describeFailure(String description, Path directory, Exception cause) {
+        return new StorageException(
+                "storage failed to %s in directory=%s: %s. Check the disk's free space, permissions and health."
+                        .formatted(description, directory, cause),
+                cause);
+    }
+
+    private static ExecutorService createExecutor(String threadName) {
+        return Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(threadName).daemon().factory());
+    }
+}

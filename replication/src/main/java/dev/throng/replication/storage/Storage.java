@@ -1,0 +1,44 @@
+package dev.throng.replication.storage;
+
+import java.util.List;
+
+/**
+ * A node's disk: numbered log segments and one checkpoint per shard, all opaque bytes. The world thread makes every
+ * call. Reads block and serve only recovery; writes return at once, and report completion within {@link #poll}.
+ *
+ * <p>Segment writes complete in order. So do checkpoint writes and deletions, which form a second queue. Nobody
+ * mutates an array after passing it.
+ */
+public interface Storage {
+    /** Segment writes start at multiples of this size, so that a torn write cannot damage an earlier one. */
+    int BLOCK_BYTES = 4096;
+
+    /** Returns the segment numbers in ascending order. */
+    List<Long> listSegments();
+
+    /** Returns a segment. Unwritten ranges hold zeros or the content of a deleted segment. */
+    byte[] readSegment(long segmentNumber);
+
+    /** Returns the shards that have a checkpoint, in ascending order. */
+    List<Integer> listCheckpoints();
+
+    byte[] readCheckpoint(int shardId);
+
+    /** Writes and fsyncs {@code bytes}. Offset 0 creates the segment, and ends all writing to earlier ones. */
+    void writeSegment(long segmentNumber, int offset, byte[] bytes, Runnable onDurable);
+
+    /** Atomically replaces the shard's checkpoint with the concatenation of {@code parts}. */
+    void writeCheckpoint(int shardId, List<byte[]> parts, Runnable onDurable);
+
+    void deleteSegment(long segmentNumber);
+
+    void deleteCheckpoint(int shardId);
+
+    /**
+     * Runs the callbacks of completed writes. Returns the clock time of the next completion, or {@link Long#MAX_VALUE}
+     * if there is none or the implementation wakes the driver itself.
+     *
+     * @throws StorageException if a write or fsync has failed; the node must stop
+     */
+    long poll();
+}
