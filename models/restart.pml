@@ -1,0 +1,130 @@
+/*
+ * The restart rule of a five-replica shard, for one entry that the first leader acknowledges.
+ *
+ * A restarted replica is not counted: it neither votes nor counts toward commit until it has
+ * caught up to a rejoin entry that committed without it. Without a quorum of counted replicas,
+ * restarted ones vote from disk, and a candidate needs the vote of every responder, at least three.
+ * A wiped replica has a new identity and never votes from disk.
+ *
+ * The grace period is a timing assumption: a recovery election hears from every replica except
+ * those that have failed. The fault bound is the contract's: any number of restarts with intact
+ * disks, and at most MAX_FAILURES replicas that are wiped, rolled back or silent. Copies are not
+ * credited back when they are rebuilt, so this covers one repair interval.
+ *
+ * Planted bugs: BUG_VOTE_AFTER_RESTART, BUG_RECOVERY_MAJORITY, BUG_REJOIN_WITHOUT_COMMIT, BUG_COMMIT_ON_TWO.
+ */
+#define REPLICA_COUNT 5
+#define QUORUM 3
+#ifndef MAX_FAILURES
+#define MAX_FAILURES 2
+#endif
+#define ALL 31
+#define HAS(set, index) (((set) >> (index)) & 1)
+#define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+#ifdef BUG_COMMIT_ON_TWO
+#define COMMIT_QUORUM 2
+#else
+#define COMMIT_QUORUM QUORUM
+#endif
+
+/* Sets of replicas, as bit masks. Replica 0 leads term 1; some candidate runs for term 2. */
+byte counted = ALL;
+byte wiped;
+byte failed;
+byte hasEntry = 1;        /* on disk */
+byte inTermTwo;           /* on disk: has voted in term 2, and rejects the first leader */
+byte acknowledgements = 1;
+byte votes;
+bool firstLeaderRunning = true;
+bool acknowledged;
+bool elected;
+bool newLeaderHasEntry;
+byte candidate = REPLICA_COUNT;
+bool candidateHasEntry;
+
+#ifdef BUG_REJOIN_WITHOUT_COMMIT
+#define REJOIN_COMMITTED true
+#else
+#define REJOIN_COMMITTED (SIZE(counted & hasEntry & ~inTermTwo) >= QUORUM)
+#endif
+#ifdef BUG_RECOVERY_MAJORITY
+#define UNANIMOUS true
+#else
+#define UNANIMOUS (voters == responders)
+#endif
+#define SAFE (!(acknowledged && elected && !newLeaderHasEntry))
+#define BIT (1 << _pid)
+#define MAY_FAIL (SIZE(failed | BIT) <= MAX_FAILURES)
+
+inline restart() {
+#ifndef BUG_VOTE_AFTER_RESTART
+    counted = counted & ~BIT;
+#endif
+    firstLeaderRunning = firstLeaderRunning && _pid != 0;
+    if
+    :: candidate == _pid && !elected -> candidate = REPLICA_COUNT; votes = 0; candidateHasEntry = false
+    :: else
+    fi
+}
+
+active [REPLICA_COUNT] proctype Replica() {
+    do
+    /* Append the entry. An acknowledgement outlives a restart of its sender. */
+    :: d_step { firstLeaderRunning && !HAS(inTermTwo, _pid) ->
+        hasEntry = hasEntry | BIT;
+        acknowledgements = acknowledgements | (BIT & counted);
+        acknowledged = acknowledged || SIZE(acknowledgements) >= COMMIT_QUORUM;
+        acknowledgements = (acknowledged -> 0 : acknowledgements);
+        assert(SAFE) }
+    :: d_step { restart() }
+    :: d_step { MAY_FAIL -> failed = failed | BIT; hasEntry = hasEntry & ~BIT; restart() }
+    :: d_step { MAY_FAIL -> failed = failed | BIT; inTermTwo = inTermTwo & ~BIT; restart() }
+    :: d_step { MAY_FAIL ->
+        failed = failed | BIT; wiped = wiped | BIT;
+        hasEntry = hasEntry & ~BIT; inTermTwo = inTermTwo & ~BIT; restart() }
+    /* Rejoin: a quorum of other counted replicas stores the first leader's rejoin entry, which follows the entry. */
+    :: d_step { firstLeaderRunning && !HAS(counted | inTermTwo, _pid) && REJOIN_COMMITTED ->
+        hasEntry = hasEntry | BIT; counted = counted | BIT; wiped = wiped & ~BIT }
+    /* Ordinary election. Replicas 1 to 4 are symmetric, so replica 1 stands for all of them. */
+    :: d_step { !elected && candidate == REPLICA_COUNT && HAS(counted, _pid) && _pid <= 1 ->
+        candidate = _pid; candidateHasEntry = HAS(hasEntry, _pid);
+        votes = BIT; inTermTwo = inTermTwo | BIT;
+        firstLeaderRunning = firstLeaderRunning && _pid != 0 }
+    :: d_step { !elected && candidate < REPLICA_COUNT && HAS(counted, _pid) && (candidateHasEntry || !HAS(hasEntry, _pid)) ->
+        votes = votes | BIT; inTermTwo = inTermTwo | BIT;
+        firstLeaderRunning = firstLeaderRunning && _pid != 0;
+        elected = SIZE(votes) >= QUORUM;
+        newLeaderHasEntry = elected && candidateHasEntry;
+        votes = (elected -> 0 : votes);
+        assert(SAFE) }
+    od
+}
+
+/* Recovery election. A responder refuses a candidate whose log lacks its entry. */
+active proctype Recovery() {
+    byte silent, responders, voters, leader;
+    do
+    :: atomic { !elected && SIZE(counted) < QUORUM ->
+        do
+        :: break
+        :: silent < 1 && SIZE(failed | silent | 1) <= MAX_FAILURES -> silent = silent | 1
+        :: silent < 2 && SIZE(failed | silent | 2) <= MAX_FAILURES -> silent = silent | 2
+        :: silent < 4 && SIZE(failed | silent | 4) <= MAX_FAILURES -> silent = silent | 4
+        :: silent < 8 && SIZE(failed | silent | 8) <= MAX_FAILURES -> silent = silent | 8
+        :: silent < 16 && SIZE(failed | silent | 16) <= MAX_FAILURES -> silent = silent | 16
+        od;
+        select(leader : 0 .. 1);
+        responders = ALL & ~silent & ~wiped;
+        voters = (HAS(hasEntry, leader) -> responders : responders & ~hasEntry);
+        if
+        :: HAS(responders, leader) && SIZE(voters) >= QUORUM && UNANIMOUS ->
+            elected = true;
+            newLeaderHasEntry = HAS(hasEntry, leader);
+            inTermTwo = inTermTwo | voters;
+            firstLeaderRunning = firstLeaderRunning && !HAS(voters, 0);
+            assert(SAFE)
+        :: else
+        fi;
+        silent = 0; responders = 0; voters = 0; leader = 0 }
+    od
+}
