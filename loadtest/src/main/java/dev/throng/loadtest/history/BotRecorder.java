@@ -1,0 +1,302 @@
+package dev.throng.loadtest.history;
+
+import dev.throng.client.ClientListener;
+import dev.throng.protocol.client.CrowdSummary;
+import dev.throng.protocol.client.EntityView;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Input;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records one login of one bot. The bot passes it every listener callback and tells it what it sends, all on the bot's
+ * thread. It owns {@link EntityView#attachment()}.
+ */
+public final class BotRecorder implements ClientListener {
+    private static final long NO_TIME = Long.MIN_VALUE;
+
+    private final Session session;
+    private final HistoryRecorder history;
+    private final Relations relations;
+    private final ActivityLog activity;
+    private final InputAudit inputs;
+    private final ActionAudit actions;
+    private final ViewAudit view;
+    private final LatencySampler latency;
+    private final ViewSampler viewSampler;
+    private final VoiceAudit voice;
+    private long frameTimeUs = NO_TIME;
+    private boolean reconnecting;
+    private boolean reading = true;
+    private boolean ended;
+    private int regionId;
+    private int ownerNodeId = -1;
+    private int gatewayNodeId = -1;
+
+    BotRecorder(Session session) {
+        this.session = session;
+        history = session.history;
+        var random = new SplittableRandom(history.plan.seed() * 31 + session.avatarId);
+        relations = new Relations(session);
+        activity = new ActivityLog(session);
+        inputs = new InputAudit(session, activity);
+        actions = new ActionAudit(session, relations);
+        latency = new LatencySampler(session, relations, random);
+        view = new ViewAudit(session, new ChatAudit(session, relations), latency);
+        viewSampler = new ViewSampler(session, relations, view, random);
+        voice = new VoiceAudit(session, relations);
+    }
+
+    /** Records an input that was due at {@code dueNs}. It also drives the periodic checks, so call it at 20 Hz. */
+    public void onInputSent(long sequence, Input input, long dueNs) {
+        if (!session.online) {
+            return;
+        }
+        long nowUs = history.getTimeUs();
+        long dueUs = history.toTimeUs(dueNs);
+        frameTimeUs = NO_TIME;
+        session.onTick(dueUs, nowUs);
+        boolean current = inputs.isCurrent(nowUs);
+        activity.advance(nowUs, current);
+        activity.countInput(nowUs - dueUs);
+        inputs.onSent(sequence, input, dueUs);
+        if (input.action() != null) {
+            actions.onSent(sequence, input.action(), dueUs);
+        }
+        if (!session.wasAbsentSince(nowUs)) {
+            activity.countObservations(view.getFirstTier().size(), view.getMarkedCount());
+            relations.checkDeliveries(nowUs);
+        }
+        view.poll(nowUs);
+        latency.poll(view.getFirstTier(), regionId, nowUs);
+        viewSampler.poll(nowUs);
+        voice.poll(nowUs);
+    }
+
+    /** Returns the next 60-byte frame to pass to {@code sendVoice} at once. */
+    public byte[] createVoiceFrame() {
+        return voice.createFrame(history.getTimeUs());
+    }
+
+    public void onPinChange(long avatarId, boolean pinned) {
+        relations.setPinned(avatarId, pinned, history.getTimeUs());
+    }
+
+    /** Records a deliberate reconnect. The client is absent until its next {@link #onGatewayChange}. */
+    public void onReconnect(long delayMs) {
+        reconnecting = true;
+        view.onReconnect(delayMs);
+        updateAbsence();
+    }
+
+    /** Records that the bot stops or resumes reading. */
+    public void onReadingChange(boolean newReading) {
+        reading = newReading;
+        view.onReadingChange(history.getTimeUs());
+        updateAbsence();
+    }
+
+    /** Returns whether the session has ended, or has no unresolved action, open trade or overdue input. */
+    public boolean isSettled() {
+        return ended || (session.online && actions.isSettled() && inputs.isCurrent(history.getTimeUs()));
+    }
+
+    /** Records the final audit and ends the recording. {@code state} is the client's, or null before login. */
+    public void audit(@Nullable AvatarState state) {
+        if (session.online) {
+            long nowUs = history.getTimeUs();
+            inputs.audit(nowUs);
+            actions.audit(state, nowUs);
+        }
+        endSession(CloseReason.CLOSED_BY_APPLICATION, "final audit");
+    }
+
+    @Override
+    public void onLoginPending() {
+        history.append(new HistoryRecord.LoginPending(session.sessionId));
+    }
+
+    @Override
+    public void onLoggedIn(AvatarState state) {
+        if (ended) {
+            return;
+        }
+        if (session.online || state.avatarId() != session.avatarId) {
+            session.reportViolation(Promise.P1, "was given an extra or foreign avatar %d", state.avatarId());
+            return;
+        }
+        long nowUs = history.getTimeUs();
+        history.append(new HistoryRecord.LoggedIn(session.sessionId, state));
+        history.counters.avatarCount.increment();
+        session.onTick(nowUs, nowUs);
+        inputs.onLogin(state, nowUs);
+        actions.setState(state, nowUs);
+        activity.start(nowUs);
+        view.start(nowUs);
+        viewSampler.start(nowUs);
+        session.online = true;
+        history.getEntity(session.avatarId).session = session;
+    }
+
+    @Override
+    public void onStateReset(AvatarState state) {
+        if (session.online) {
+            long nowUs = history.getTimeUs();
+            history.append(new HistoryRecord.StateReset(state));
+            inputs.onReset(state, nowUs);
+            actions.onReset(state, nowUs);
+        }
+    }
+
+    @Override
+    public void onActionResult(long sequence, ActionStatus status) {
+        if (session.online) {
+            actions.onResult(sequence, status);
+        }
+    }
+
+    @Override
+    public void onVoice(long speakerId, byte[] frame) {
+        if (session.online) {
+            voice.onFrame(speakerId, frame, history.getTimeUs());
+        }
+    }
+
+    @Override
+    public void onGatewayChange(int nodeId) {
+        gatewayNodeId = nodeId;
+        reconnecting = false;
+        updateAbsence();
+        recordRoute(-1);
+    }
+
+    @Override
+    public void onBytesReceived(int byteCount) {
+        activity.countBytes(byteCount);
+    }
+
+    @Override
+    public void onClosed(CloseReason reason, String detail) {
+        if (reason == CloseReason.REFUSED) {
+            history.counters.refusedCount.increment();
+        }
+        endSession(reason, detail);
+    }
+
+    @Override
+    public void onEnter(EntityView entity) {
+        if (session.online) {
+            view.onEnter(entity, getFrameTimeUs());
+            if (entity.id() == session.avatarId) {
+                inputs.onOwnEntry(entity);
+            }
+        }
+    }
+
+    @Override
+    public void onUpdate(EntityView entity, List<EntityEvent> events) {
+        if (session.online && view.onUpdate(entity, events, getFrameTimeUs())) {
+            inputs.onOwnUpdate(events, frameTimeUs);
+            actions.onOwnUpdate(entity.version(), events, frameTimeUs);
+        }
+    }
+
+    @Override
+    public void onAcknowledged(EntityView ownAvatar, long lastInputSequence) {
+        if (!session.online) {
+            return;
+        }
+        long nowUs = getFrameTimeUs();
+        activity.advance(nowUs, inputs.isCurrent(nowUs));
+        long delayUs = inputs.onAcknowledged(ownAvatar, lastInputSequence, nowUs);
+        if (ownAvatar.regionId() != regionId || ownAvatar.ownerNodeId() != ownerNodeId) {
+            boolean handoff = regionId != 0 && ownAvatar.regionId() != regionId;
+            history.counters.handoffCount.add(handoff ? 1 : 0);
+            regionId = ownAvatar.regionId();
+            ownerNodeId = ownAvatar.ownerNodeId();
+            recordRoute(handoff ? delayUs : -1);
+        }
+    }
+
+    @Override
+    public void onTierChange(EntityView entity) {
+        if (session.online) {
+            view.onTierChange(entity, getFrameTimeUs());
+        }
+    }
+
+    @Override
+    public void onStaleChange(EntityView entity) {
+        if (session.online) {
+            view.onStaleChange(entity, history.getTimeUs());
+        }
+    }
+
+    @Override
+    public void onLeave(EntityView entity) {
+        if (session.online) {
+            view.onLeave(entity, getFrameTimeUs());
+        }
+    }
+
+    @Override
+    public void onCrowdSummary(CrowdSummary summary) {
+        viewSampler.onCrowdSummary(summary, getFrameTimeUs());
+    }
+
+    @Override
+    public void onViewReset() {
+        if (session.online) {
+            long nowUs = history.getTimeUs();
+            view.onReset(reading, nowUs);
+            viewSampler.start(nowUs);
+        }
+    }
+
+    @Override
+    public void onFrameEnd() {
+        view.onFrameEnd(getFrameTimeUs());
+        frameTimeUs = NO_TIME;
+    }
+
+    /** Reads the clock once per frame. */
+    private long getFrameTimeUs() {
+        if (frameTimeUs == NO_TIME) {
+            frameTimeUs = history.getTimeUs();
+        }
+        return frameTimeUs;
+    }
+
+    private void updateAbsence() {
+        session.setAbsent(reconnecting || !reading, history.getTimeUs());
+    }
+
+    private void recordRoute(long handoffDelayUs) {
+        history.append(
+                new HistoryRecord.RouteChanged(session.avatarId, regionId, ownerNodeId, gatewayNodeId, handoffDelayUs));
+    }
+
+    private void endSession(CloseReason reason, String detail) {
+        if (ended) {
+            return;
+        }
+        ended = true;
+        if (session.online) {
+            session.online = false;
+            history.counters.avatarCount.decrement();
+            activity.finish(history.getTimeUs());
+            view.finish();
+        }
+        history.append(new HistoryRecord.SessionEnded(
+                session.sessionId,
+                reason,
+                detail,
+                actions.isLogoutRequested(),
+                session.version,
+                inputs.getAcknowledgedSequence(),
+                actions.getItemIds()));
+    }
+}

@@ -1,0 +1,103 @@
+package dev.throng.loadtest.history;
+
+import dev.throng.protocol.game.EntityEvent;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Checks that a first-tier observer gets each chat once, in order and as the speaker's own client got it (P3). */
+final class ChatAudit {
+    private static final int RETAINED_CHATS = 32;
+
+    /** A chat in {@code version} of its speaker. */
+    record Message(long version, EntityEvent.Chatted chat) {}
+
+    /** A chat that the speaker's own client got at {@code timeUs}. */
+    record SpokenMessage(Message message, long timeUs) {}
+
+    private final Session session;
+    private final Relations relations;
+
+    ChatAudit(Session session, Relations relations) {
+        this.session = session;
+        this.relations = relations;
+    }
+
+    /** Publishes a chat of the own avatar. Call it before {@link Session#setVersion} for its version. */
+    static void publishChat(Session speaker, SpokenMessage message) {
+        speaker.recentChats = append(speaker.recentChats, message);
+    }
+
+    void onEvents(Observation observation, List<EntityEvent> events, long nowUs) {
+        long speakerId = observation.entity.id;
+        for (int index = 0; index < events.size(); index++) {
+            EntityEvent event = events.get(index);
+            if (event instanceof EntityEvent.Chatted chat) {
+                onChat(observation, chat, nowUs);
+            } else if (event instanceof EntityEvent.Private && speakerId != session.avatarId) {
+                session.reportViolation(Promise.P3, "received the private event %s of avatar %d", event, speakerId);
+            }
+        }
+    }
+
+    /** Compares the chats in the versions that both this client and the speaker's client have received. */
+    void checkCompleteness(Observation observation) {
+        Session speaker = observation.entity.session;
+        if (speaker == null || speaker == session) {
+            return;
+        }
+        long lastVersion = Math.min(observation.version, speaker.version);
+        for (SpokenMessage recent : speaker.recentChats) {
+            Message spoken = recent.message;
+            if (spoken.version > observation.chatCheckedVersion
+                    && spoken.version <= lastVersion
+                    && isAddressee(recent)
+                    && !observation.uncheckedChats.contains(spoken)) {
+                session.reportViolation(
+                        Promise.P3,
+                        "did not get chat %d of first-tier avatar %d intact in version %d",
+                        spoken.chat.sequence(),
+                        speaker.avatarId,
+                        spoken.version);
+            }
+        }
+        observation.chatCheckedVersion = Math.max(observation.chatCheckedVersion, lastVersion);
+        if (!observation.uncheckedChats.isEmpty()) {
+            observation.uncheckedChats = observation.uncheckedChats.stream()
+                    .filter(message -> message.version > lastVersion)
+                    .toList();
+        }
+    }
+
+    private void onChat(Observation observation, EntityEvent.Chatted chat, long nowUs) {
+        long speakerId = observation.entity.id;
+        if (chat.sequence() <= observation.lastChatSequence) {
+            session.reportViolation(
+                    Promise.P3,
+                    "got chat %d of avatar %d after chat %d",
+                    chat.sequence(),
+                    speakerId,
+                    observation.lastChatSequence);
+        }
+        observation.lastChatSequence = chat.sequence();
+        if (speakerId == session.avatarId) {
+            return;
+        }
+        if (chat.groupId() != 0) {
+            relations.onGroupDelivery(speakerId, "group chat", nowUs);
+        }
+        observation.uncheckedChats = append(observation.uncheckedChats, new Message(observation.version, chat));
+        checkCompleteness(observation);
+    }
+
+    /** A group chat is required only if this client was a member well before the speaker's client got the chat. */
+    private boolean isAddressee(SpokenMessage spoken) {
+        long groupId = spoken.message.chat.groupId();
+        return groupId == 0
+                || (groupId == session.roster.groupId() && session.rosterChangedUs < spoken.timeUs - 1_000_000);
+    }
+
+    private static <T> List<T> append(List<T> messages, T message) {
+        return Stream.concat(messages.stream().skip(messages.size() < RETAINED_CHATS ? 0 : 1), Stream.of(message))
+                .toList();
+    }
+}

@@ -1,0 +1,13 @@
+package dev.throng.loadtest.history;
+
+/** An injected fault. The ordinal is the value on disk: append only. */
+public enum FaultKind {
+    KILL,
+    WIPE,
+    ROLLBACK,
+    POWER_CUT,
+    PAUSE,
+    PARTITION,
+    PARTITION_ONE_WAY,
+    CLOCK_SKEW
+}

@@ -1,0 +1,41 @@
+package dev.throng.loadtest.history;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * The layout of a history. Integers in headers are 32-bit big-endian.
+ *
+ * <pre>
+ * history = "THRH" version block*
+ * block   = payloadLength crc32c(payload) payload
+ * payload = (zigzag varint timeUs, HistoryRecord)*      times never decrease
+ * </pre>
+ */
+final class HistoryFormat {
+    static final int MAGIC = 0x54485248;
+    static final int VERSION = 1;
+    static final int HEADER_BYTES = 2 * Integer.BYTES;
+    static final int TARGET_BLOCK_BYTES = 64 * 1024;
+    static final int MAX_BLOCK_BYTES = 16 * 1024 * 1024;
+
+    private HistoryFormat() {}
+
+    static byte[] encodeHeader() {
+        return ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putInt(VERSION).array();
+    }
+
+    static byte[] encodeBlock(byte[] payload, int length) {
+        return ByteBuffer.allocate(HEADER_BYTES + length)
+                .putInt(length)
+                .putInt(computeChecksum(payload, length))
+                .put(payload, 0, length)
+                .array();
+    }
+
+    static int computeChecksum(byte[] payload, int length) {
+        var checksum = new CRC32C();
+        checksum.update(payload, 0, length);
+        return (int) checksum.getValue();
+    }
+}

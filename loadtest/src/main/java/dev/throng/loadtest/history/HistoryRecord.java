@@ -1,0 +1,208 @@
+package dev.throng.loadtest.history;
+
+import dev.throng.client.ClientListener.CloseReason;
+import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.WorldStatus;
+import java.util.List;
+
+/**
+ * One piece of evidence. Times are microseconds from the start of the scenario on the recording process's clock, and
+ * each record is stored with the time at which it was written. Changing a record changes {@link HistoryFormat#VERSION}.
+ */
+public sealed interface HistoryRecord {
+    RecordCodec<HistoryRecord> CODEC = RecordCodec.of(HistoryRecord.class);
+
+    /** The first record of a history. */
+    @Tag(1)
+    record RunStarted(RunPlan plan) implements HistoryRecord {}
+
+    /** The last record of a complete history. */
+    @Tag(2)
+    record RunEnded() implements HistoryRecord {}
+
+    @Tag(3)
+    record FaultStarted(int faultId, FaultKind kind, List<Integer> nodeIds) implements HistoryRecord {}
+
+    @Tag(4)
+    record FaultEnded(int faultId) implements HistoryRecord {}
+
+    /** The part of a {@link WorldStatus} that the checker uses. Counters are totals since the process started. */
+    @Tag(5)
+    record ServerSample(
+            int nodeId,
+            long bootNonce,
+            int capacity,
+            boolean draining,
+            List<RegionArea> regions,
+            long repartitionMoveCount,
+            long splitCount,
+            long mergeCount,
+            long tickOverrunCount,
+            long divergenceCount,
+            long maxTickUs,
+            long maxNeighbourSkewUs,
+            List<WorldStatus.TreeChange> changes,
+            List<WorldStatus.Refusal> refusals,
+            long cpuMs,
+            long residentBytes)
+            implements HistoryRecord {}
+
+    /** A region that a node leads; {@code area} is empty for a spare. */
+    record RegionArea(int regionId, List<Rectangle> area) {}
+
+    /** A violation that one process can prove by itself, and that no fault excuses. */
+    @Tag(6)
+    record Violation(Promise promise, long count, String message) implements HistoryRecord {}
+
+    /** A missed deadline from {@code startUs} until the record's time. The checker decides if a fault excuses it. */
+    @Tag(7)
+    record MissedDeadline(DeadlineKind kind, long observerId, long subjectId, long startUs, String detail)
+            implements HistoryRecord {}
+
+    /** The ordinal is the value on disk: append only. */
+    enum DeadlineKind {
+        UNMARKED_STALENESS,
+        SECOND_TIER_RATE,
+        CROWD_SUMMARY_RATE,
+        UNENTITLED_RESET,
+        INPUT_UNACKNOWLEDGED,
+        ACTION_UNANSWERED
+    }
+
+    /** {@code sessionId} is unique within one history. */
+    @Tag(8)
+    record LoginStarted(int sessionId, Identity identity, String population, boolean slowReader, long dueUs)
+            implements HistoryRecord {}
+
+    @Tag(9)
+    record LoginPending(int sessionId) implements HistoryRecord {}
+
+    @Tag(10)
+    record LoggedIn(int sessionId, AvatarState state) implements HistoryRecord {}
+
+    /** The end of a session, or its final audit if {@code reason} is {@code CLOSED_BY_APPLICATION}. */
+    @Tag(11)
+    record SessionEnded(
+            int sessionId,
+            CloseReason reason,
+            String detail,
+            boolean logoutRequested,
+            long version,
+            long acknowledgedSequence,
+            List<Long> itemIds)
+            implements HistoryRecord {}
+
+    /** The client lost versions of its own avatar, and so the events in them. */
+    @Tag(12)
+    record StateReset(AvatarState state) implements HistoryRecord {}
+
+    /** The bot has stopped reading or dropped its connections on purpose, or has returned. */
+    @Tag(13)
+    record AbsenceChanged(long avatarId, boolean absent) implements HistoryRecord {}
+
+    /** {@code handoffDelayUs} is the input delay at a change of region, and -1 otherwise or for an absent client. */
+    @Tag(14)
+    record RouteChanged(long avatarId, int regionId, int ownerNodeId, int gatewayNodeId, long handoffDelayUs)
+            implements HistoryRecord {}
+
+    /**
+     * One second of one bot.
+     *
+     * @param coordinates x and y at the start of each of the second's slots, as differences from the previous slot
+     * @param currentSlotMask the slots in which the client was online and its own avatar was up to date
+     * @param lateInputCount the inputs that the bot itself sent more than one tick after they were due
+     * @param maxDelayUs the longest time from an input's due time, {@code maxDelayDueUs}, to its acknowledgement
+     * @param observationCount first-tier avatars summed over the bot's ticks, of which {@code markedCount} were stale
+     */
+    @Tag(15)
+    record Activity(
+            long avatarId,
+            int second,
+            List<Integer> coordinates,
+            int currentSlotMask,
+            int inputCount,
+            int lateInputCount,
+            long maxDelayUs,
+            long maxDelayDueUs,
+            int observationCount,
+            int markedCount,
+            long byteCount)
+            implements HistoryRecord {
+        public static final int SLOTS_PER_SECOND = 4;
+        public static final long SLOT_US = 1_000_000 / SLOTS_PER_SECOND;
+
+        public Activity {
+            Limits.requireRange("coordinateCount", coordinates.size(), 2 * SLOTS_PER_SECOND, 2 * SLOTS_PER_SECOND);
+        }
+    }
+
+    @Tag(16)
+    record ActionSent(long avatarId, long sequence, long dueUs, Action action) implements HistoryRecord {}
+
+    @Tag(17)
+    record ActionAnswered(long avatarId, long sequence, ActionStatus status) implements HistoryRecord {}
+
+    /** A push, teleport, trade or group event in a version of the client's own avatar. */
+    @Tag(18)
+    record OwnEvent(long avatarId, long version, EntityEvent event) implements HistoryRecord {}
+
+    /** The process's first observation of a sampled version, for comparison with other processes. */
+    @Tag(19)
+    record VersionSeen(long entityId, long version, int ownerNodeId, int digest) implements HistoryRecord {}
+
+    /** The process's first observation of a ground object. */
+    @Tag(20)
+    record ObjectSeen(long objectId, long itemId, int x, int y) implements HistoryRecord {}
+
+    /**
+     * The time from an input's due time until one observer had its effect; a lower bound if it never arrived.
+     *
+     * @param weight the number of observer and subject pairs that the sample stands for
+     * @param related whether the observer is required at any distance: itself, its group, trade partners and pins
+     */
+    @Tag(21)
+    record LatencySample(
+            long observerId,
+            long subjectId,
+            long dueUs,
+            long latencyUs,
+            int weight,
+            boolean related,
+            boolean crossBorder)
+            implements HistoryRecord {}
+
+    /** The time from sending a voice frame until one member had it; a lower bound if it never arrived. */
+    @Tag(22)
+    record VoiceSample(long listenerId, long speakerId, long sentUs, long latencyUs) implements HistoryRecord {}
+
+    /**
+     * A client's whole view at the record's time.
+     *
+     * @param relatedIds the group members, trade partners and pins of at least the last second
+     * @param crowd the latest crowd summary, in some samples only
+     */
+    @Tag(23)
+    record ViewSample(
+            long observerId,
+            List<Long> firstTierIds,
+            List<Long> secondTierIds,
+            List<Long> relatedIds,
+            List<CrowdCells> crowd)
+            implements HistoryRecord {}
+
+    /** A {@link CrowdSummary} that arrived at {@code receivedUs}. */
+    record CrowdCells(long receivedUs, int minX, int minY, int cellSize, int columnCount, List<Integer> counts) {
+        public CrowdCells {
+            Limits.requireRange("cellSize", cellSize, 1, Integer.MAX_VALUE);
+            Limits.requireRange("columnCount", columnCount, 1, Integer.MAX_VALUE);
+        }
+    }
+}

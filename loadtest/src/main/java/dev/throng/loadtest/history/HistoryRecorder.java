@@ -1,0 +1,134 @@
+package dev.throng.loadtest.history;
+
+import dev.throng.loadtest.history.HistoryRecord.RegionArea;
+import dev.throng.loadtest.history.HistoryRecord.ServerSample;
+import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.node.Clock;
+import dev.throng.protocol.node.WorldStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/** Records the history of one process. It is thread-safe, and deterministic when used from one thread. */
+public final class HistoryRecorder implements AutoCloseable {
+    /** Further violations of a promise are only counted, so that a broken run's history stays small. */
+    private static final int MAX_DESCRIBED_VIOLATIONS = 100;
+
+    final RunPlan plan;
+    final Sampling sampling;
+    final ProgressCounters counters = new ProgressCounters();
+    private final Clock clock;
+    private final long startNs;
+    private final HistoryWriter writer;
+    private final Map<Long, SharedEntity> entities = new ConcurrentHashMap<>();
+    private final AtomicInteger sessionCount = new AtomicInteger();
+    private final AtomicInteger faultCount = new AtomicInteger();
+    private final AtomicLongArray violationCounts = new AtomicLongArray(Promise.values().length);
+
+    /** Starts a history. {@code startNs} is the start of the scenario on {@code clock}, the clock of all due times. */
+    public HistoryRecorder(Clock clock, long startNs, RunPlan plan, HistorySink sink) {
+        this.clock = clock;
+        this.startNs = startNs;
+        this.plan = plan;
+        sampling = Sampling.create(plan.avatarCount());
+        writer = new HistoryWriter(sink, this::getTimeUs);
+        writer.append(new HistoryRecord.RunStarted(plan));
+        writer.flush();
+    }
+
+    /** Returns the recorder of one login attempt. Call it on the bot's thread, directly before the login. */
+    public BotRecorder startSession(Identity identity, String population, boolean slowReader, long loginDueNs) {
+        int sessionId = sessionCount.incrementAndGet();
+        append(new HistoryRecord.LoginStarted(sessionId, identity, population, slowReader, toTimeUs(loginDueNs)));
+        return new BotRecorder(new Session(this, sessionId, identity.avatarId(), slowReader));
+    }
+
+    /** Records a fault directly before it is injected, and returns its identifier. */
+    public int recordFaultStart(FaultKind kind, List<Integer> nodeIds) {
+        int faultId = faultCount.incrementAndGet();
+        append(new HistoryRecord.FaultStarted(faultId, kind, nodeIds));
+        return faultId;
+    }
+
+    /** Records that the nodes of {@code faultId} were restarted, resumed or reconnected. */
+    public void recordFaultEnd(int faultId) {
+        append(new HistoryRecord.FaultEnded(faultId));
+    }
+
+    /** Records a node's status; {@code cpuSeconds} is the total of its current process. Call it about every second. */
+    public void recordServerStatus(WorldStatus status, double cpuSeconds, long residentBytes) {
+        Map<String, Long> totals = status.counters();
+        append(new ServerSample(
+                status.node().nodeId(),
+                status.node().bootNonce(),
+                status.node().capacity(),
+                status.draining(),
+                status.shards().stream()
+                        .filter(shard -> !shard.home())
+                        .map(shard -> new RegionArea(shard.shardId(), shard.area()))
+                        .toList(),
+                totals.getOrDefault(WorldStatus.REPARTITION_MOVES, 0L),
+                totals.getOrDefault(WorldStatus.SPLITS, 0L),
+                totals.getOrDefault(WorldStatus.MERGES, 0L),
+                totals.getOrDefault(WorldStatus.TICK_OVERRUNS, 0L),
+                totals.getOrDefault(WorldStatus.STATE_DIVERGENCES, 0L),
+                status.maxTickMicros(),
+                status.maxNeighbourSkewMicros(),
+                status.recentChanges(),
+                status.recentRefusals(),
+                Math.round(cpuSeconds * 1000),
+                residentBytes));
+    }
+
+    public Progress getProgress() {
+        return counters.createSummary();
+    }
+
+    /** Completes the history. Later records are ignored. */
+    @Override
+    @SuppressWarnings("EnumOrdinal")
+    public void close() {
+        for (Promise promise : Promise.values()) {
+            long extraCount = violationCounts.getAndSet(promise.ordinal(), 0) - MAX_DESCRIBED_VIOLATIONS;
+            if (extraCount > 0) {
+                append(new HistoryRecord.Violation(promise, extraCount, extraCount + " further violations"));
+            }
+        }
+        writer.close();
+    }
+
+    long getTimeUs() {
+        return toTimeUs(clock.nanoTime());
+    }
+
+    long toTimeUs(long timeNs) {
+        return (timeNs - startNs) / 1000;
+    }
+
+    void append(HistoryRecord record) {
+        writer.append(record);
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    void reportViolation(Promise promise, String message) {
+        counters.violationCount.increment();
+        if (violationCounts.incrementAndGet(promise.ordinal()) <= MAX_DESCRIBED_VIOLATIONS) {
+            append(new HistoryRecord.Violation(promise, 1, message));
+        }
+    }
+
+    SharedEntity getEntity(long entityId) {
+        SharedEntity entity = entities.get(entityId);
+        return entity != null ? entity : entities.computeIfAbsent(entityId, id -> new SharedEntity(this, id));
+    }
+
+    /** Returns the latest session of an avatar whose bot runs in this process. */
+    @Nullable
+    Session findSession(long avatarId) {
+        SharedEntity entity = entities.get(avatarId);
+        return entity == null ? null : entity.session;
+    }
+}

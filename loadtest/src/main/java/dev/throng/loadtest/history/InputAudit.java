@@ -1,0 +1,211 @@
+package dev.throng.loadtest.history;
+
+import dev.throng.loadtest.history.HistoryRecord.DeadlineKind;
+import dev.throng.protocol.client.EntityView;
+import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Input;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Position;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Checks that the own avatar's versions apply each input exactly once and in order (P5), and never go back (P2). */
+final class InputAudit {
+    /** A client whose oldest unacknowledged input is older than this does not know its own position. */
+    private static final long MAX_CURRENT_AGE_US = 250_000;
+
+    private static final long MAX_FINAL_AGE_US = 2_000_000;
+
+    private record PendingInput(long sequence, Input input, long dueUs, List<LatencyProbe> probes) {}
+
+    private final Session session;
+    private final ActivityLog activity;
+
+    /** As long as the client library's own queue of unacknowledged inputs. */
+    private final ArrayDeque<PendingInput> pendingInputs = new ArrayDeque<>();
+
+    private long acknowledgedSequence;
+    private int z;
+    private int heading;
+    private long expectedDx;
+    private long expectedDy;
+    private long expectedDz;
+
+    /** The sum of the absolute displacements: a version that starts this close to a bound may have been clamped. */
+    private long horizontalTravel;
+
+    private long verticalTravel;
+
+    InputAudit(Session session, ActivityLog activity) {
+        this.session = session;
+        this.activity = activity;
+    }
+
+    long getAcknowledgedSequence() {
+        return acknowledgedSequence;
+    }
+
+    boolean isCurrent(long nowUs) {
+        PendingInput oldest = pendingInputs.peek();
+        return !session.wasAbsentSince(nowUs) && (oldest == null || nowUs - oldest.dueUs <= MAX_CURRENT_AGE_US);
+    }
+
+    void onLogin(AvatarState state, long nowUs) {
+        acknowledgedSequence = state.lastInputSequence();
+        Position position = state.position();
+        setVersion(state.version(), position.x(), position.y(), position.z(), state.heading(), nowUs);
+    }
+
+    void onReset(AvatarState state, long nowUs) {
+        if (state.version() < session.version) {
+            session.reportViolation(
+                    Promise.P2, "was reset to version %d after it saw version %d", state.version(), session.version);
+        }
+        acknowledge(state.lastInputSequence(), state.version(), nowUs);
+        session.teleportedUs = nowUs;
+        onLogin(state, nowUs);
+    }
+
+    void onSent(long sequence, Input input, long dueUs) {
+        List<LatencyProbe> probes = session.latencyProbes.isEmpty() ? List.of() : takeProbes(dueUs);
+        pendingInputs.add(new PendingInput(sequence, input, dueUs, probes));
+    }
+
+    private List<LatencyProbe> takeProbes(long dueUs) {
+        var probes = new ArrayList<LatencyProbe>();
+        for (LatencyProbe probe; (probe = session.latencyProbes.poll()) != null; ) {
+            probe.dueUs = dueUs;
+            probes.add(probe);
+        }
+        return probes;
+    }
+
+    void onOwnEntry(EntityView avatar) {
+        if (avatar.version() != session.version) {
+            session.reportViolation(
+                    avatar.version() < session.version ? Promise.P2 : Promise.P3,
+                    "saw its own avatar enter at version %d, but its state has version %d",
+                    avatar.version(),
+                    session.version);
+        }
+    }
+
+    void onOwnUpdate(List<EntityEvent> events, long nowUs) {
+        for (int index = 0; index < events.size(); index++) {
+            EntityEvent event = events.get(index);
+            if (event instanceof EntityEvent.Pushed push) {
+                addDisplacement(push.dx(), push.dy(), 0);
+            } else if (event instanceof EntityEvent.Teleported teleport) {
+                expectedDx += teleport.dx();
+                expectedDy += teleport.dy();
+                expectedDz += teleport.dz();
+                session.teleportedUs = nowUs;
+            }
+        }
+    }
+
+    /** Checks a version of the own avatar, and returns the longest delay of its inputs, or -1 if there is none. */
+    long onAcknowledged(EntityView avatar, long lastInputSequence, long nowUs) {
+        long previousSequence = acknowledgedSequence;
+        long delayUs = acknowledge(lastInputSequence, avatar.version(), nowUs);
+        boolean explained = isExplained(session.x, expectedDx, avatar.x(), horizontalTravel, Limits.WORLD_SIZE)
+                && isExplained(session.y, expectedDy, avatar.y(), horizontalTravel, Limits.WORLD_SIZE)
+                && isExplained(z, expectedDz, avatar.z(), verticalTravel, Limits.WORLD_HEIGHT);
+        if (!explained || avatar.heading() != heading) {
+            session.reportViolation(
+                    Promise.P5,
+                    "is at (%d, %d, %d) with heading %d in version %d, but its events and the inputs after %d up to %d"
+                            + " lead to (%d, %d, %d) with heading %d",
+                    avatar.x(),
+                    avatar.y(),
+                    avatar.z(),
+                    avatar.heading(),
+                    avatar.version(),
+                    previousSequence,
+                    lastInputSequence,
+                    session.x + expectedDx,
+                    session.y + expectedDy,
+                    z + expectedDz,
+                    heading);
+        }
+        setVersion(avatar.version(), avatar.x(), avatar.y(), avatar.z(), avatar.heading(), nowUs);
+        return delayUs;
+    }
+
+    void audit(long nowUs) {
+        PendingInput oldest = pendingInputs.peek();
+        if (oldest != null
+                && nowUs - oldest.dueUs > MAX_FINAL_AGE_US
+                && !session.wasAbsentSince(nowUs - MAX_FINAL_AGE_US)) {
+            session.reportMissedDeadline(
+                    DeadlineKind.INPUT_UNACKNOWLEDGED,
+                    session.avatarId,
+                    oldest.dueUs,
+                    "had no acknowledgement of input %d at the final audit",
+                    oldest.sequence);
+        }
+    }
+
+    private long acknowledge(long lastInputSequence, long version, long nowUs) {
+        if (lastInputSequence < acknowledgedSequence) {
+            session.reportViolation(
+                    Promise.P2,
+                    "had input %d acknowledged, but version %d includes only the inputs up to %d",
+                    acknowledgedSequence,
+                    version,
+                    lastInputSequence);
+        }
+        long maxDelayUs = -1;
+        while (!pendingInputs.isEmpty() && pendingInputs.element().sequence <= lastInputSequence) {
+            PendingInput pending = pendingInputs.remove();
+            acknowledgedSequence = pending.sequence;
+            addDisplacement(pending.input.dx(), pending.input.dy(), pending.input.dz());
+            heading = pending.input.heading();
+            for (int index = 0; index < pending.probes.size(); index++) {
+                pending.probes.get(index).effectVersion = version;
+            }
+            if (!session.wasAbsentSince(pending.dueUs)) {
+                activity.countDelay(pending.dueUs, nowUs - pending.dueUs);
+                maxDelayUs = Math.max(maxDelayUs, nowUs - pending.dueUs);
+            }
+        }
+        if (lastInputSequence > acknowledgedSequence) {
+            session.reportViolation(
+                    Promise.P5,
+                    "had input %d acknowledged in version %d, but never sent it",
+                    lastInputSequence,
+                    version);
+        }
+        acknowledgedSequence = lastInputSequence;
+        return maxDelayUs;
+    }
+
+    private void addDisplacement(int dx, int dy, int dz) {
+        expectedDx += dx;
+        expectedDy += dy;
+        expectedDz += dz;
+        horizontalTravel += Math.abs(dx) + Math.abs(dy);
+        verticalTravel += Math.abs(dz);
+    }
+
+    private static boolean isExplained(int previous, long displacement, int actual, long travel, int bound) {
+        long expected = previous + displacement;
+        boolean nearBound = Math.min(previous, expected) < travel || Math.max(previous, expected) > bound - travel;
+        return nearBound ? Math.abs(actual - Math.clamp(expected, 0, bound)) <= travel : actual == expected;
+    }
+
+    private void setVersion(long version, int newX, int newY, int newZ, int newHeading, long nowUs) {
+        session.x = newX;
+        session.y = newY;
+        z = newZ;
+        heading = newHeading;
+        session.setVersion(version, nowUs);
+        expectedDx = 0;
+        expectedDy = 0;
+        expectedDz = 0;
+        horizontalTravel = 0;
+        verticalTravel = 0;
+    }
+}

@@ -1,0 +1,122 @@
+package dev.throng.loadtest.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Samples input-to-visible latency between this bot and first-tier avatars whose bots share its clock. A probe starts
+ * on schedule, before its input exists and whether or not earlier probes have finished, so a stall is never omitted.
+ */
+final class LatencySampler {
+    private static final long TIMEOUT_US = 3_000_000;
+
+    /** A subject that leaves the first tier sooner than this after its input was due tells nothing. */
+    private static final long MIN_UNFINISHED_US = 100_000;
+
+    private final Session session;
+    private final Relations relations;
+    private final SplittableRandom random;
+    private final List<LatencyProbe> probes = new ArrayList<>();
+    private long nextProbeUs = Long.MIN_VALUE;
+
+    LatencySampler(Session session, Relations relations, SplittableRandom random) {
+        this.session = session;
+        this.relations = relations;
+        this.random = random;
+    }
+
+    void onUpdate(Observation observation, int regionId, long nowUs) {
+        for (LatencyProbe probe : probes) {
+            if (probe.observation == observation) {
+                probe.arrivals.addLong(observation.version);
+                probe.arrivals.addLong(nowUs);
+                probe.subjectRegionId = regionId;
+            }
+        }
+    }
+
+    void onExit(Observation observation, long nowUs) {
+        for (LatencyProbe probe : probes) {
+            if (probe.observation == observation) {
+                probe.exitUs = nowUs;
+            }
+        }
+    }
+
+    void poll(List<Observation> firstTier, int ownRegionId, long nowUs) {
+        for (int index = probes.size() - 1; index >= 0; index--) {
+            if (tryFinish(probes.get(index), ownRegionId, nowUs)) {
+                probes.remove(index).observation.probeCount--;
+            }
+        }
+        if (nowUs >= nextProbeUs) {
+            if (nextProbeUs != Long.MIN_VALUE && !session.slowReader) {
+                startProbe(firstTier, nowUs);
+            }
+            nextProbeUs = nowUs + random.nextLong(2 * session.history.sampling.latencyIntervalUs());
+        }
+    }
+
+    /**
+     * Picks a subject uniformly. A group always shares a process, while a stranger does so with probability 1 /
+     * shardCount; the weight undoes that, so that every pair of the run counts equally.
+     */
+    private void startProbe(List<Observation> firstTier, long nowUs) {
+        int localCount = 0;
+        for (int index = 0; index < firstTier.size(); index++) {
+            localCount += firstTier.get(index).entity.session != null ? 1 : 0;
+        }
+        int remaining = localCount == 0 ? -1 : random.nextInt(localCount);
+        for (int index = 0; index < firstTier.size() && remaining >= 0; index++) {
+            Observation observation = firstTier.get(index);
+            Session subject = observation.entity.session;
+            if (subject != null && remaining-- == 0 && subject.online && !subject.slowReader) {
+                boolean member =
+                        subject == session || session.roster.memberIds().contains(subject.avatarId);
+                int weight = member ? localCount : localCount * session.history.plan.shardCount();
+                var probe =
+                        new LatencyProbe(observation, subject, nowUs, weight, relations.isRelated(subject.avatarId));
+                observation.probeCount++;
+                probes.add(probe);
+                subject.latencyProbes.add(probe);
+            }
+        }
+    }
+
+    private boolean tryFinish(LatencyProbe probe, int ownRegionId, long nowUs) {
+        long dueUs = probe.dueUs;
+        boolean expired = nowUs - probe.createdUs > TIMEOUT_US;
+        if (session.wasAbsentSince(probe.createdUs) || probe.subject.wasAbsentSince(probe.createdUs)) {
+            return true;
+        }
+        if (dueUs == LatencyProbe.UNKNOWN) {
+            return expired;
+        }
+        boolean versionKnown = probe.effectVersion != LatencyProbe.UNKNOWN;
+        long arrivalUs = probe.findArrivalUs();
+        if (arrivalUs == LatencyProbe.UNKNOWN) {
+            if (!versionKnown && !probe.subject.online) {
+                return true; // An input after a logout has no effect.
+            }
+            if (!expired && !(versionKnown && probe.exitUs != LatencyProbe.UNKNOWN)) {
+                return false;
+            }
+            arrivalUs = Math.min(probe.exitUs, nowUs);
+            if (arrivalUs - dueUs <= MIN_UNFINISHED_US) {
+                return true;
+            }
+        }
+        long latencyUs = Math.max(0, arrivalUs - dueUs);
+        session.history.counters.latencyUs.recordValueWithCount(latencyUs, probe.weight);
+        session.history.append(new HistoryRecord.LatencySample(
+                session.avatarId,
+                probe.subject.avatarId,
+                dueUs,
+                latencyUs,
+                probe.weight,
+                probe.related && relations.isRelated(probe.subject.avatarId),
+                probe.subjectRegionId != 0 && probe.subjectRegionId != ownRegionId));
+        return true;
+    }
+}

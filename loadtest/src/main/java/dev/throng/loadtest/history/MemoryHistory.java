@@ -1,0 +1,28 @@
+package dev.throng.loadtest.history;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
+
+/** A history in memory, for the simulator and tests. */
+public final class MemoryHistory implements HistorySink, HistorySource {
+    private final ByteArrayOutputStream content = new ByteArrayOutputStream();
+
+    @Override
+    public void write(byte[] bytes) {
+        content.writeBytes(bytes);
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public String getName() {
+        return "memory";
+    }
+
+    @Override
+    public InputStream openStream() {
+        return new ByteArrayInputStream(content.toByteArray());
+    }
+}

@@ -1,0 +1,124 @@
+package dev.throng.loadtest.history;
+
+import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.game.Trade;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** One avatar's group members, trade partners and pins. It also checks that group traffic reaches only members. */
+final class Relations {
+    /** How far apart two members may learn of a roster change, a failover included. */
+    private static final long ROSTER_LAG_US = 4_000_000;
+
+    private static final int MAX_UNEXPLAINED_DELIVERIES = 256;
+
+    private record Delivery(long speakerId, String kind, long timeUs) {}
+
+    private final Session session;
+    private final List<Trade> openTrades = new ArrayList<>();
+    private final Set<Long> pinnedIds = new HashSet<>();
+    private final Map<Long, Long> relatedSinceUs = new HashMap<>();
+    private final Map<Long, Long> formerMemberLeftUs = new HashMap<>();
+    private final ArrayDeque<Delivery> unexplainedDeliveries = new ArrayDeque<>();
+
+    Relations(Session session) {
+        this.session = session;
+    }
+
+    boolean hasOpenTrade() {
+        return !openTrades.isEmpty();
+    }
+
+    boolean isRelated(long avatarId) {
+        return avatarId == session.avatarId || relatedSinceUs.containsKey(avatarId);
+    }
+
+    /** Returns the avatars that have been related without interruption since {@code timeUs}. */
+    List<Long> findRelatedSince(long timeUs) {
+        return relatedSinceUs.entrySet().stream()
+                .filter(entry -> entry.getValue() <= timeUs)
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+    }
+
+    void setState(AvatarState state, long nowUs) {
+        openTrades.clear();
+        openTrades.addAll(state.openTrades());
+        setRoster(state.roster(), nowUs);
+        updateRelated(nowUs);
+    }
+
+    void setPinned(long avatarId, boolean pinned, long nowUs) {
+        if (pinned ? pinnedIds.add(avatarId) : pinnedIds.remove(avatarId)) {
+            updateRelated(nowUs);
+        }
+    }
+
+    void onOwnEvent(EntityEvent event, long nowUs) {
+        switch (event) {
+            case EntityEvent.GroupChanged changed -> setRoster(changed.roster(), nowUs);
+            case EntityEvent.TradeOpened opened -> openTrades.add(opened.trade());
+            case EntityEvent.TradeClosed closed ->
+                openTrades.removeIf(trade ->
+                        trade.offererId() == closed.offererId() && trade.offerSequence() == closed.offerSequence());
+            default -> {
+                return;
+            }
+        }
+        updateRelated(nowUs);
+    }
+
+    /** Notes group chat or voice. A speaker outside the roster is judged later, since the roster may be behind. */
+    void onGroupDelivery(long speakerId, String kind, long nowUs) {
+        if (!wasMemberSince(speakerId, nowUs - ROSTER_LAG_US)
+                && unexplainedDeliveries.size() < MAX_UNEXPLAINED_DELIVERIES) {
+            unexplainedDeliveries.add(new Delivery(speakerId, kind, nowUs));
+        }
+    }
+
+    void checkDeliveries(long nowUs) {
+        while (!unexplainedDeliveries.isEmpty() && unexplainedDeliveries.element().timeUs < nowUs - ROSTER_LAG_US) {
+            Delivery delivery = unexplainedDeliveries.remove();
+            if (!wasMemberSince(delivery.speakerId, delivery.timeUs)) {
+                session.reportViolation(
+                        Promise.P3,
+                        "received %s from avatar %d, which is not in its group %d",
+                        delivery.kind,
+                        delivery.speakerId,
+                        session.roster.groupId());
+            }
+        }
+    }
+
+    private boolean wasMemberSince(long avatarId, long timeUs) {
+        return session.roster.memberIds().contains(avatarId)
+                || formerMemberLeftUs.getOrDefault(avatarId, Long.MIN_VALUE) >= timeUs;
+    }
+
+    private void setRoster(Roster roster, long nowUs) {
+        if (!roster.equals(session.roster)) {
+            formerMemberLeftUs.values().removeIf(leftUs -> leftUs < nowUs - 4 * ROSTER_LAG_US);
+            session.roster.memberIds().forEach(memberId -> formerMemberLeftUs.put(memberId, nowUs));
+            session.rosterChangedUs = nowUs;
+            session.roster = roster;
+        }
+    }
+
+    private void updateRelated(long nowUs) {
+        var relatedIds = new HashSet<>(pinnedIds);
+        relatedIds.addAll(session.roster.memberIds());
+        for (Trade trade : openTrades) {
+            relatedIds.add(trade.offererId() == session.avatarId ? trade.receiverId() : trade.offererId());
+        }
+        relatedSinceUs.keySet().retainAll(relatedIds);
+        relatedIds.forEach(avatarId -> relatedSinceUs.putIfAbsent(avatarId, nowUs));
+    }
+}

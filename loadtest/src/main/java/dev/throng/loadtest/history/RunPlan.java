@@ -1,0 +1,39 @@
+package dev.throng.loadtest.history;
+
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Rectangle;
+import java.util.List;
+
+/**
+ * What a run intends. Times are milliseconds from the start of the scenario.
+ *
+ * @param avatarCount the avatars of the whole run, in all shards
+ * @param clientRoundTripMs the two client network legs, which are added to the latency goal
+ * @param timingChecked false to check only safety and final progress, where the network is slow by design
+ */
+public record RunPlan(
+        String name,
+        long seed,
+        long warmupMs,
+        long durationMs,
+        int avatarCount,
+        int shardIndex,
+        int shardCount,
+        int clientRoundTripMs,
+        boolean timingChecked,
+        List<Venue> venues,
+        List<Oscillation> oscillations) {
+
+    public RunPlan {
+        Limits.requireRange("shardCount", shardCount, 1, Integer.MAX_VALUE);
+        Limits.requireRange("shardIndex", shardIndex, 0, shardCount - 1);
+        venues = List.copyOf(venues);
+        oscillations = List.copyOf(oscillations);
+    }
+
+    /** An area that a crowd may fill and leave. */
+    public record Venue(String name, Rectangle bounds) {}
+
+    /** An interval in which {@code avatarCount} avatars drift back and forth. */
+    public record Oscillation(long startMs, long endMs, long periodMs, int avatarCount) {}
+}

@@ -1,0 +1,124 @@
+package dev.throng.loadtest.history;
+
+import dev.throng.loadtest.history.HistoryRecord.DeadlineKind;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Roster;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * The state of one login that its audits share. Only the bot's thread writes it. Bots on other threads read the
+ * volatile fields and add to the queues, which is how an observer learns what it should have received.
+ */
+final class Session {
+    static final long TICK_US = Limits.TICK_MS * 1000L;
+
+    /** How long a client that was absent may take to catch up. */
+    private static final long CATCH_UP_US = 1_000_000;
+
+    private static final int RETAINED_VERSIONS = 64;
+    private static final int MAX_MISSED_DEADLINES_PER_SECOND = 8;
+
+    final HistoryRecorder history;
+    final int sessionId;
+    final long avatarId;
+    final boolean slowReader;
+
+    /** Probes that wait for this bot's next input. Each observer adds them at its sampling rate, and only if online. */
+    final Queue<LatencyProbe> latencyProbes = new ConcurrentLinkedQueue<>();
+
+    final Queue<VoiceAudit.Probe> voiceProbes = new ConcurrentLinkedQueue<>();
+
+    volatile boolean online;
+    volatile Roster roster = Roster.NONE;
+    volatile long rosterChangedUs;
+    volatile List<ChatAudit.SpokenMessage> recentChats = List.of();
+    volatile int x;
+    volatile int y;
+    volatile long teleportedUs = Long.MIN_VALUE;
+
+    /** The own avatar's latest version. */
+    volatile long version;
+
+    private volatile long absentUntilUs = Long.MIN_VALUE;
+    private final long[] versionTimesUs = new long[RETAINED_VERSIONS];
+    private long lastDueUs;
+    private long lagUs;
+    private long lagTimeUs;
+    private long missedDeadlineSecond;
+    private int missedDeadlineCount;
+
+    Session(HistoryRecorder history, int sessionId, long avatarId, boolean slowReader) {
+        this.history = history;
+        this.sessionId = sessionId;
+        this.avatarId = avatarId;
+        this.slowReader = slowReader;
+    }
+
+    void setVersion(long newVersion, long nowUs) {
+        for (long next = Math.max(version + 1, newVersion - RETAINED_VERSIONS + 1); next <= newVersion; next++) {
+            versionTimesUs[(int) (next & (RETAINED_VERSIONS - 1))] = nowUs;
+        }
+        version = newVersion;
+    }
+
+    /**
+     * Returns a time by which the successor of {@code observedVersion} was committed, since this client had it then,
+     * or {@link Long#MAX_VALUE}. A concurrent write can only make the result later.
+     */
+    long findSupersededTimeUs(long observedVersion) {
+        long latest = version;
+        if (latest <= observedVersion) {
+            return Long.MAX_VALUE;
+        }
+        long successor = Math.max(observedVersion + 1, latest - RETAINED_VERSIONS + 1);
+        return versionTimesUs[(int) (successor & (RETAINED_VERSIONS - 1))];
+    }
+
+    void setAbsent(boolean absent, long nowUs) {
+        if (absent != (absentUntilUs == Long.MAX_VALUE)) {
+            absentUntilUs = absent ? Long.MAX_VALUE : nowUs + CATCH_UP_US;
+            history.append(new HistoryRecord.AbsenceChanged(avatarId, absent));
+        }
+    }
+
+    /** Returns whether the client was absent, or catching up, at any time from {@code timeUs} until now. */
+    boolean wasAbsentSince(long timeUs) {
+        return timeUs < absentUntilUs;
+    }
+
+    /** Notes that the bot ran at {@code nowUs} for its tick at {@code dueUs}. */
+    void onTick(long dueUs, long nowUs) {
+        lastDueUs = dueUs;
+        if (nowUs - dueUs >= lagUs || nowUs - lagTimeUs > 1_000_000) {
+            lagUs = Math.max(0, nowUs - dueUs);
+            lagTimeUs = nowUs;
+        }
+    }
+
+    /** Returns how long the bot's own thread may have stalled in the last second, which is not the server's delay. */
+    long getStallUs(long nowUs) {
+        long recentLagUs = Math.max(lagUs, nowUs - lastDueUs - TICK_US);
+        return recentLagUs > 0 ? recentLagUs + Math.min(recentLagUs, TICK_US) : 0;
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency.
+    void reportViolation(Promise promise, String format, Object... arguments) {
+        history.reportViolation(promise, "client " + avatarId + " " + format.formatted(arguments));
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency.
+    void reportMissedDeadline(DeadlineKind kind, long subjectId, long startUs, String format, Object... arguments) {
+        long second = history.getTimeUs() / 1_000_000;
+        if (second != missedDeadlineSecond) {
+            missedDeadlineSecond = second;
+            missedDeadlineCount = 0;
+        }
+        boolean rateLimited = kind == DeadlineKind.UNMARKED_STALENESS || kind == DeadlineKind.SECOND_TIER_RATE;
+        if (!rateLimited || ++missedDeadlineCount <= MAX_MISSED_DEADLINES_PER_SECOND) {
+            history.append(
+                    new HistoryRecord.MissedDeadline(kind, avatarId, subjectId, startUs, format.formatted(arguments)));
+        }
+    }
+}

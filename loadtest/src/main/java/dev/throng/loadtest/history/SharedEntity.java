@@ -1,0 +1,83 @@
+package dev.throng.loadtest.history;
+
+import dev.throng.protocol.client.EntityView;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/** What all observers in one process saw of one entity (P1). It is thread-safe. */
+final class SharedEntity {
+    private static final int RETAINED_VERSIONS = 64;
+    private static final int VERSION_SHIFT = 44;
+    private static final int OWNER_MASK = 0xFFF;
+
+    final long id;
+
+    /** The avatar's latest session, if its bot runs in this process. */
+    volatile @Nullable Session session;
+
+    private final HistoryRecorder history;
+    private final AtomicBoolean objectRecorded = new AtomicBoolean();
+
+    /** Each element holds 20 bits of the version and then its fingerprint, or 0. */
+    private final AtomicLongArray recentVersions = new AtomicLongArray(RETAINED_VERSIONS);
+
+    SharedEntity(HistoryRecorder history, long id) {
+        this.history = history;
+        this.id = id;
+    }
+
+    /** Returns 12 bits of owner, then a 32-bit digest of the value, which is never 0. */
+    static long computeFingerprint(EntityView entity) {
+        long hash = entity.x();
+        hash = hash * 0x9E3779B97F4A7C15L + entity.y();
+        hash = hash * 0x9E3779B97F4A7C15L + ((long) entity.z() << 8 | entity.heading());
+        hash = hash * 0x9E3779B97F4A7C15L + entity.regionId();
+        hash = hash * 0x9E3779B97F4A7C15L + entity.groupId() + entity.itemId();
+        return (long) (entity.ownerNodeId() & OWNER_MASK) << 32 | (hash * 0x9E3779B97F4A7C15L) >>> 32 | 1;
+    }
+
+    static int getOwnerNodeId(long fingerprint) {
+        return (int) (fingerprint >>> 32) & OWNER_MASK;
+    }
+
+    void recordObject(EntityView object) {
+        if (objectRecorded.compareAndSet(false, true)) {
+            history.append(new HistoryRecord.ObjectSeen(id, object.itemId(), object.x(), object.y()));
+        }
+    }
+
+    /** Compares one observation with the first one of the same version. */
+    void compareVersion(long observerId, long version, long fingerprint, boolean ownerChanged) {
+        int index = (int) (version & (RETAINED_VERSIONS - 1));
+        long observed = version << VERSION_SHIFT | fingerprint;
+        long first;
+        do {
+            first = recentVersions.get(index);
+            if (first == observed) {
+                return;
+            }
+            long versionDifference = (observed >>> VERSION_SHIFT) - (first >>> VERSION_SHIFT);
+            if (first != 0 && versionDifference == 0) {
+                reportConflict(observerId, version, getOwnerNodeId(fingerprint), getOwnerNodeId(first));
+                return;
+            }
+            if (first != 0 && versionDifference << VERSION_SHIFT < 0) {
+                return; // The observer is further behind than the retained versions.
+            }
+        } while (!recentVersions.compareAndSet(index, first, observed));
+        if (history.plan.shardCount() > 1 && (ownerChanged || history.sampling.isPublished(id, version))) {
+            history.append(new HistoryRecord.VersionSeen(id, version, getOwnerNodeId(fingerprint), (int) fingerprint));
+        }
+    }
+
+    private void reportConflict(long observerId, long version, int ownerNodeId, int firstOwnerNodeId) {
+        history.reportViolation(
+                Promise.P1,
+                ownerNodeId == firstOwnerNodeId
+                        ? "client %d saw a second value of entity %d version %d from node %d"
+                                .formatted(observerId, id, version, ownerNodeId)
+                        : "client %d saw entity %d version %d owned by node %d, and another client saw node %d"
+                                .formatted(observerId, id, version, ownerNodeId, firstOwnerNodeId));
+    }
+}
