@@ -19,7 +19,7 @@ public record PlannedGroup(
                 ? Roster.NONE
                 : new Roster(
                         firstAvatarId,
-                        1,
+                        0,
                         LongStream.range(firstAvatarId, firstAvatarId + size)
                                 .boxed()
                                 .toList());

@@ -38,16 +38,18 @@ public final class ScenarioReader {
 
     /** Reads {@code file}. Throws {@link ScenarioException} if it is unreadable or invalid. */
     public static Scenario read(Path file) {
+        return parseBytes(readBytes(file));
+    }
+
+    static byte[] readBytes(Path file) {
         try (InputStream input = Files.newInputStream(file)) {
             byte[] bytes = input.readNBytes(MAX_FILE_BYTES + 1);
             if (bytes.length > MAX_FILE_BYTES) {
-                throw new ScenarioException("size", "exceeds maxFileBytes=" + MAX_FILE_BYTES);
+                throw new ScenarioException(file.toString(), "size exceeds maxFileBytes=" + MAX_FILE_BYTES);
             }
-            return parseBytes(bytes);
+            return bytes;
         } catch (IOException e) {
             throw new ScenarioException(file.toString(), "cannot read the scenario file: " + e);
-        } catch (ScenarioException e) {
-            throw new ScenarioException(file.toString(), String.valueOf(e.getMessage()));
         }
     }
 
@@ -57,7 +59,7 @@ public final class ScenarioReader {
     }
 
     /** Jackson detects the encoding of bytes, and skips a byte order mark. */
-    private static Scenario parseBytes(byte[] json) {
+    static Scenario parseBytes(byte[] json) {
         try {
             return JsonFields.convert(MAPPER.readTree(json), "", ScenarioReader::readScenario);
         } catch (JsonProcessingException e) {

@@ -1,0 +1,107 @@
+package dev.throng.loadtest.bots;
+
+import dev.throng.loadtest.scenario.Plan;
+import dev.throng.loadtest.scenario.PlannedGroup;
+import dev.throng.loadtest.scenario.Scenario;
+import dev.throng.protocol.game.Limits;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The bots of one {@link dev.throng.client.ClientLoop}. They use no thread, clock or I/O but the loop's, and their
+ * random choices depend only on the scenario's seed.
+ *
+ * <p>A timing wheel with one revolution per tick gives each bot a fixed random phase. A late loop runs the slots that
+ * it missed with their original due times, so the offered load never depends on the server's answers.
+ */
+public final class BotSwarm {
+    private static final int SLOT_COUNT = Limits.TICK_MS;
+    private static final long SLOT_NS = Limits.TICK_NS / SLOT_COUNT;
+
+    /** Time for the last offers of other swarms to arrive. */
+    private static final int MIN_SETTLE_TICKS = 2 * Ticks.PER_SECOND;
+
+    /** How long after the scenario's duration the bots finish at the latest. It exceeds a trade's timeout. */
+    public static final int MAX_SETTLE_SECONDS = 15;
+
+    private final BotEnvironment environment;
+    private final List<Bot> bots = new ArrayList<>();
+    private final List<List<Bot>> slots = new ArrayList<>();
+    private final long endTick;
+    private final Runnable dueSlotTask = this::runDueSlots;
+    private Runnable onFinished = () -> {};
+    private long tick;
+    private int slotIndex;
+
+    public BotSwarm(BotEnvironment environment, Plan plan, List<PlannedGroup> groups) {
+        this.environment = environment;
+        Scenario scenario = plan.getScenario();
+        endTick = Math.ceilDiv(Scenario.toNanos(scenario.durationSeconds()), Limits.TICK_NS);
+        List<BotContext> contexts = scenario.populations().stream()
+                .map(population -> new BotContext(
+                        environment,
+                        scenario.seed(),
+                        plan.getAvatarCount(),
+                        endTick,
+                        population,
+                        new TargetSelector(scenario.seed(), population.targetZipfExponent())))
+                .toList();
+        while (slots.size() < SLOT_COUNT) {
+            slots.add(new ArrayList<>());
+        }
+        for (PlannedGroup group : groups) {
+            bots.addAll(new BotGroup(contexts.get(group.populationIndex()), group).getMembers());
+        }
+        for (Bot bot : bots) {
+            slots.get(bot.drawPhase(SLOT_COUNT)).add(bot);
+        }
+    }
+
+    /**
+     * Runs the scenario. After its duration the bots let their trades close, submit to the recorder's audit and
+     * disconnect; then {@code onFinished} runs on the loop. Any thread may call this, once.
+     */
+    public void start(Runnable onFinished) {
+        this.onFinished = onFinished;
+        environment.loop().schedule(getDueNs(), dueSlotTask);
+    }
+
+    private void runDueSlots() {
+        long nowNs = environment.loop().nanoTime();
+        do {
+            if (slotIndex == 0 && isFinished()) {
+                bots.forEach(Bot::finish);
+                onFinished.run();
+                return;
+            }
+            List<Bot> slot = slots.get(slotIndex);
+            long dueNs = getDueNs();
+            for (int index = 0; index < slot.size(); index++) {
+                slot.get(index).onTick(tick, dueNs);
+            }
+            advanceSlot();
+        } while (getDueNs() - nowNs <= 0);
+        environment.loop().schedule(getDueNs(), dueSlotTask);
+    }
+
+    /** Skips empty slots, except the first of each tick. */
+    private void advanceSlot() {
+        do {
+            slotIndex++;
+        } while (slotIndex < SLOT_COUNT && slots.get(slotIndex).isEmpty());
+        if (slotIndex == SLOT_COUNT) {
+            slotIndex = 0;
+            tick++;
+        }
+    }
+
+    private boolean isFinished() {
+        long settleTicks = tick - endTick;
+        return settleTicks >= MAX_SETTLE_SECONDS * Ticks.PER_SECOND
+                || (settleTicks >= MIN_SETTLE_TICKS && bots.stream().allMatch(Bot::isSettled));
+    }
+
+    private long getDueNs() {
+        return environment.startNs() + tick * Limits.TICK_NS + slotIndex * SLOT_NS;
+    }
+}

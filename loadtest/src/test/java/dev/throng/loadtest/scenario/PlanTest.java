@@ -1,0 +1,103 @@
+package dev.throng.loadtest.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.throng.protocol.game.Limits;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class PlanTest {
+    private static final Scenario FIELD = ScenarioReader.read(Path.of("../scenarios/field.json"));
+
+    @Test
+    void dependsOnlyOnScenarioAndSeed() {
+        List<PlannedGroup> groups = Plan.create(FIELD).getGroups();
+
+        assertThat(Plan.create(FIELD).getGroups()).isEqualTo(groups);
+        assertThat(Plan.create(FIELD.withSeed(13)).getGroups().getFirst()).isNotEqualTo(groups.getFirst());
+    }
+
+    @Test
+    void assignsEveryAvatarToOneOfNearlyEqualShards() {
+        Plan plan = Plan.create(FIELD);
+        List<Long> avatarIds = new ArrayList<>();
+        for (int shardIndex = 0; shardIndex < 7; shardIndex++) {
+            int previousCount = avatarIds.size();
+            for (PlannedGroup group : plan.getShard(shardIndex, 7)) {
+                LongStream.range(0, group.size()).forEach(index -> avatarIds.add(group.firstAvatarId() + index));
+            }
+            assertThat(avatarIds.size() - previousCount).isCloseTo(10_000, within(Limits.MAX_GROUP_SIZE));
+        }
+
+        avatarIds.sort(null);
+        assertThat(avatarIds)
+                .isEqualTo(LongStream.rangeClosed(1, 70_005).boxed().toList());
+    }
+
+    @Test
+    void treatsWeightAsShareOfGroups() {
+        List<PlannedGroup> groups = Plan.create(FIELD).getGroups();
+
+        double pairCount = groups.stream().filter(group -> group.size() == 2).count();
+        assertThat(pairCount / groups.size()).isCloseTo(3 / 11.05, within(0.02));
+    }
+
+    @Test
+    void dividesSizeOverFiftyAndKeepsPointsInWorld() {
+        Plan plan = Plan.create(ScenarioReader.parse("""
+                {"name": "corner", "seed": 1, "durationSeconds": 9, "populations": [{"name": "a", "count": 130,
+                  "spawn": {"shape": "gaussian", "x": 0, "y": 64000, "sigma": 10},
+                  "groupSizes": [{"size": 120, "weight": 1}]}]}"""));
+
+        assertThat(plan.getGroups()).extracting(PlannedGroup::size).containsExactly(50, 50, 20, 10);
+        assertThat(plan.getGroups()).allSatisfy(group -> {
+            assertThat(group.spawn().x()).isBetween(1, 5_000);
+            assertThat(group.spawn().y()).isBetween(Limits.WORLD_SIZE - 5_000, Limits.WORLD_SIZE - 1);
+        });
+    }
+
+    @Test
+    void drawsEqualTownsForEqualParameters() {
+        Plan plan = Plan.create(ScenarioReader.parse("""
+                {"name": "towns", "seed": 1, "durationSeconds": 9, "populations": [
+                  {"name": "a", "count": 300, "spawn": {"shape": "towns", "count": 3, "sigma": 0, "zipfExponent": 1}},
+                  {"name": "b", "count": 300, "spawn": {"shape": "towns", "count": 3, "sigma": 0, "zipfExponent": 1}}]}
+                """));
+
+        assertThat(plan.getGroups().stream().map(PlannedGroup::spawn).distinct())
+                .hasSize(3);
+    }
+
+    @Test
+    void scalingKeepsDensityAndOneGroup() {
+        List<Population> populations = ScenarioScaler.scale(FIELD, 0.25).populations();
+
+        assertThat(populations).extracting(Population::count).containsExactly(2_500, 12_000, 3_000, 5);
+        assertThat(populations.get(0).spawn()).isEqualTo(new Area.Towns(15, 250, 0.9));
+        assertThat(populations.get(1).steps().get(1).command())
+                .isEqualTo(new Step.Teleport(new Area.Rectangle(27_150, 36_400, 150, 150)));
+        assertThat(populations.get(2).steps().get(1).command())
+                .isEqualTo(new Step.Teleport(new Area.Rectangle(27_150, 36_455, 100, 40)));
+        assertThat(populations.get(3).spawn()).isEqualTo(new Area.Rectangle(27_150, 36_478, 5, 3));
+    }
+
+    @Test
+    void scalingKeepsDistantVenuesApart() {
+        Scenario scaled = ScenarioScaler.scale(ScenarioReader.read(Path.of("../scenarios/flash-mob.json")), 0.25);
+
+        assertThat(scaled.populations().get(1).steps().get(2).command())
+                .isEqualTo(new Step.Teleport(new Area.Rectangle(55_000, 7_000, 75, 75)));
+    }
+
+    @Test
+    void rejectsScaleOutsideItsRange() {
+        for (double scale : new double[] {0, -1, Double.NaN, 1e9}) {
+            assertThatThrownBy(() -> ScenarioScaler.scale(FIELD, scale)).hasMessageContaining("--scale");
+        }
+    }
+}
