@@ -1,0 +1,134 @@
+import { MalformedMessageError } from "./bytes.js";
+import { decode, encode } from "./codec.js";
+import {
+  type ClientMessage,
+  clientMessageCodec,
+  type CloseReason,
+  type Endpoint,
+  findCloseReason,
+  type GatewayMessage,
+  gatewayMessageCodec,
+  PROTOCOL_VERSION,
+  VIEW_FRAME_TAG,
+} from "./messages.js";
+
+const ANSWER_TIMEOUT_MS = 5_000;
+const KEEPALIVE_INTERVAL_MS = 5_000;
+const MAX_BUFFERED_BYTES = 64 << 10;
+
+/** The part of the standard WebSocket that the client uses. The `ws` package implements it too. */
+export interface Socket {
+  binaryType: string;
+  readonly bufferedAmount: number;
+  send(message: Uint8Array<ArrayBuffer>): void;
+  close(): void;
+  addEventListener(type: "open" | "error", listener: () => void): void;
+  addEventListener(type: "message", listener: (event: { data: unknown }) => void): void;
+  addEventListener(type: "close", listener: (event: { code: number; reason: string }) => void): void;
+}
+
+export interface ConnectionOptions {
+  /** Supplies a signed login token for each new connection. Cache it until shortly before it expires. */
+  getToken(): string | Promise<string>;
+  /** Opens a WebSocket; by default the global one, which Node.js has from version 22. */
+  createSocket?(address: string): Socket;
+}
+
+export interface ConnectionListener {
+  onMessage(connection: Connection, message: GatewayMessage): void;
+  onViewFrame(connection: Connection, frame: Uint8Array): void;
+  /** Reports any close but one by {@link Connection.close}. */
+  onClosed(connection: Connection, reason: CloseReason | undefined, detail: string): void;
+}
+
+/** One authenticated WebSocket: connecting → idle ⇄ active, by way of releasing; any state → closed. */
+export class Connection {
+  state: "connecting" | "idle" | "active" | "releasing" | "closed" = "connecting";
+  endpoint: Endpoint | undefined;
+  /** When the latest `Welcome` or `Pong` arrived. */
+  lastAnswerMs = -Infinity;
+  private unansweredSinceMs: number | undefined;
+  private lastSendMs: number;
+  private socket: Socket | undefined;
+
+  constructor(
+    readonly address: string,
+    options: ConnectionOptions,
+    private readonly getTimeMs: () => number,
+    private readonly listener: ConnectionListener,
+  ) {
+    this.unansweredSinceMs = this.lastSendMs = getTimeMs();
+    // The listener hears of a failure only after the constructor has returned.
+    Promise.resolve()
+      .then(() => options.getToken())
+      .then((token) => this.open(options, token))
+      .catch((error: unknown) => this.fail(undefined, String(error)));
+  }
+
+  isCongested(): boolean {
+    return (this.socket?.bufferedAmount ?? 0) > MAX_BUFFERED_BYTES;
+  }
+
+  send(message: ClientMessage): void {
+    if (this.state === "closed") return;
+    this.socket?.send(encode(clientMessageCodec, message));
+    this.lastSendMs = this.getTimeMs();
+    if (message.type === "Ping" || message.type === "Release") this.unansweredSinceMs ??= this.lastSendMs;
+  }
+
+  /** Sends a due keepalive, and fails a connection that does not answer. Failover judges the active connection. */
+  poll(): void {
+    const nowMs = this.getTimeMs();
+    if (this.state !== "active" && nowMs - (this.unansweredSinceMs ?? nowMs) > ANSWER_TIMEOUT_MS) {
+      this.fail(undefined, `no answer within timeoutMs=${ANSWER_TIMEOUT_MS}`);
+    } else if (this.state !== "connecting" && nowMs - this.lastSendMs > KEEPALIVE_INTERVAL_MS) {
+      this.send({ type: "Ping" });
+    }
+  }
+
+  close(): void {
+    this.state = "closed";
+    this.socket?.close();
+  }
+
+  private open(options: ConnectionOptions, token: string): void {
+    if (this.state === "closed") return;
+    const socket: Socket = options.createSocket?.(this.address) ?? new WebSocket(this.address);
+    this.socket = socket;
+    socket.binaryType = "arraybuffer";
+    socket.addEventListener("open", () => this.send({ type: "Hello", version: PROTOCOL_VERSION, token }));
+    socket.addEventListener("message", ({ data }) => this.onData(data));
+    socket.addEventListener("error", () => this.fail(undefined, "WebSocket error"));
+    socket.addEventListener("close", ({ code, reason }) =>
+      this.fail(findCloseReason(code), reason || `closeCode=${code}`),
+    );
+  }
+
+  private onData(data: unknown): void {
+    if (this.state === "closed") return;
+    try {
+      if (typeof data === "string") throw new MalformedMessageError("received a text message, expected binary");
+      const bytes = new Uint8Array(data as ArrayBuffer);
+      if (bytes[0] === VIEW_FRAME_TAG) return this.listener.onViewFrame(this, bytes);
+      const message = decode(gatewayMessageCodec, bytes);
+      if (message.type === "Welcome" || message.type === "Pong") {
+        this.lastAnswerMs = this.getTimeMs();
+        this.unansweredSinceMs = undefined;
+      }
+      if (message.type === "Welcome" && this.state !== "active") {
+        this.endpoint = message.gateway;
+        this.state = "idle";
+      }
+      this.listener.onMessage(this, message);
+    } catch (error) {
+      if (!(error instanceof MalformedMessageError)) throw error;
+      this.fail("PROTOCOL_ERROR", error.message);
+    }
+  }
+
+  private fail(reason: CloseReason | undefined, detail: string): void {
+    if (this.state === "closed") return;
+    this.close();
+    this.listener.onClosed(this, reason, detail);
+  }
+}

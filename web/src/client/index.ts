@@ -1,0 +1,9 @@
+export { login, type ThrongClient } from "./client.js";
+export type { Socket } from "./connection.js";
+export type { Action, ActionStatus, AvatarState, EntityEvent, Input, Position, Roster, Trade } from "./game.js";
+export { MAX_STEP, TICK_MS, WORLD_HEIGHT, WORLD_SIZE } from "./limits.js";
+export type { ClientListener } from "./listener.js";
+export type { CloseReason } from "./messages.js";
+export { getShortestTurn, type Pose } from "./motion.js";
+export type { LoginOptions } from "./session.js";
+export type { CrowdSummary, EntityView, Tier } from "./view.js";

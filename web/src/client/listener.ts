@@ -1,0 +1,40 @@
+import type { ActionStatus, AvatarState } from "./game.js";
+import type { CloseReason } from "./messages.js";
+import type { ViewListener } from "./view.js";
+
+/** Receives a session's events. */
+export interface ClientListener extends ViewListener {
+  onLoginPending?(): void;
+  /** Reports the login. The first input has sequence number `state.lastInputSequence + 1`. */
+  onLoggedIn?(state: AvatarState): void;
+  /** Reports the own avatar's state after `onViewReset`. */
+  onStateReset?(state: AvatarState): void;
+  /** Reports an action's final status exactly once, also across a reset, and before it at most one `PENDING`. */
+  onActionResult?(sequence: number, status: ActionStatus): void;
+  onVoice?(speakerId: number, frame: Uint8Array): void;
+  /** Reports the gateway that serves the session from now on: after login, a migration, a failover or a reconnect. */
+  onGatewayChange?(nodeId: number): void;
+  /** Reports a failed connection or connection attempt, for diagnosis. The session goes on. */
+  onConnectionLost?(address: string, detail: string): void;
+  /** Reports the end of the session. No event follows. */
+  onClosed?(reason: CloseReason, detail: string): void;
+}
+
+type Callbacks = Required<ClientListener>;
+
+/** Calls every listener. A listener's exception is rethrown later, so that it cannot interrupt a view frame. */
+export class ListenerSet {
+  readonly listeners = new Set<ClientListener>();
+
+  emit<Name extends keyof Callbacks>(name: Name, ...parameters: Parameters<Callbacks[Name]>): void {
+    for (const listener of this.listeners) {
+      try {
+        (listener[name] as ((...values: unknown[]) => void) | undefined)?.apply(listener, parameters);
+      } catch (error) {
+        queueMicrotask(() => {
+          throw error;
+        });
+      }
+    }
+  }
+}

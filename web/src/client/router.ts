@@ -1,0 +1,150 @@
+import { Connection, type ConnectionListener, type ConnectionOptions } from "./connection.js";
+import { ConnectionPool } from "./connection-pool.js";
+import type { CloseReason, GatewayMessage } from "./messages.js";
+
+const STALL_TIMEOUT_MS = 100;
+const PING_INTERVAL_MS = 100;
+const PONG_TIMEOUT_MS = 50;
+const PROGRESS_TIMEOUT_MS = 600;
+/** A login is answered or reported as pending within this time, and decided within {@link LOGIN_TIMEOUT_MS}. */
+const LOGIN_STALL_TIMEOUT_MS = 1_000;
+const LOGIN_TIMEOUT_MS = 6_000;
+const REPEATED_FAILOVER_WINDOW_MS = 5_000;
+const MAX_TIMEOUT_FACTOR = 8;
+
+/** The session whose messages a {@link Router} carries. */
+export interface RoutedSession {
+  isLoggedIn(): boolean;
+  /** Returns the last time at which view frames were arriving and no acknowledgement was overdue. */
+  getProgressMs(): number;
+  /** Sends `Login` or `Resume` on the new active connection. `regionId` is from a `Redirect`, or 0. */
+  attach(connection: Connection, regionId: number): void;
+  onMessage(message: GatewayMessage): void;
+  onViewFrame(frame: Uint8Array): void;
+  onConnectionLost(address: string, detail: string): void;
+  end(reason: CloseReason, detail: string): void;
+}
+
+/** Chooses the connection that carries a session: the first one, a migration's target, or a standby on failover. */
+export class Router implements ConnectionListener {
+  active: Connection | undefined;
+  private readonly pool: ConnectionPool;
+  private migration: { target: Connection; regionId: number } | undefined;
+  private probe: { startMs: number; lastPingMs: number } | undefined;
+  private switchMs = 0;
+  private lastFailoverMs = -Infinity;
+  private timeoutFactor = 1;
+  private suspendedUntilMs = 0;
+
+  constructor(
+    seedAddresses: readonly string[],
+    options: ConnectionOptions,
+    private readonly getTimeMs: () => number,
+    private readonly session: RoutedSession,
+  ) {
+    this.pool = new ConnectionPool(seedAddresses, (address) => new Connection(address, options, getTimeMs, this));
+  }
+
+  /** Closes every connection, and opens none for `delayMs`. */
+  disconnect(delayMs: number): void {
+    this.pool.closeAll();
+    this.active = this.migration = this.probe = undefined;
+    this.suspendedUntilMs = this.getTimeMs() + delayMs;
+  }
+
+  poll(): void {
+    this.pool.listConnections().forEach((connection) => connection.poll());
+    const nowMs = this.getTimeMs();
+    if (nowMs < this.suspendedUntilMs) return;
+    const stalledMs = nowMs - Math.max(this.switchMs, this.session.getProgressMs());
+    if (!this.active || stalledMs >= (this.session.isLoggedIn() ? STALL_TIMEOUT_MS : LOGIN_STALL_TIMEOUT_MS)) {
+      this.probeConnections(nowMs, stalledMs);
+    } else {
+      this.probe = undefined;
+      // A switch resets stalledMs without any progress, and must not reset the backoff.
+      if (this.session.getProgressMs() > this.switchMs)
+        this.pool.maintainStandbys(this.active, this.migration?.target, nowMs);
+    }
+  }
+
+  onViewFrame(connection: Connection, frame: Uint8Array): void {
+    if (connection === this.active) this.session.onViewFrame(frame);
+  }
+
+  onMessage(connection: Connection, message: GatewayMessage): void {
+    if (message.type === "Welcome" || message.type === "Pong") {
+      if (!this.active && connection.state === "idle") this.failOver(connection);
+      else if (message.type === "Welcome" && connection === this.migration?.target)
+        connection.send({ type: "Prepare" });
+    } else if (message.type === "Ready") {
+      if (connection === this.migration?.target && connection.state === "idle")
+        this.switchTo(connection, this.migration.regionId);
+    } else if (connection !== this.active) {
+      if (message.type === "Voice") this.session.onMessage(message);
+    } else if (message.type === "NearbyNodes") {
+      this.pool.setNearbyNodes(message.gateways);
+    } else if (message.type === "Redirect") {
+      this.startMigration(message.gateway.address, message.regionId);
+    } else {
+      this.session.onMessage(message);
+    }
+  }
+
+  onClosed(connection: Connection, reason: CloseReason | undefined, detail: string): void {
+    const rejected = reason === "UNAUTHORIZED" || reason === "UNSUPPORTED_VERSION";
+    if (reason && (connection === this.active || (rejected && this.pool.listConnections().length === 0))) {
+      return this.session.end(reason, detail);
+    }
+    if (connection === this.migration?.target) this.migration = undefined;
+    if (connection === this.active) this.active = this.probe = undefined;
+    this.session.onConnectionLost(connection.address, detail);
+  }
+
+  private startMigration(address: string, regionId: number): void {
+    const target = this.pool.connect(address);
+    if (target === this.active) return;
+    this.migration = { target, regionId };
+    if (target.state === "idle") target.send({ type: "Prepare" });
+  }
+
+  /** Tells a failed gateway from a region in failover by which connections answer a `Ping`. */
+  private probeConnections(nowMs: number, stalledMs: number): void {
+    const probe = (this.probe ??= { startMs: nowMs, lastPingMs: -Infinity });
+    const standbys = this.pool.listIdleConnections();
+    if (nowMs - probe.lastPingMs >= PING_INTERVAL_MS) {
+      probe.lastPingMs = nowMs;
+      [this.active, ...standbys].forEach((connection) => connection?.send({ type: "Ping" }));
+    }
+    const pongTimeoutMs = PONG_TIMEOUT_MS * this.timeoutFactor;
+    const progressTimeoutMs = this.session.isLoggedIn() ? PROGRESS_TIMEOUT_MS * this.timeoutFactor : LOGIN_TIMEOUT_MS;
+    // A gateway that answered earlier in this probe owes its next answer one ping interval later.
+    const answerDueMs = Math.max(probe.startMs, (this.active?.lastAnswerMs ?? -Infinity) + PING_INTERVAL_MS);
+    if (this.active && nowMs - answerDueMs < pongTimeoutMs && stalledMs < progressTimeoutMs) return;
+
+    const standby = standbys
+      .filter(({ lastAnswerMs }) => lastAnswerMs >= probe.startMs)
+      .sort((left, right) => right.lastAnswerMs - left.lastAnswerMs)[0];
+    if (standby) this.failOver(standby);
+    else if (standbys.length === 0 || nowMs - probe.startMs >= pongTimeoutMs) this.pool.dial(nowMs);
+  }
+
+  private failOver(connection: Connection): void {
+    const nowMs = this.getTimeMs();
+    const repeated = nowMs - this.lastFailoverMs < REPEATED_FAILOVER_WINDOW_MS;
+    this.timeoutFactor = repeated ? Math.min(MAX_TIMEOUT_FACTOR, 2 * this.timeoutFactor) : 1;
+    if (this.session.isLoggedIn()) this.lastFailoverMs = nowMs;
+    this.switchTo(connection, 0);
+  }
+
+  private switchTo(connection: Connection, regionId: number): void {
+    if (this.active) {
+      this.active.send({ type: "Release" });
+      this.active.state = "releasing";
+    }
+    connection.state = "active";
+    this.active = connection;
+    this.migration = this.probe = undefined;
+    this.switchMs = this.getTimeMs();
+    this.session.attach(connection, regionId);
+  }
+}

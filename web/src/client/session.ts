@@ -1,0 +1,241 @@
+import { MalformedMessageError } from "./bytes.js";
+import { encode } from "./codec.js";
+import type { Connection, ConnectionOptions } from "./connection.js";
+import { type AvatarState, type EntityEvent, type Input, type Position, positionCodec } from "./game.js";
+import { TICK_MS } from "./limits.js";
+import type { ListenerSet } from "./listener.js";
+import type { CloseReason, GatewayMessage } from "./messages.js";
+import { type ActionResult, OwnAvatar } from "./own-avatar.js";
+import { type RoutedSession, Router } from "./router.js";
+import type { EntityView } from "./view.js";
+import { ViewDecoder } from "./view-decoder.js";
+
+const POLL_INTERVAL_MS = 10;
+const MAX_SPEAKER_COUNT = 256;
+
+export interface LoginOptions extends ConnectionOptions {
+  /** WebSocket URLs of some nodes; the client learns others from them. */
+  gatewayAddresses: readonly string[];
+  /** Where an offline avatar appears, in centimetres. */
+  spawn: Position;
+}
+
+/** The protocol state that outlives connections: login, resume, reset and fencing. */
+export class Session implements RoutedSession {
+  avatar: OwnAvatar | undefined;
+  view: ViewDecoder | undefined;
+  readonly pinnedIds = new Set<number>();
+  private readonly router: Router;
+  private readonly timer: ReturnType<typeof setInterval>;
+  private readonly sessionId = createSessionId();
+  private readonly spawn: Position;
+  private readonly latestVoices = new Map<number, { sessionEpoch: number; sequence: number }>();
+  private sessionEpoch = 0;
+  private voiceSequence = 0;
+  private resetRequired = false;
+  private open = true;
+  /** The events of the own avatar's update, until its acknowledgement completes that version. */
+  private ownEvents: readonly EntityEvent[] | undefined;
+  private lastPollMs = performance.now();
+  /**
+   * The clock of every connection timeout. It advances by at most one tick per poll, so that a long animation frame or
+   * a throttled tab is not mistaken for a failed gateway. Staleness uses real time.
+   */
+  private runningMs = 0;
+  private lastFrameMs = 0;
+  private lastAcknowledgementMs = 0;
+
+  constructor(
+    options: LoginOptions,
+    private readonly events: ListenerSet,
+  ) {
+    if (options.gatewayAddresses.length === 0) throw new RangeError("gatewayAddresses must not be empty");
+    if (!options.createSocket && typeof WebSocket === "undefined") {
+      throw new Error("this runtime has no global WebSocket: set createSocket, for example with the ws package");
+    }
+    encode(positionCodec, options.spawn);
+    this.spawn = { ...options.spawn };
+    this.router = new Router([...options.gatewayAddresses], options, () => this.runningMs, this);
+    this.timer = setInterval(() => this.poll(), POLL_INTERVAL_MS);
+    this.router.poll();
+  }
+
+  isOpen(): boolean {
+    return this.open;
+  }
+
+  isLoggedIn(): boolean {
+    return this.avatar !== undefined;
+  }
+
+  getProgressMs(): number {
+    return Math.min(this.lastFrameMs, this.avatar?.hasUnacknowledgedInputs() ? this.lastAcknowledgementMs : Infinity);
+  }
+
+  findOwnEntity(): EntityView | undefined {
+    return this.avatar && this.view?.findEntity(this.avatar.state.avatarId);
+  }
+
+  sendInput(input: Input): number {
+    if (!this.open || !this.avatar) throw new Error(`session is ${this.open ? "not logged in yet" : "closed"}`);
+    if (!this.avatar.hasUnacknowledgedInputs()) this.lastAcknowledgementMs = this.runningMs;
+    const firstSequence = this.avatar.addInput(input);
+    this.router.active?.send({ type: "Inputs", firstSequence, inputs: [input] });
+    return firstSequence;
+  }
+
+  sendVoice(frame: Uint8Array): void {
+    const { active } = this.router;
+    if (this.avatar && active && !active.isCongested())
+      active.send({ type: "Voice", sequence: ++this.voiceSequence, frame });
+  }
+
+  setPinned(avatarId: number, pinned: boolean): void {
+    if (pinned) this.pinnedIds.add(avatarId);
+    else this.pinnedIds.delete(avatarId);
+    if (this.avatar) this.router.active?.send({ type: "Pin", avatarId, pinned });
+  }
+
+  reconnect(delayMs: number): void {
+    if (this.open) this.router.disconnect(delayMs);
+  }
+
+  end(reason: CloseReason, detail: string): void {
+    if (!this.open) return;
+    this.open = false;
+    clearInterval(this.timer);
+    this.router.disconnect(Infinity);
+    this.events.emit("onClosed", reason, detail);
+    this.events.listeners.clear();
+  }
+
+  attach(connection: Connection, regionId: number): void {
+    const { avatar, view, sessionId, sessionEpoch } = this;
+    if (!avatar || !view) return connection.send({ type: "Login", sessionId, spawn: this.spawn, regionId });
+    connection.send({
+      type: "Resume",
+      sessionId,
+      sessionEpoch,
+      regionId: this.findOwnEntity()?.regionId ?? 0,
+      version: avatar.state.version,
+      acknowledgedSequence: avatar.state.lastInputSequence,
+      pinnedIds: [...this.pinnedIds],
+      cursor: this.resetRequired ? new Uint8Array() : view.exportCursor(),
+    });
+    avatar.createResendMessages().forEach((message) => connection.send(message));
+  }
+
+  onMessage(message: GatewayMessage): void {
+    if (message.type === "LoginPending") {
+      this.events.emit("onLoginPending");
+    } else if (message.type === "Attached") {
+      this.onAttached(message.sessionEpoch, message.state);
+    } else if (message.type === "Resumed") {
+      this.reportGateway();
+    } else if (message.type === "ResetRequired" && this.router.active) {
+      this.resetRequired = true;
+      this.attach(this.router.active, 0);
+    } else if (message.type === "Voice") {
+      this.onVoice(message);
+    }
+  }
+
+  onViewFrame(frame: Uint8Array): void {
+    if (!this.view) throw new MalformedMessageError("received a view frame before Attached");
+    this.lastFrameMs = this.runningMs;
+    this.view.decodeFrame(frame, performance.now());
+  }
+
+  onConnectionLost(address: string, detail: string): void {
+    this.events.emit("onConnectionLost", address, detail);
+  }
+
+  private poll(): void {
+    const nowMs = performance.now();
+    this.runningMs += Math.min(TICK_MS, nowMs - this.lastPollMs);
+    this.lastPollMs = nowMs;
+    this.view?.checkStaleness(nowMs);
+    this.router.poll();
+  }
+
+  private reportGateway(): void {
+    const endpoint = this.router.active?.endpoint;
+    if (endpoint) this.events.emit("onGatewayChange", endpoint.nodeId);
+  }
+
+  private onAttached(sessionEpoch: number, state: AvatarState): void {
+    this.resetRequired = false;
+    this.lastFrameMs = this.lastAcknowledgementMs = this.runningMs;
+    if (this.avatar && this.view) {
+      if (sessionEpoch > this.sessionEpoch) return this.endAsFenced(sessionEpoch);
+      const results = this.avatar.reset(state);
+      this.view.reset();
+      this.reportGateway();
+      this.events.emit("onStateReset", state);
+      this.reportResults(results);
+    } else {
+      this.sessionEpoch = sessionEpoch;
+      this.avatar = new OwnAvatar(state);
+      this.view = this.createView(this.avatar);
+      this.pinnedIds.forEach((avatarId) => this.setPinned(avatarId, true));
+      this.reportGateway();
+      this.events.emit("onLoggedIn", state);
+    }
+  }
+
+  private createView(avatar: OwnAvatar): ViewDecoder {
+    const { events } = this;
+    const { avatarId } = avatar.state;
+    return new ViewDecoder(avatarId, {
+      onEnter: (entity) => events.emit("onEnter", entity),
+      onUpdate: (entity, entityEvents) => {
+        if (entity.id === avatarId) this.ownEvents = entityEvents;
+        else events.emit("onUpdate", entity, entityEvents);
+      },
+      onAcknowledged: (entity, lastInputSequence) => this.onOwnVersion(avatar, entity, lastInputSequence),
+      onTierChange: (entity) => events.emit("onTierChange", entity),
+      onStaleChange: (entity) => events.emit("onStaleChange", entity),
+      onLeave: (entity) => events.emit("onLeave", entity),
+      onCrowdSummary: (summary) => events.emit("onCrowdSummary", summary),
+      onViewReset: () => events.emit("onViewReset"),
+      onFrameEnd: () => events.emit("onFrameEnd"),
+    });
+  }
+
+  private onOwnVersion(avatar: OwnAvatar, entity: EntityView, lastInputSequence: number): void {
+    const entityEvents = this.ownEvents;
+    this.ownEvents = undefined;
+    for (const event of entityEvents ?? []) {
+      if (event.type === "SessionStarted" && event.sessionEpoch > this.sessionEpoch)
+        this.endAsFenced(event.sessionEpoch);
+    }
+    if (!this.open) return;
+    if (lastInputSequence > avatar.state.lastInputSequence) this.lastAcknowledgementMs = this.runningMs;
+    const results = avatar.applyVersion(entity, lastInputSequence, entityEvents ?? []);
+    if (entityEvents) this.events.emit("onUpdate", entity, entityEvents);
+    this.events.emit("onAcknowledged", entity, lastInputSequence);
+    this.reportResults(results);
+  }
+
+  private endAsFenced(newEpoch: number): void {
+    this.end("FENCED", `a login with sessionEpoch=${newEpoch} replaced sessionEpoch=${this.sessionEpoch}`);
+  }
+
+  private reportResults(results: ActionResult[]): void {
+    results.forEach(({ sequence, status }) => this.events.emit("onActionResult", sequence, status));
+  }
+
+  private onVoice({ speakerId, sessionEpoch, sequence, frame }: GatewayMessage & { type: "Voice" }): void {
+    const latest = this.latestVoices.get(speakerId);
+    if (latest && (sessionEpoch - latest.sessionEpoch || sequence - latest.sequence) <= 0) return;
+    // Reinsertion keeps the map in order of last use.
+    this.latestVoices.delete(speakerId);
+    this.latestVoices.set(speakerId, { sessionEpoch, sequence });
+    if (this.latestVoices.size > MAX_SPEAKER_COUNT) this.latestVoices.delete(this.latestVoices.keys().next().value!);
+    this.events.emit("onVoice", speakerId, frame);
+  }
+}
+
+function createSessionId(): number {
+  return Number(crypto.getRandomValues(new BigUint64Array(1))[0]! % BigInt(Number.MAX_SAFE_INTEGER)) + 1;
+}

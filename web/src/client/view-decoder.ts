@@ -1,0 +1,268 @@
+import { ByteReader, MalformedMessageError } from "./bytes.js";
+import { boolean, encode, int, listOf, long, recordOf } from "./codec.js";
+import type { EntityEvent } from "./game.js";
+import { StalenessTimer } from "./staleness-timer.js";
+import type { EntityView, Tier, ViewListener } from "./view.js";
+import {
+  applySample,
+  applyVersion,
+  readCrowdSummary,
+  readSnapshot,
+  type Snapshot,
+  UNCHANGED,
+  VERSION_BATCH,
+} from "./view-entries.js";
+
+const FORMAT_VERSION = 1;
+const LIST_COUNT = 10;
+const Command = {
+  START: 1,
+  ENTER: 2,
+  LEAVE: 3,
+  PROMOTE: 4,
+  DEMOTE: 5,
+  MARK_STALE: 6,
+  MARK_FRESH: 7,
+  UPDATE: 8,
+  CROWD: 9,
+  END_RESUME: 10,
+};
+
+const cursorCodec = recordOf({
+  formatVersion: int,
+  entries: listOf(recordOf({ id: long, version: long, regionId: int, marked: boolean })),
+});
+
+type Entity = Snapshot & { id: number; tier: Tier; stale: boolean };
+
+interface Entry {
+  entity: Entity;
+  /** The gateway's copy while it is older than the application's `entity`. */
+  shadow: Snapshot | undefined;
+  /** The gateway's staleness mark. */
+  marked: boolean;
+}
+
+/** Applies a gateway's view frames to the client's copy of the world. One instance serves a session. */
+export class ViewDecoder {
+  private readonly entities = new Map<number, Entity>();
+  private readonly detachedEntities = new Set<Entity>();
+  private readonly firstTier: Entry[] = [];
+  private readonly lists = [this.firstTier, ...Array.from({ length: LIST_COUNT - 1 }, (): Entry[] => [])];
+  private readonly timer = new StalenessTimer();
+  private timerExpired = false;
+
+  constructor(
+    private readonly ownAvatarId: number,
+    private readonly listener: Required<ViewListener>,
+  ) {}
+
+  findEntity(entityId: number): EntityView | undefined {
+    return this.entities.get(entityId);
+  }
+
+  getEntities(): Iterable<EntityView> {
+    return this.entities.values();
+  }
+
+  /** Applies one WebSocket message, including its leading byte 0. Throws {@link MalformedMessageError}. */
+  decodeFrame(frame: Uint8Array, nowMs: number): void {
+    this.checkStaleness(nowMs);
+    const reader = new ByteReader(frame.subarray(1));
+    const ageMs = reader.readByte();
+    const sendTimeMs = reader.readVarint();
+    let started = false;
+    while (reader.getRemainingCount() > 0) {
+      const command = reader.readByte();
+      started ||= command === Command.START;
+      this.applyCommand(command, reader, nowMs);
+    }
+    this.timer.onFrame(sendTimeMs, ageMs, started, nowMs);
+    this.checkStaleness(nowMs);
+    this.listener.onFrameEnd();
+  }
+
+  /** Marks the first tier stale if no current frame arrived recently. Call it at least every 50 ms. */
+  checkStaleness(nowMs: number): void {
+    if (this.timerExpired === this.timer.isExpired(nowMs)) return;
+    this.timerExpired = !this.timerExpired;
+    this.firstTier.forEach((entry) => this.updateStale(entry));
+  }
+
+  /** Returns the resume cursor, empty before the first frame. Decode only the resumed view's frames afterwards. */
+  exportCursor(): Uint8Array {
+    const entries = this.firstTier.map(({ entity, marked }) => ({ ...entity, marked }));
+    return entries.length === 0 ? new Uint8Array() : encode(cursorCodec, { formatVersion: FORMAT_VERSION, entries });
+  }
+
+  /** Drops every entity and calls `onViewReset`. */
+  reset(): void {
+    this.entities.clear();
+    this.detachedEntities.clear();
+    this.lists.forEach((list) => (list.length = 0));
+    this.listener.onViewReset();
+  }
+
+  private applyCommand(command: number, reader: ByteReader, nowMs: number): void {
+    switch (command) {
+      case Command.START:
+        return this.start(reader.readByte(), boolean.read(reader));
+      case Command.ENTER:
+        return this.enter(this.readList(reader), reader, nowMs);
+      case Command.LEAVE:
+        return this.leave(this.removeEntry(this.readList(reader), reader).entity);
+      case Command.PROMOTE:
+        return this.attach(
+          this.removeEntry(this.readList(reader, 1), reader).entity,
+          this.firstTier,
+          readSnapshot(reader),
+        );
+      case Command.DEMOTE:
+        return this.demote(this.readList(reader, 1), this.removeEntry(this.firstTier, reader));
+      case Command.MARK_STALE:
+      case Command.MARK_FRESH: {
+        const entry = this.firstTier[reader.readVarint(this.firstTier.length - 1)]!;
+        entry.marked = command === Command.MARK_STALE;
+        return this.updateStale(entry);
+      }
+      case Command.UPDATE: {
+        const list = this.readList(reader);
+        return list === this.firstTier ? this.updateFirstTier(reader) : this.updateSecondTier(list, reader);
+      }
+      case Command.CROWD:
+        return this.listener.onCrowdSummary(readCrowdSummary(reader));
+      case Command.END_RESUME:
+        return this.detachedEntities.forEach((entity) => this.leave(entity));
+      default:
+        throw new MalformedMessageError(`unknown view command=${command}`);
+    }
+  }
+
+  private readList(reader: ByteReader, minIndex = 0): Entry[] {
+    const index = reader.readByte();
+    const list = index >= minIndex && this.lists[index];
+    if (!list) throw new MalformedMessageError(`list=${index} must be in ${minIndex}..${LIST_COUNT - 1}`);
+    return list;
+  }
+
+  private removeEntry(list: Entry[], reader: ByteReader): Entry {
+    const index = reader.readVarint(list.length - 1);
+    const entry = list[index]!;
+    if (entry.entity.id === this.ownAvatarId)
+      throw new MalformedMessageError("the own avatar cannot leave the first tier");
+    list[index] = list.at(-1)!;
+    list.pop();
+    return entry;
+  }
+
+  private start(formatVersion: number, resumed: boolean): void {
+    if (formatVersion !== FORMAT_VERSION)
+      throw new MalformedMessageError(`formatVersion=${formatVersion}, expected ${FORMAT_VERSION}`);
+    if (!resumed && this.entities.size > 0) this.reset();
+    this.firstTier.forEach((entry) => (entry.shadow = undefined));
+    for (const list of this.lists.slice(1)) {
+      list.splice(0).forEach(({ entity }) => this.detachedEntities.add(entity));
+    }
+  }
+
+  private enter(list: Entry[], reader: ByteReader, nowMs: number): void {
+    const id = reader.readVarint();
+    const snapshot = readSnapshot(reader);
+    const own = id === this.ownAvatarId;
+    if (own !== (list === this.firstTier && list.length === 0)) {
+      throw new MalformedMessageError(
+        `id=${id} breaks the rule that list 0 starts with ownAvatarId=${this.ownAvatarId}`,
+      );
+    }
+    const known = this.entities.get(id);
+    if (known) {
+      if (!this.detachedEntities.delete(known)) throw new MalformedMessageError(`id=${id} is already in a list`);
+      return this.attach(known, list, snapshot);
+    }
+    if (own) {
+      this.timer.restart(nowMs);
+      this.timerExpired = false;
+    }
+    const tier = list === this.firstTier ? "FIRST" : "SECOND";
+    const entry: Entry = { entity: { id, ...snapshot, tier, stale: false }, shadow: undefined, marked: false };
+    list.push(entry);
+    this.entities.set(id, entry.entity);
+    this.listener.onEnter(entry.entity);
+    if (own) this.listener.onAcknowledged(entry.entity, reader.readVarint());
+    this.updateStale(entry);
+  }
+
+  /** Appends a visible second-tier entity to a list. */
+  private attach(entity: Entity, list: Entry[], snapshot: Snapshot): void {
+    const entry: Entry = { entity, shadow: snapshot, marked: false };
+    list.push(entry);
+    const newer = resolveShadow(entry);
+    if (list === this.firstTier) this.changeTier(entry, "FIRST");
+    else if (newer) this.listener.onUpdate(entity, []);
+  }
+
+  private demote(list: Entry[], entry: Entry): void {
+    list.push(entry);
+    entry.marked = false;
+    this.changeTier(entry, "SECOND");
+  }
+
+  private changeTier(entry: Entry, tier: Tier): void {
+    entry.entity.tier = tier;
+    this.listener.onTierChange(entry.entity);
+    this.updateStale(entry);
+  }
+
+  private leave(entity: Entity): void {
+    this.entities.delete(entity.id);
+    this.detachedEntities.delete(entity);
+    this.listener.onLeave(entity);
+  }
+
+  private updateStale({ entity, marked }: Entry): void {
+    if (entity.stale === (entity.tier === "FIRST" && (marked || this.timerExpired))) return;
+    entity.stale = !entity.stale;
+    this.listener.onStaleChange(entity);
+  }
+
+  private updateFirstTier(reader: ByteReader): void {
+    for (const entry of this.firstTier) {
+      const header = reader.readByte();
+      if (header === VERSION_BATCH) {
+        for (let count = reader.readLength(); count > 0; count--) this.readVersion(entry, reader, reader.readByte());
+      } else if (header !== UNCHANGED) {
+        this.readVersion(entry, reader, header);
+      }
+    }
+  }
+
+  private readVersion(entry: Entry, reader: ByteReader, header: number): void {
+    const events = applyVersion(reader, header, entry.shadow ?? entry.entity);
+    const lastInputSequence = entry === this.firstTier[0] ? reader.readVarint() : undefined;
+    this.reportUpdate(entry, events);
+    if (lastInputSequence !== undefined) this.listener.onAcknowledged(entry.entity, lastInputSequence);
+  }
+
+  private updateSecondTier(list: Entry[], reader: ByteReader): void {
+    for (const entry of list) {
+      const header = reader.readByte();
+      if (header === UNCHANGED) continue;
+      applySample(reader, header, entry.shadow ?? entry.entity);
+      this.reportUpdate(entry, []);
+    }
+  }
+
+  private reportUpdate(entry: Entry, events: readonly EntityEvent[]): void {
+    if (!entry.shadow || resolveShadow(entry)) this.listener.onUpdate(entry.entity, events);
+  }
+}
+
+/** Replaces the entity's fields once its shadow has caught up, and returns whether they are newer. */
+function resolveShadow(entry: Entry): boolean {
+  const { entity, shadow } = entry;
+  if (!shadow || shadow.version < entity.version) return false;
+  const newer = shadow.version > entity.version;
+  Object.assign(entity, shadow);
+  entry.shadow = undefined;
+  return newer;
+}

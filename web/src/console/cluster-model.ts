@@ -1,0 +1,145 @@
+import type { ClusterReport, NodeDescriptor, NodeStatus, Rectangle, WorldStatus } from "../common/cluster-api.js";
+import { listShards, type Shard } from "../common/regions.js";
+
+export const MAX_SAMPLE_COUNT = 300;
+export const MAX_EVENT_COUNT = 2_000;
+const COMMIT_QUORUM = 3;
+const TICK_MS = 50;
+const BUSY_LOAD_FRACTION = 0.85;
+
+export type Severity = "healthy" | "warning" | "critical";
+
+export interface NodeRow {
+  node: NodeDescriptor;
+  state: string;
+  severity: Severity;
+  load: number;
+  sessionCount: number;
+  tickMs: number;
+  skewMs: number;
+  shards: Shard[];
+}
+
+export interface Sample {
+  avatarCount: number;
+  regionCount: number;
+  upNodeCount: number;
+  tickMs: number;
+  handoffsPerSecond: number;
+  refusalsPerSecond: number;
+}
+
+export interface TimelineEvent {
+  timeMs: number;
+  kind: "split" | "merge" | "refusal";
+  summary: string;
+  reason: string;
+  bounds?: Rectangle;
+}
+
+export function getReplicaSeverity(shard: Shard): Severity {
+  if (shard.healthyNodeIds.length < COMMIT_QUORUM) return "critical";
+  return shard.healthyNodeIds.length < shard.memberNodeIds.length ? "warning" : "healthy";
+}
+
+/** The latest cluster report, with the time series and events of the reports before it. */
+export class ClusterModel {
+  shards: Shard[] = [];
+  nodes: NodeRow[] = [];
+  readonly samples: Sample[] = [];
+  /** Newest first. */
+  events: TimelineEvent[] = [];
+  /** The latest status of each node, kept while it is unreachable so that its return repeats no event. */
+  private readonly statuses = new Map<number, WorldStatus>();
+  private previousTimeMs = 0;
+
+  update(report: ClusterReport): void {
+    const timeMs = report.generatedAtMs;
+    if (timeMs === this.previousTimeMs) return;
+    const worlds = report.nodes.map(({ world }) => world);
+    this.shards = listShards(report);
+    this.nodes = [
+      ...report.nodes.map((status) => this.createRow(status)),
+      ...report.unreachableNodes.map(createUnreachableRow),
+    ].sort((left, right) => left.node.nodeId - right.node.nodeId);
+
+    const elapsedSeconds = Math.max(1, timeMs - this.previousTimeMs) / 1000;
+    this.samples.push({
+      avatarCount: this.shards.reduce((sum, shard) => sum + (shard.home ? 0 : shard.avatarCount), 0),
+      regionCount: this.shards.filter((shard) => shard.area.length > 0).length,
+      upNodeCount: report.nodes.length,
+      tickMs: Math.max(0, ...this.nodes.map((row) => row.tickMs)),
+      handoffsPerSecond: this.sumIncrease(worlds, "handoffs") / elapsedSeconds,
+      refusalsPerSecond: this.sumIncrease(worlds, "refusals") / elapsedSeconds,
+    });
+    if (this.samples.length > MAX_SAMPLE_COUNT) this.samples.shift();
+
+    this.events = [...worlds.flatMap((status) => this.listNewEvents(status, timeMs)), ...this.events]
+      .sort((left, right) => right.timeMs - left.timeMs)
+      .slice(0, MAX_EVENT_COUNT);
+    worlds.forEach((status) => this.statuses.set(status.node.nodeId, status));
+    this.previousTimeMs = timeMs;
+  }
+
+  /** Sums a counter over the latest status of every node. A node's counters restart with its process. */
+  sumCounter(name: string): number {
+    return [...this.statuses.values()].reduce((sum, status) => sum + (status.counters[name] ?? 0), 0);
+  }
+
+  private findPreviousStatus({ node }: WorldStatus): WorldStatus | undefined {
+    const previous = this.statuses.get(node.nodeId);
+    return previous?.node.bootNonce === node.bootNonce ? previous : undefined;
+  }
+
+  private sumIncrease(worlds: WorldStatus[], name: string): number {
+    return worlds.reduce((sum, status) => {
+      const previous = this.findPreviousStatus(status) ?? status;
+      return sum + Math.max(0, (status.counters[name] ?? 0) - (previous.counters[name] ?? 0));
+    }, 0);
+  }
+
+  private listNewEvents(status: WorldStatus, timeMs: number): TimelineEvent[] {
+    const previous = this.findPreviousStatus(status);
+    const changes = filterUnseen(status.recentChanges, previous?.recentChanges).map(
+      ({ ageMs, merge, parentId, childId, bounds, reason }): TimelineEvent => ({
+        timeMs: timeMs - ageMs,
+        kind: merge ? "merge" : "split",
+        summary: merge ? `region ${childId} → ${parentId}` : `region ${parentId} → ${childId}`,
+        reason,
+        bounds,
+      }),
+    );
+    const refusals = filterUnseen(status.recentRefusals, previous?.recentRefusals).map((refusal): TimelineEvent => ({
+      timeMs: timeMs - refusal.ageMs,
+      kind: "refusal",
+      summary: `${refusal.seatCount} seats on node ${status.node.nodeId}`,
+      reason: `clusterLoad=${refusal.clusterLoad} clusterCapacity=${refusal.clusterCapacity}`,
+    }));
+    return [...changes, ...refusals];
+  }
+
+  private createRow({ world: status, sessionCount }: NodeStatus): NodeRow {
+    const { node, load } = status;
+    const shards = this.shards.filter((shard) => shard.leaderNodeId === node.nodeId);
+    const tickMs = status.maxTickMicros / 1000;
+    const problems: [boolean, string, Severity][] = [
+      [(status.counters.stateDivergences ?? 0) > 0, "diverged", "critical"],
+      [shards.some((shard) => getReplicaSeverity(shard) === "critical"), "no quorum", "critical"],
+      [tickMs > TICK_MS, "overrun", "critical"],
+      [status.draining, "draining", "warning"],
+      [!status.ready, "not ready", "warning"],
+      [load > node.capacity * BUSY_LOAD_FRACTION, "full", "warning"],
+    ];
+    const [, state, severity] = problems.find(([present]) => present) ?? [true, "up", "healthy"];
+    return { node, state, severity, load, sessionCount, tickMs, skewMs: status.maxNeighbourSkewMicros / 1000, shards };
+  }
+}
+
+function createUnreachableRow(node: NodeDescriptor): NodeRow {
+  return { node, state: "down", severity: "critical", load: 0, sessionCount: 0, tickMs: 0, skewMs: 0, shards: [] };
+}
+
+function filterUnseen<T extends { index: number }>(items: T[], seenItems: T[] = []): T[] {
+  const lastSeenIndex = Math.max(-1, ...seenItems.map((item) => item.index));
+  return items.filter((item) => item.index > lastSeenIndex);
+}

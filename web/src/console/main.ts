@@ -1,0 +1,82 @@
+import "./console.css";
+import { AdminApi, loadAdminToken, storeAdminToken, UnauthorizedError } from "../common/cluster-api.js";
+import { createElement, formatCount, getElement, getErrorMessage, updateChildren } from "../common/dom.js";
+import { type Shard, union } from "../common/regions.js";
+import { ClusterModel } from "./cluster-model.js";
+import { WORLD_BOUNDS } from "./map-viewport.js";
+import { renderMetricTiles } from "./metric-tiles.js";
+import { createReplicaDots, NodePanel } from "./node-panel.js";
+import { RegionMap } from "./region-map.js";
+import { TimelinePanel } from "./timeline-panel.js";
+
+const POLL_INTERVAL_MS = 1_000;
+
+const model = new ClusterModel();
+const followButton = getElement("follow");
+const map = new RegionMap(getElement("map"), {
+  onSelect: selectShard,
+  onFollowChange: (following) => (followButton.ariaPressed = String(following)),
+});
+const timeline = new TimelinePanel((bounds) => map.showBounds(bounds));
+const nodePanel = new NodePanel(({ shards }) => {
+  const busiest = shards.filter((shard) => shard.area.length > 0).sort((a, b) => b.avatarCount - a.avatarCount)[0];
+  selectShard((busiest ?? shards[0])?.shardId);
+  if (busiest) map.showBounds((busiest.occupied.length > 0 ? busiest.occupied : busiest.area).reduce(union));
+});
+let selectedShardId: number | undefined;
+
+function selectShard(shardId: number | undefined): void {
+  selectedShardId = shardId;
+  map.update(model.shards, shardId);
+  const shard = model.shards.find((candidate) => candidate.shardId === shardId);
+  getElement("details").hidden = !shard;
+  if (shard) updateChildren(getElement("details"), createDetails(shard));
+}
+
+function createDetails(shard: Shard): HTMLElement[] {
+  const childIds = model.shards.filter((child) => child.parentId === shard.shardId).map((child) => child.shardId);
+  const fields: [string, string | HTMLElement][] = [
+    [shard.home ? "Home shard" : shard.area.length > 0 ? "Region" : "Spare region", String(shard.shardId)],
+    ["Leader", `node ${shard.leaderNodeId}`],
+    ["Parent", String(shard.parentId || "none")],
+    ["Children", childIds.join(", ") || "none"],
+    ["Avatars", `${formatCount(shard.avatarCount)} (${shard.density.toPrecision(2)} per m²)`],
+    ["Objects", formatCount(shard.objectCount)],
+    ["Replicas", createElement("span", "", createReplicaDots(shard), ` ${shard.memberNodeIds.join(", ")}`)],
+  ];
+  return fields.flatMap(([name, value]) => [createElement("dt", "muted", name), createElement("dd", "", value)]);
+}
+
+function showConnection(className: string, text: string): void {
+  Object.assign(getElement("connection"), { className, textContent: text });
+}
+
+async function pollCluster(): Promise<void> {
+  const adminToken = loadAdminToken();
+  try {
+    model.update(await new AdminApi(location.href, adminToken).fetchCluster());
+    showConnection("healthy", "● live");
+    renderMetricTiles(getElement("tiles"), model);
+    nodePanel.update(model.nodes);
+    timeline.update(model.events);
+    selectShard(selectedShardId);
+  } catch (error) {
+    if (error instanceof UnauthorizedError) {
+      getElement("login").hidden = false;
+      getElement("login-error").textContent = adminToken && error.message;
+      return;
+    }
+    showConnection("critical", `○ data is out of date: ${getErrorMessage(error)}`);
+  }
+  setTimeout(pollCluster, POLL_INTERVAL_MS);
+}
+
+followButton.addEventListener("click", () => map.setFollowing(followButton.ariaPressed !== "true"));
+getElement("show-world").addEventListener("click", () => map.showBounds(WORLD_BOUNDS));
+getElement("login").addEventListener("submit", (event) => {
+  event.preventDefault();
+  storeAdminToken(getElement<HTMLInputElement>("admin-token").value.trim());
+  getElement("login").hidden = true;
+  void pollCluster();
+});
+void pollCluster();

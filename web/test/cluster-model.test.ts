@@ -1,0 +1,89 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { findCrowdBounds, listShards } from "../src/common/regions.js";
+import { ClusterModel, MAX_EVENT_COUNT, MAX_SAMPLE_COUNT } from "../src/console/cluster-model.js";
+import { MapViewport, WORLD_BOUNDS } from "../src/console/map-viewport.js";
+import { createRegionStatus, createReport, createWorldStatus } from "./support/sample-report.js";
+
+const createSplit = (index: number) => ({
+  index,
+  ageMs: 100,
+  merge: false,
+  parentId: 65,
+  childId: 129,
+  bounds: WORLD_BOUNDS,
+  reason: `split ${index}`,
+});
+const createSquare = (minX: number, side: number) => ({ minX, minY: 0, maxX: minX + side, maxY: side });
+const restartedNode = { ...createWorldStatus(1).node, bootNonce: 2 };
+
+test("a rate ignores a cached report, a new node and a restarted node's counters", () => {
+  const model = new ClusterModel();
+  model.update(createReport(1_000, createWorldStatus(1, { counters: { handoffs: 500 } })));
+  const report = createReport(
+    3_000,
+    createWorldStatus(1, { counters: { handoffs: 700 } }),
+    createWorldStatus(2, { counters: { handoffs: 9_000 } }),
+  );
+  model.update(report);
+  model.update(report);
+  model.update(createReport(4_000, createWorldStatus(1, { node: restartedNode, counters: { handoffs: 800 } })));
+  assert.deepEqual(
+    model.samples.map((sample) => sample.handoffsPerSecond),
+    [0, 100, 0],
+  );
+});
+
+test("the timeline lists an event once across an outage, and a restarted node's events too", () => {
+  const model = new ClusterModel();
+  model.update(createReport(1_000, createWorldStatus(1, { recentChanges: [createSplit(0)] })));
+  model.update(createReport(2_000));
+  model.update(createReport(3_000, createWorldStatus(1, { recentChanges: [createSplit(0), createSplit(1)] })));
+  model.update(createReport(4_000, createWorldStatus(1, { node: restartedNode, recentChanges: [createSplit(0)] })));
+  assert.deepEqual(
+    model.events.map(({ timeMs, reason }) => `${timeMs} ${reason}`),
+    ["3900 split 0", "2900 split 1", "900 split 0"],
+  );
+});
+
+test("samples and events are bounded", () => {
+  const model = new ClusterModel();
+  for (let second = 1; second <= 400; second++) {
+    const recentChanges = Array.from({ length: 10 }, (_, index) => createSplit(10 * second + index));
+    model.update(createReport(1_000 * second, createWorldStatus(1, { recentChanges })));
+  }
+  assert.deepEqual([model.samples.length, model.events.length], [MAX_SAMPLE_COUNT, MAX_EVENT_COUNT]);
+});
+
+test("a shard that a deposed leader still reports is counted once, at its new leader", () => {
+  const deposed = createRegionStatus(1, WORLD_BOUNDS, WORLD_BOUNDS, 90, 1);
+  const leader = createRegionStatus(2, WORLD_BOUNDS, WORLD_BOUNDS, 100, 4);
+  leader.shards[0]!.shardId = deposed.shards[0]!.shardId;
+  const shards = listShards(createReport(0, leader, deposed));
+  assert.deepEqual(
+    shards.map((shard) => [shard.leaderNodeId, shard.avatarCount]),
+    [[2, 100]],
+  );
+});
+
+test("the crowd spans adjoining dense regions, but no sparse or distant one", () => {
+  const report = createReport(
+    0,
+    createRegionStatus(1, WORLD_BOUNDS, createSquare(100_000, 4_000), 1_000),
+    createRegionStatus(2, WORLD_BOUNDS, createSquare(104_000, 4_000), 900),
+    createRegionStatus(3, WORLD_BOUNDS, createSquare(0, 1_000_000), 2_000),
+    createRegionStatus(4, WORLD_BOUNDS, createSquare(500_000, 10), 1),
+  );
+  assert.deepEqual(findCrowdBounds(listShards(report)), { minX: 100_000, minY: 0, maxX: 108_000, maxY: 4_000 });
+  assert.equal(findCrowdBounds([]), undefined);
+});
+
+test("zooming keeps the point under the pointer fixed", () => {
+  const viewport = Object.assign(new MapViewport(), { width: 800, height: 600 });
+  viewport.fitBounds(WORLD_BOUNDS);
+  const expected = viewport.toWorld(200, 100);
+  viewport.zoomAt(200, 100, 50);
+  const actual = viewport.toWorld(200, 100);
+  assert.ok(Math.hypot(actual.x - expected.x, actual.y - expected.y) < 0.01);
+  assert.equal(viewport.toPixels(createSquare(0, 1_000)), undefined);
+});

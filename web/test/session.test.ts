@@ -1,0 +1,204 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Input } from "../src/client/index.js";
+import { ENDPOINTS, FakeGateways, INITIAL_STATE } from "./support/fake-gateways.js";
+
+const STEP: Input = { dx: 5, dy: 0, dz: 0, heading: 0 };
+const EMOTE: Input = { ...STEP, action: { type: "Emote", emoteId: 1 } };
+
+test("login passes over a silent address, and repeats its sessionId after a lost connection", async (context) => {
+  const gateways = new FakeGateways(context, 2);
+  gateways.onConnect = (socket) => (socket.responsive = gateways.sockets.length > 1);
+  await gateways.advance(200);
+  gateways.sockets[1]!.close(4008);
+  await gateways.advance(400);
+  const logins = gateways.sockets.flatMap((socket) => socket.listReceived("Login"));
+  assert.equal(logins.length, 2);
+  assert.deepEqual(logins[1], logins[0]);
+});
+
+test("a rejected token ends the login", async (context) => {
+  const gateways = new FakeGateways(context);
+  gateways.onConnect = (socket) => (socket.responsive = false);
+  await gateways.advance(20);
+  gateways.sockets[0]!.close(4004);
+  await gateways.advance(2_000);
+  assert.deepEqual([gateways.events, gateways.sockets.length], [["closed UNAUTHORIZED"], 1]);
+});
+
+test("two standbys lie in distinct failure domains, and a closed one is replaced", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  gateways.sockets[1]!.close(4007);
+  await gateways.advance(12_000, active);
+  const domains = gateways.sockets.filter((socket) => !socket.closed).map((socket) => socket.endpoint.failureDomain);
+  assert.deepEqual(domains.sort(), ["rack-1", "rack-2", "rack-3"]);
+  assert.deepEqual([gateways.sockets.length, active.listReceived("Ping").length, gateways.events], [4, 2, []]);
+});
+
+test("a silent gateway is replaced by a standby that answers, which gets the cursor, pins and unacknowledged inputs", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  gateways.client.setPinned(9, true);
+  for (let count = 0; count < 131; count++) gateways.client.sendInput(STEP);
+  active.deliverOwnVersion(5, 11);
+  active.responsive = gateways.sockets[1]!.responsive = false;
+  await gateways.advance(180);
+  const standby = gateways.sockets[2]!;
+  assert.deepEqual(gateways.listResumedSockets(), [standby]);
+  assert.deepEqual(standby.listReceived("Resume"), [
+    {
+      type: "Resume",
+      sessionId: active.listReceived("Login")[0]!.sessionId,
+      sessionEpoch: 1,
+      regionId: 65,
+      version: 3,
+      acknowledgedSequence: 11,
+      pinnedIds: [9],
+      cursor: Uint8Array.of(2, 1, 14, 6, 0x82, 1, 0),
+    },
+  ]);
+  assert.deepEqual(
+    standby.listReceived("Inputs").map(({ firstSequence, inputs }) => [firstSequence, inputs.length]),
+    [
+      [12, 128],
+      [140, 2],
+    ],
+  );
+  active.deliverOwnVersion(5, 12);
+  assert.equal(gateways.client.getState()!.version, 3);
+  assert.equal(gateways.client.getPredictedPose()!.x, 100 + 131 * 5);
+});
+
+test("a gateway that answers is kept while its region fails over, but not beyond 600 ms", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  gateways.client.sendInput(STEP);
+  await gateways.advance(550, active);
+  assert.equal(gateways.listResumedSockets().length, 0);
+  await gateways.advance(100, active);
+  assert.equal(gateways.listResumedSockets().length, 1);
+});
+
+test("a blocked main thread marks the view stale but causes no failover", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  gateways.block(3_000);
+  await gateways.advance(20);
+  assert.equal(gateways.client.findEntity(7)!.stale, true);
+  active.deliverFrame();
+  assert.equal(gateways.client.findEntity(7)!.stale, false);
+  assert.equal(gateways.listResumedSockets().length, 0);
+});
+
+test("a migration switches only on Ready, and drops replayed voice frames", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  active.deliver({ type: "Redirect", gateway: ENDPOINTS[1]!, regionId: 129 });
+  await gateways.advance(1_500, active);
+  const target = gateways.sockets.at(-1)!;
+  gateways.client.sendInput(STEP);
+  assert.deepEqual(
+    target.received.map(({ type }) => type),
+    ["Hello", "Prepare"],
+  );
+  target.deliver({ type: "Ready" });
+  assert.deepEqual(
+    active.received.slice(-2).map(({ type }) => type),
+    ["Inputs", "Release"],
+  );
+  assert.deepEqual(
+    target.received.slice(2).map(({ type }) => type),
+    ["Resume", "Inputs"],
+  );
+  const createVoice = (sessionEpoch: number, sequence: number) =>
+    ({ type: "Voice", speakerId: 8, sessionEpoch, sequence, frame: Uint8Array.of(sessionEpoch, sequence) }) as const;
+  active.deliver(createVoice(1, 5));
+  [createVoice(1, 4), createVoice(1, 5), createVoice(1, 6), createVoice(2, 1), createVoice(1, 7)].forEach((voice) =>
+    target.deliver(voice),
+  );
+  assert.deepEqual(gateways.events, ["voice 8 1,5", "voice 8 1,6", "voice 8 2,1"]);
+});
+
+test("a reset keeps the cursor empty across a reconnect, and reports each result once", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  [EMOTE, EMOTE, EMOTE].forEach((input) => gateways.client.sendInput(input));
+  const pending = { type: "ActionResult", sequence: 12, status: "PENDING" } as const;
+  active.deliverOwnVersion(10, 12, { type: "ActionResult", sequence: 11, status: "OK" }, pending, pending);
+  active.deliver({ type: "ResetRequired" });
+  gateways.client.reconnect(300);
+  await gateways.advance(340);
+  const next = gateways.sockets.at(-1)!;
+  assert.deepEqual(
+    [active, next].map((socket) => socket.listReceived("Resume")[0]!.cursor.length),
+    [0, 0],
+  );
+  const recentResults = [{ sequence: 11, status: "OK" } as const, { sequence: 12, status: "REFUSED" } as const];
+  next.deliverAttached({ ...INITIAL_STATE, version: 90, lastInputSequence: 12, recentResults });
+  next.deliverOwnVersion(5, 13, { type: "ActionResult", sequence: 13, status: "OK" });
+  assert.deepEqual(gateways.events, [
+    "result 11 OK",
+    "result 12 PENDING",
+    "reset",
+    "result 12 REFUSED",
+    "result 13 OK",
+  ]);
+});
+
+test("another session's version fences this one before its results are used", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  gateways.client.sendInput(EMOTE);
+  active.deliverOwnVersion(
+    5,
+    11,
+    { type: "ActionResult", sequence: 11, status: "OK" },
+    { type: "SessionStarted", sessionEpoch: 2 },
+  );
+  assert.deepEqual([gateways.events, gateways.client.getState()], [["closed FENCED"], INITIAL_STATE]);
+  assert.ok(gateways.sockets.every((socket) => socket.closed));
+  assert.throws(() => gateways.client.sendInput(STEP), /session is closed/);
+});
+
+test("events update the inventory, trades and roster", async (context) => {
+  const [{ client }, active] = await FakeGateways.createLoggedIn(context);
+  const trades = [8, 9].map((offererId) => ({
+    offererId,
+    offerSequence: 1,
+    receiverId: 7,
+    itemId: offererId * 16,
+    requestedItemId: 0,
+  }));
+  const roster = { groupId: 2 ** 53 - 1, version: 1, memberIds: [7, 8] };
+  active.deliverOwnVersion(0, 10, ...trades.map((trade) => ({ type: "TradeOpened", trade }) as const), {
+    type: "GroupChanged",
+    roster,
+  });
+  active.deliverOwnVersion(
+    0,
+    10,
+    { type: "TradeClosed", offererId: 8, offerSequence: 1, status: "OK" },
+    { type: "ItemRemoved", itemId: 112 },
+    { type: "ItemAdded", itemId: 128 },
+  );
+  assert.deepEqual(client.getState(), {
+    ...INITIAL_STATE,
+    version: 4,
+    roster,
+    itemIds: [128],
+    openTrades: [trades[1]],
+  });
+});
+
+test("a rejected input names its field and consumes no sequence number", async (context) => {
+  const [{ client }] = await FakeGateways.createLoggedIn(context);
+  assert.throws(() => client.sendInput({ ...STEP, dx: 0.5 }), /dx=0.5 must be an integer/);
+  assert.throws(() => client.sendInput({ ...STEP, dx: 100, dy: 100 }), /maxStep=125/);
+  assert.throws(
+    () => client.sendInput({ ...STEP, action: { type: "Chat", groupOnly: false, text: "é".repeat(129) } }),
+    /text.byteLength=258/,
+  );
+  while (client.canSendAction()) client.sendInput(EMOTE);
+  assert.throws(() => client.sendInput(EMOTE), /max=64/);
+  assert.equal(client.sendInput(STEP), 10 + 64 + 1);
+});
+
+test("an acknowledgement of an unsent input is a protocol error", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  active.deliverOwnVersion(0, 11);
+  assert.deepEqual(gateways.events, ["closed PROTOCOL_ERROR"]);
+});

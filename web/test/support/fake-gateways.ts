@@ -1,0 +1,167 @@
+import { EventEmitter } from "node:events";
+import type { TestContext } from "node:test";
+import { ByteWriter } from "../../src/client/bytes.js";
+import { decode, encode } from "../../src/client/codec.js";
+import { entityEventCodec } from "../../src/client/game.js";
+import { type AvatarState, type EntityEvent, login, type Socket, type ThrongClient } from "../../src/client/index.js";
+import {
+  type ClientMessage,
+  clientMessageCodec,
+  type Endpoint,
+  type GatewayMessage,
+  gatewayMessageCodec,
+} from "../../src/client/messages.js";
+
+export const INITIAL_STATE: AvatarState = {
+  avatarId: 7,
+  version: 2,
+  lastInputSequence: 10,
+  position: { x: 100, y: 100, z: 0 },
+  heading: 0,
+  roster: { groupId: 0, version: 0, memberIds: [] },
+  itemIds: [112],
+  openTrades: [],
+  recentResults: [],
+  customState: new Uint8Array(),
+};
+
+/** Nodes 1 and 2 share a failure domain, as do 3 and 4, and 5 and 6. */
+export const ENDPOINTS: Endpoint[] = [1, 2, 3, 4, 5, 6].map((nodeId) => ({
+  nodeId,
+  failureDomain: `rack-${Math.ceil(nodeId / 2)}`,
+  address: `fake://${nodeId}`,
+}));
+
+/** The gateway's end of a connection. While responsive, it answers `Hello`, `Release` and `Ping`. */
+export class FakeSocket implements Socket {
+  binaryType = "";
+  bufferedAmount = 0;
+  closed = false;
+  responsive = true;
+  readonly received: ClientMessage[] = [];
+  private readonly emitter = new EventEmitter();
+
+  constructor(readonly endpoint: Endpoint) {
+    setTimeout(() => this.emitter.emit("open"), 1);
+  }
+
+  addEventListener(type: string, listener: (event: never) => void): void {
+    this.emitter.on(type, listener as (event: unknown) => void);
+  }
+
+  send(bytes: Uint8Array): void {
+    const message = decode(clientMessageCodec, bytes);
+    this.received.push(message);
+    setTimeout(() => {
+      if (!this.responsive) return;
+      if (message.type === "Hello" || message.type === "Release")
+        this.deliver({ type: "Welcome", avatarId: 7, gateway: this.endpoint });
+      if (message.type === "Ping") this.deliver({ type: "Pong" });
+    }, 1);
+  }
+
+  close(code = 1000, reason = ""): void {
+    this.closed = true;
+    this.emitter.emit("close", { code, reason });
+  }
+
+  listReceived<Type extends ClientMessage["type"]>(type: Type) {
+    return this.received.filter((message): message is ClientMessage & { type: Type } => message.type === type);
+  }
+
+  deliver(message: GatewayMessage): void {
+    this.deliverBytes(encode(gatewayMessageCodec, message));
+  }
+
+  deliverBytes(bytes: Uint8Array): void {
+    this.emitter.emit("message", { data: bytes.buffer });
+  }
+
+  deliverFrame(...commands: number[]): void {
+    const header = new ByteWriter();
+    header.writeVarint(performance.now());
+    this.deliverBytes(Uint8Array.of(0, 0, ...header.toBytes(), ...commands));
+  }
+
+  /** Attaches the session and starts a view in region 65. Every number of `state` must be below 128. */
+  deliverAttached(state: AvatarState): void {
+    const { version, position, lastInputSequence } = state;
+    this.deliver({ type: "Attached", sessionEpoch: 1, state });
+    this.deliverFrame(1, 1, 0, 2, 0, 7, version, position.x, position.y, 0, 0, 65, 1, 0, 0, 0, 0, lastInputSequence);
+  }
+
+  deliverOwnVersion(dx: number, lastInputSequence: number, ...events: EntityEvent[]): void {
+    this.deliverFrame(
+      8,
+      0,
+      ...events.flatMap((event) => [1, ...encode(entityEventCodec, event)]),
+      0x80 | dx,
+      0,
+      0,
+      lastInputSequence,
+    );
+  }
+}
+
+/** A client under a mock clock, whose sockets are {@link FakeSocket}s. */
+export class FakeGateways {
+  readonly sockets: FakeSocket[] = [];
+  readonly events: string[] = [];
+  readonly client: ThrongClient;
+  onConnect: (socket: FakeSocket) => void = () => {};
+  private nowMs = 0;
+
+  constructor(
+    private readonly context: TestContext,
+    seedCount = 1,
+  ) {
+    context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+    context.mock.method(performance, "now", () => this.nowMs);
+    const createSocket = (address: string) => {
+      const socket = new FakeSocket(ENDPOINTS.find((endpoint) => endpoint.address === address)!);
+      this.sockets.push(socket);
+      this.onConnect(socket);
+      return socket;
+    };
+    const gatewayAddresses = ENDPOINTS.slice(0, seedCount).map(({ address }) => address);
+    this.client = login(
+      { gatewayAddresses, createSocket, getToken: async () => "token", spawn: INITIAL_STATE.position },
+      {
+        onActionResult: (sequence, status) => this.events.push(`result ${sequence} ${status}`),
+        onViewReset: () => this.events.push("reset"),
+        onVoice: (speakerId, frame) => this.events.push(`voice ${speakerId} ${frame}`),
+        onClosed: (reason) => this.events.push(`closed ${reason}`),
+      },
+    );
+  }
+
+  /** Returns a logged-in client with its standbys. `sockets[0]` is active, on node 1. */
+  static async createLoggedIn(context: TestContext): Promise<[FakeGateways, FakeSocket]> {
+    const gateways = new FakeGateways(context);
+    await gateways.advance(20);
+    const active = gateways.sockets[0]!;
+    active.deliverAttached(INITIAL_STATE);
+    active.deliver({ type: "NearbyNodes", gateways: ENDPOINTS });
+    await gateways.advance(50, active);
+    return [gateways, active];
+  }
+
+  /** Advances the clock. Meanwhile `streamingSocket` delivers empty view frames. */
+  async advance(durationMs: number, streamingSocket?: FakeSocket): Promise<void> {
+    for (const endMs = this.nowMs + durationMs; this.nowMs < endMs;) {
+      await new Promise(setImmediate);
+      this.nowMs += 5;
+      this.context.mock.timers.tick(5);
+      if (this.nowMs % 50 === 0 || this.nowMs === endMs) streamingSocket?.deliverFrame();
+    }
+  }
+
+  /** Lets time pass without running any timer, as a blocked main thread does. */
+  block(durationMs: number): void {
+    this.nowMs += durationMs;
+  }
+
+  listResumedSockets(): FakeSocket[] {
+    return this.sockets.filter((socket) => socket.listReceived("Resume").length > 0);
+  }
+}

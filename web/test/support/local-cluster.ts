@@ -1,0 +1,59 @@
+import { execFile } from "node:child_process";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import type { TestContext } from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { AdminApi } from "../../src/common/cluster-api.js";
+import { listShards, type Shard } from "../../src/common/regions.js";
+
+export const REPOSITORY_ROOT = fileURLToPath(new URL("../../..", import.meta.url));
+export const runCommand = promisify(execFile);
+const LAUNCHER = join(REPOSITORY_ROOT, "throng");
+
+/** A cluster of real processes, which stops when its test ends. */
+export class LocalCluster {
+  private constructor(
+    private readonly directory: string,
+    private readonly adminToken: string,
+    private readonly liveAdminAddresses: Map<number, string>,
+  ) {}
+
+  static async start(context: TestContext, ...options: string[]): Promise<LocalCluster> {
+    const directory = await mkdtemp(join(tmpdir(), "throng-web-"));
+    context.after(async () => {
+      await runCommand(LAUNCHER, ["cluster", "down", "--state-directory", directory]);
+      if (!process.env.KEEP_CLUSTER_DIRECTORY) await rm(directory, { recursive: true });
+    });
+    const { stdout } = await runCommand(LAUNCHER, ["cluster", "up", "--state-directory", directory, ...options]);
+    const adminToken = (await readFile(join(directory, "credentials", "admin.token"), "utf8")).trim();
+    const { nodes } = await new AdminApi(/^Viewer: +(\S+)/m.exec(stdout)![1]!, adminToken).fetchCluster();
+    return new LocalCluster(
+      directory,
+      adminToken,
+      new Map(nodes.map(({ world }) => [world.node.nodeId, world.node.adminAddress])),
+    );
+  }
+
+  getApi(): AdminApi {
+    return new AdminApi(this.getAdminAddress(), this.adminToken);
+  }
+
+  getPageUrl(path: string): string {
+    return `${new URL(path, this.getAdminAddress()).href}#token=${this.adminToken}`;
+  }
+
+  async fetchShards(): Promise<Shard[]> {
+    return listShards(await this.getApi().fetchCluster());
+  }
+
+  async killNode(nodeId: number): Promise<void> {
+    this.liveAdminAddresses.delete(nodeId);
+    process.kill(Number(await readFile(join(this.directory, `node-${nodeId}`, "pid"), "utf8")), "SIGKILL");
+  }
+
+  private getAdminAddress(): string {
+    return [...this.liveAdminAddresses.values()][0]!;
+  }
+}
