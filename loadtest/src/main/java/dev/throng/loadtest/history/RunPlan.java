@@ -8,6 +8,7 @@ import java.util.List;
  * What a run intends. Times are milliseconds from the start of the scenario.
  *
  * @param avatarCount the avatars of the whole run, in all shards
+ * @param shardIndex the recording process's shard, or -1 if it records only faults and server status
  * @param clientRoundTripMs the two client network legs, which are added to the latency goal
  * @param timingChecked false to check only safety and final progress, where the network is slow by design
  */
@@ -26,7 +27,7 @@ public record RunPlan(
 
     public RunPlan {
         Limits.requireRange("shardCount", shardCount, 1, Integer.MAX_VALUE);
-        Limits.requireRange("shardIndex", shardIndex, 0, shardCount - 1);
+        Limits.requireRange("shardIndex", shardIndex, -1, shardCount - 1);
         venues = List.copyOf(venues);
         oscillations = List.copyOf(oscillations);
     }

@@ -1,0 +1,250 @@
+package dev.throng.loadtest.check;
+
+import dev.throng.client.ClientListener.CloseReason;
+import dev.throng.loadtest.check.Avatar.Login;
+import dev.throng.loadtest.history.HistoryRecord;
+import dev.throng.loadtest.history.HistoryRecord.ActionAnswered;
+import dev.throng.loadtest.history.HistoryRecord.ActionSent;
+import dev.throng.loadtest.history.HistoryRecord.SessionEnded;
+import dev.throng.loadtest.history.Promise;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Position;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/** Checks logins and teleports: answered in time, refused only whole and for lack of room, and no eviction (P6). */
+final class AdmissionCheck implements Check {
+    private static final long MAX_FIRST_ANSWER_US = 1_000_000;
+    private static final long MAX_FINAL_ANSWER_US = 5_000_000;
+    private static final double MIN_FILLED_FRACTION = 0.7;
+
+    /** A teleport no longer than this moves about inside a hotspot. */
+    private static final int MAX_LOCAL_MOVE = 10_000;
+
+    /** A login or teleport without a final answer. */
+    private static final class Request {
+        final Avatar avatar;
+        final long dueUs;
+        final @Nullable Position destination;
+        long pendingUs = Avatar.NEVER;
+
+        @Nullable
+        String exemption;
+
+        Request(Avatar avatar, long dueUs, @Nullable Position destination) {
+            this.avatar = avatar;
+            this.dueUs = dueUs;
+            this.destination = destination;
+        }
+
+        @Override
+        public String toString() {
+            return "the %s of avatar %d".formatted(destination == null ? "login" : "teleport", avatar.id);
+        }
+    }
+
+    private final Run run;
+    private final Map<Long, Request> logins = new HashMap<>();
+    private final Map<ActionKey, Request> teleports = new LinkedHashMap<>();
+    private final Map<Long, List<Long>> partyMemberIds = new HashMap<>();
+    private final Map<Long, Long> partyRefusedUs = new HashMap<>();
+    private final Histogram loginUs = new Histogram(3);
+    private final Histogram teleportUs = new Histogram(3);
+
+    AdmissionCheck(Run run) {
+        this.run = run;
+    }
+
+    Report.Distribution getLoginDistribution() {
+        return WindowedLatency.toDistribution(loginUs);
+    }
+
+    Report.Distribution getTeleportDistribution() {
+        return WindowedLatency.toDistribution(teleportUs);
+    }
+
+    @Override
+    public void onEntry(Entry entry) {
+        long timeUs = entry.timeUs();
+        switch (entry.record()) {
+            case HistoryRecord.LoginStarted started -> {
+                Login login = run.avatars.getLogin(entry, started.sessionId());
+                logins.put(entry.toSessionKey(started.sessionId()), new Request(login.avatar, login.dueUs, null));
+                partyMemberIds.putIfAbsent(
+                        login.partyId, started.identity().party().memberIds());
+            }
+            case HistoryRecord.LoginPending pending ->
+                markPending(logins.get(entry.toSessionKey(pending.sessionId())), timeUs);
+            case HistoryRecord.LoggedIn loggedIn ->
+                checkAnswerTime(logins.remove(entry.toSessionKey(loggedIn.sessionId())), timeUs);
+            case SessionEnded ended -> onSessionEnded(entry, ended);
+            case ActionSent sent
+            when sent.action() instanceof Action.Teleport teleport -> {
+                var request = new Request(
+                        run.avatars.get(sent.avatarId()), entry.toRunTimeUs(sent.dueUs()), teleport.destination());
+                request.exemption = findExemption(request.avatar, teleport.destination(), timeUs);
+                teleports.put(new ActionKey(sent.avatarId(), sent.sequence()), request);
+            }
+            case ActionAnswered answer -> onActionAnswered(answer, timeUs);
+            default -> {}
+        }
+    }
+
+    private void onActionAnswered(ActionAnswered answer, long timeUs) {
+        var key = new ActionKey(answer.avatarId(), answer.sequence());
+        if (answer.status() == ActionStatus.PENDING) {
+            markPending(teleports.get(key), timeUs);
+            return;
+        }
+        Request request = teleports.remove(key);
+        checkAnswerTime(request, timeUs);
+        if (request != null && answer.status() == ActionStatus.REFUSED) {
+            AvatarRegistry.Group group = run.avatars.findGroup(request.avatar.groupId);
+            onGroupRefused(request, group == null ? 1 : group.members.size(), timeUs);
+            if (request.exemption != null && !run.faults.isDuringFault(request.dueUs, timeUs)) {
+                run.findings.reportSafety(Promise.P6, timeUs, "%s was refused although %s", request, request.exemption);
+            }
+        }
+    }
+
+    private void onSessionEnded(Entry entry, SessionEnded ended) {
+        long timeUs = entry.timeUs();
+        Login login = run.avatars.getLogin(entry, ended.sessionId());
+        Request request = logins.remove(entry.toSessionKey(ended.sessionId()));
+        if (request != null && ended.reason() == CloseReason.REFUSED) {
+            checkAnswerTime(request, timeUs);
+            onLoginRefused(request, login, timeUs);
+        } else if (!isExpectedEnd(login, ended, timeUs)) {
+            run.findings.reportSafety(
+                    Promise.P6,
+                    timeUs,
+                    "the server ended the session of avatar %d as %s: %s",
+                    login.avatar.id,
+                    ended.reason(),
+                    ended.detail());
+        } else if (request != null
+                && timeUs - request.dueUs > MAX_FINAL_ANSWER_US + FaultSchedule.RECOVERY_US
+                && !run.faults.isOutage(timeUs, timeUs)) {
+            run.findings.reportTiming(
+                    Promise.P6, timeUs, "%s had no final answer after %d ms", request, (timeUs - request.dueUs) / 1000);
+        }
+    }
+
+    private boolean isExpectedEnd(Login login, SessionEnded ended, long timeUs) {
+        long timeoutUs = Limits.LOGOUT_TIMEOUT_MS * 1000L;
+        return switch (ended.reason()) {
+            case CLOSED_BY_APPLICATION -> true;
+            case LOGGED_OUT -> ended.logoutRequested();
+            case FENCED ->
+                login.avatar.logins.stream().anyMatch(other -> other != login && other.endedUs >= login.dueUs);
+            case EXPIRED ->
+                ended.logoutRequested()
+                        || (login.currentUs < timeUs - timeoutUs + Run.SECOND_US
+                                && (!run.plan.timingChecked()
+                                        || login.avatar.wasAbsentSince(timeUs - timeoutUs)
+                                        || run.faults.isOutage(timeUs - timeoutUs, timeUs)));
+            case REFUSED, UNAUTHORIZED, PROTOCOL_ERROR -> false;
+        };
+    }
+
+    private void onLoginRefused(Request request, Login login, long timeUs) {
+        List<Long> memberIds = partyMemberIds.getOrDefault(login.partyId, List.of());
+        Long previousUs = login.partyId == 0 ? null : partyRefusedUs.put(login.partyId, timeUs);
+        if (previousUs == null || previousUs < login.dueUs - Run.SECOND_US) {
+            onGroupRefused(request, Math.max(1, memberIds.size()), timeUs);
+        }
+        for (long memberId : memberIds) {
+            Avatar member = run.avatars.find(memberId);
+            if (member != null
+                    && member != login.avatar
+                    && member.logins.stream()
+                            .anyMatch(other -> other.loggedInUs != Avatar.NEVER
+                                    && other.dueUs <= timeUs
+                                    && other.endedUs > timeUs)) {
+                run.findings.reportSafety(
+                        Promise.P6,
+                        timeUs,
+                        "%s was refused, but avatar %d of its group %d was admitted",
+                        request,
+                        memberId,
+                        login.partyId);
+                return;
+            }
+        }
+    }
+
+    /** Avatars that land within the next seconds held reserved seats, so the peak around the refusal counts. */
+    private void onGroupRefused(Request request, int seatCount, long timeUs) {
+        run.series.add(Metric.REFUSED_GROUPS, timeUs, 1);
+        long capacity = run.faults.findAvailableCapacity(timeUs);
+        double avatarCount =
+                run.series.findMax(Metric.AVATARS, Run.toSecond(request.dueUs) - 1, Run.toSecond(timeUs) + 6);
+        if (avatarCount + seatCount < MIN_FILLED_FRACTION * capacity
+                && run.plan.timingChecked()
+                && !run.faults.isOutage(request.dueUs, timeUs)) {
+            run.findings.reportTiming(
+                    Promise.P6,
+                    timeUs,
+                    "%s was refused with only %.0f of %d seats filled",
+                    request,
+                    avatarCount,
+                    capacity);
+        }
+    }
+
+    /** Returns why a teleport is not a new entry, if it is not. */
+    private @Nullable String findExemption(Avatar avatar, Position destination, long timeUs) {
+        Snapshot snapshot = run.positions.getSnapshot(Snapshot.toSlot(timeUs));
+        if (snapshot.isCurrent(avatar)
+                && snapshot.getDistance(avatar, destination.x(), destination.y()) <= MAX_LOCAL_MOVE) {
+            return "it moves at most 100 m";
+        }
+        AvatarRegistry.Group group = run.avatars.findGroup(avatar.groupId);
+        Snapshot earlier = run.positions.getSnapshot(Snapshot.toSlot(timeUs - Run.SECOND_US));
+        boolean straggler = group != null
+                && group.changedUs < earlier.getTimeUs()
+                && group.members.stream()
+                        .anyMatch(member -> earlier.isCurrent(member)
+                                && earlier.getDistance(member, destination.x(), destination.y())
+                                        <= Limits.GROUP_RADIUS);
+        return straggler ? "its group is at the destination" : null;
+    }
+
+    private static void markPending(@Nullable Request request, long timeUs) {
+        if (request != null) {
+            request.pendingUs = Math.min(request.pendingUs, timeUs);
+        }
+    }
+
+    /** A client cannot know the home shard or destination that answers, so any failover extends both deadlines. */
+    private void checkAnswerTime(@Nullable Request request, long timeUs) {
+        if (request == null
+                || (request.destination != null && request.avatar.wasAbsentSince(request.dueUs - Run.SECOND_US))) {
+            return;
+        }
+        long finalUs = Math.max(0, timeUs - request.dueUs);
+        long firstUs = Math.min(request.pendingUs, timeUs) - request.dueUs;
+        (request.destination == null ? loginUs : teleportUs).recordValue(finalUs);
+        long allowanceUs = run.getRoundTripUs();
+        if (run.faults.isDuringFailover(request.dueUs, timeUs)
+                || run.faults.findHit(request.avatar, request.dueUs, timeUs) != null) {
+            allowanceUs += FaultSchedule.RECOVERY_US;
+        }
+        if (run.isTimed(request.dueUs, timeUs)
+                && (firstUs > MAX_FIRST_ANSWER_US + allowanceUs || finalUs > MAX_FINAL_ANSWER_US + allowanceUs)) {
+            run.findings.reportTiming(
+                    Promise.P6,
+                    timeUs,
+                    "%s got its first answer after %d ms and its final one after %d ms; the limits are 1 s and 5 s",
+                    request,
+                    firstUs / 1000,
+                    finalUs / 1000);
+        }
+    }
+}

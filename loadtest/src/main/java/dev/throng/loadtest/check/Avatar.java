@@ -1,0 +1,86 @@
+package dev.throng.loadtest.check;
+
+import dev.throng.loadtest.history.HistoryRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What the histories say about one bot's avatar. Times are on the run's axis. */
+final class Avatar {
+    static final long NEVER = Long.MAX_VALUE;
+
+    /** The servers of the avatar and its session from {@code startUs} on. */
+    record Route(long startUs, int regionId, int ownerNodeId, int gatewayNodeId) {}
+
+    /** One login attempt. */
+    static final class Login {
+        final Avatar avatar;
+        final long partyId;
+        final long dueUs;
+        long loggedInUs = NEVER;
+        long endedUs = NEVER;
+
+        /** Whether the bot itself ended the session. */
+        boolean audited;
+
+        /** The latest time at which the client was up to date. */
+        long currentUs = Long.MIN_VALUE;
+
+        Login(Avatar avatar, long partyId, long dueUs) {
+            this.avatar = avatar;
+            this.partyId = partyId;
+            this.dueUs = dueUs;
+        }
+    }
+
+    final long id;
+    final int index;
+    final int historyIndex;
+    final String population;
+    final boolean performer;
+    final boolean slowReader;
+    final List<Login> logins = new ArrayList<>();
+    final List<Route> routes = new ArrayList<>();
+    long lastResetUs = Long.MIN_VALUE;
+    long groupId;
+    boolean absent;
+    long absenceChangedUs = Long.MIN_VALUE;
+
+    /** Until when the avatar may be in the world, which can be long after its session. */
+    long inWorldUntilUs = Long.MIN_VALUE;
+
+    Avatar(HistoryRecord.LoginStarted login, int index, int historyIndex) {
+        id = login.identity().avatarId();
+        this.index = index;
+        this.historyIndex = historyIndex;
+        population = login.population();
+        performer = login.identity().performer();
+        slowReader = login.slowReader();
+    }
+
+    /** Returns whether the client may have been absent at some time after {@code timeUs}. */
+    boolean wasAbsentSince(long timeUs) {
+        return absent || absenceChangedUs > timeUs;
+    }
+
+    /** Returns whether one session was open from {@code startUs} to {@code endUs}. */
+    boolean wasOnline(long startUs, long endUs) {
+        return logins.stream().anyMatch(login -> login.loggedInUs <= startUs && login.endedUs >= endUs);
+    }
+
+    /** Returns whether the client got every version of its avatar that was committed in the interval. */
+    boolean sawAllVersions(long startUs, long endUs) {
+        return lastResetUs < startUs
+                && logins.stream()
+                        .anyMatch(login -> login.loggedInUs <= startUs && login.currentUs >= endUs + Run.SECOND_US);
+    }
+
+    /** Returns the owner that the client knew at {@code timeUs}, or -1. */
+    int findOwnerNodeId(long timeUs) {
+        for (int routeIndex = routes.size() - 1; routeIndex >= 0; routeIndex--) {
+            if (routes.get(routeIndex).startUs <= timeUs) {
+                return routes.get(routeIndex).ownerNodeId;
+            }
+        }
+        return -1;
+    }
+}

@@ -1,0 +1,197 @@
+package dev.throng.loadtest.check;
+
+import dev.throng.client.ClientListener.CloseReason;
+import dev.throng.loadtest.check.Avatar.Login;
+import dev.throng.loadtest.history.HistoryException;
+import dev.throng.loadtest.history.HistoryRecord;
+import dev.throng.loadtest.history.HistoryRecord.Activity;
+import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Roster;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The bots' avatars, with their sessions, routes and groups. */
+final class AvatarRegistry {
+    private static final long RETAINED_ROUTE_US = 60_000_000;
+
+    /** The bots in one group, sorted by identifier. */
+    static final class Group {
+        final List<Avatar> members = new ArrayList<>();
+        long changedUs;
+    }
+
+    private final TimeSeries series;
+    private final List<Avatar> avatars = new ArrayList<>();
+    private final List<Avatar> performers = new ArrayList<>();
+    private final Long2ObjectHashMap<Avatar> avatarsById = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<Login> logins = new Long2ObjectHashMap<>();
+    private final Map<Long, Group> groups = new LinkedHashMap<>();
+    private int onlineCount;
+    private int countedSecond;
+    private boolean foreignAvatarSeen;
+
+    AvatarRegistry(TimeSeries series) {
+        this.series = series;
+    }
+
+    /** Returns all avatars, by {@link Avatar#index}. */
+    List<Avatar> getAll() {
+        return avatars;
+    }
+
+    List<Avatar> getPerformers() {
+        return performers;
+    }
+
+    Collection<Group> getGroups() {
+        return groups.values();
+    }
+
+    @Nullable
+    Group findGroup(long groupId) {
+        return groups.get(groupId);
+    }
+
+    /** Returns the avatar, or null if it is no bot's: a person may play among the bots. */
+    @Nullable
+    Avatar find(long avatarId) {
+        return avatarsById.get(avatarId);
+    }
+
+    /** Returns the avatar of the bot that wrote a record. */
+    Avatar get(long avatarId) {
+        Avatar avatar = find(avatarId);
+        if (avatar == null) {
+            throw new HistoryException("a history has a record of avatarId=%d before its login".formatted(avatarId));
+        }
+        return avatar;
+    }
+
+    Login getLogin(Entry entry, int sessionId) {
+        Login login = logins.get(entry.toSessionKey(sessionId));
+        if (login == null) {
+            throw new HistoryException("a history has a record of sessionId=%d before its login".formatted(sessionId));
+        }
+        return login;
+    }
+
+    void noteForeignAvatar() {
+        foreignAvatarSeen = true;
+    }
+
+    boolean hasForeignAvatar() {
+        return foreignAvatarSeen;
+    }
+
+    void learn(Entry entry) {
+        long timeUs = entry.timeUs();
+        while (countedSecond < Run.toSecond(timeUs)) {
+            series.set(Metric.AVATARS, ++countedSecond, onlineCount);
+        }
+        switch (entry.record()) {
+            case Activity activity -> onActivity(entry, activity);
+            case HistoryRecord.LoginStarted started -> onLoginStarted(entry, started);
+            case HistoryRecord.LoggedIn loggedIn -> {
+                Login login = getLogin(entry, loggedIn.sessionId());
+                login.loggedInUs = timeUs;
+                login.avatar.inWorldUntilUs = Avatar.NEVER;
+                login.avatar.absent = false;
+                setGroup(login.avatar, loggedIn.state().roster(), timeUs);
+                series.raise(Metric.AVATARS, timeUs, ++onlineCount);
+            }
+            case HistoryRecord.SessionEnded ended -> onSessionEnded(getLogin(entry, ended.sessionId()), ended, timeUs);
+            case HistoryRecord.StateReset(AvatarState state) -> {
+                get(state.avatarId()).lastResetUs = timeUs;
+                setGroup(get(state.avatarId()), state.roster(), timeUs);
+            }
+            case HistoryRecord.AbsenceChanged(long avatarId, boolean absent) -> {
+                get(avatarId).absent = absent;
+                get(avatarId).absenceChangedUs = timeUs;
+            }
+            case HistoryRecord.RouteChanged route -> onRouteChanged(route, timeUs);
+            case HistoryRecord.OwnEvent(long avatarId, long _, EntityEvent.GroupChanged(Roster roster)) ->
+                setGroup(get(avatarId), roster, timeUs);
+            default -> {}
+        }
+    }
+
+    private void onLoginStarted(Entry entry, HistoryRecord.LoginStarted started) {
+        Avatar avatar = find(started.identity().avatarId());
+        if (avatar == null) {
+            avatar = new Avatar(started, avatars.size(), entry.historyIndex());
+            avatars.add(avatar);
+            avatarsById.put(avatar.id, avatar);
+            if (avatar.performer) {
+                performers.add(avatar);
+            }
+        }
+        var login = new Login(avatar, started.identity().party().groupId(), entry.toRunTimeUs(started.dueUs()));
+        avatar.logins.add(login);
+        logins.put(entry.toSessionKey(started.sessionId()), login);
+    }
+
+    private void onSessionEnded(Login login, HistoryRecord.SessionEnded ended, long timeUs) {
+        login.endedUs = timeUs;
+        login.audited = ended.reason() == CloseReason.CLOSED_BY_APPLICATION;
+        if (login.loggedInUs != Avatar.NEVER) {
+            onlineCount--;
+            if (!login.avatar.wasOnline(timeUs, Avatar.NEVER)) {
+                boolean loggedOut = ended.reason() == CloseReason.LOGGED_OUT || ended.reason() == CloseReason.EXPIRED;
+                login.avatar.inWorldUntilUs =
+                        timeUs + (loggedOut ? 0 : Limits.LOGOUT_TIMEOUT_MS * 1000L) + Run.SECOND_US;
+            }
+        }
+    }
+
+    private void onActivity(Entry entry, Activity activity) {
+        if (activity.currentSlotMask() != 0) {
+            int lastSlot = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(activity.currentSlotMask());
+            long currentUs = entry.toRunTimeUs(activity.second() * Run.SECOND_US + lastSlot * Activity.SLOT_US);
+            for (Login login : get(activity.avatarId()).logins) {
+                if (login.loggedInUs <= currentUs && login.endedUs == Avatar.NEVER) {
+                    login.currentUs = currentUs;
+                }
+            }
+        }
+    }
+
+    private void onRouteChanged(HistoryRecord.RouteChanged change, long timeUs) {
+        List<Avatar.Route> routes = get(change.avatarId()).routes;
+        if (!routes.isEmpty() && routes.getLast().regionId() != 0 && change.regionId() != 0) {
+            series.add(Metric.HANDOFFS, timeUs, routes.getLast().regionId() != change.regionId() ? 1 : 0);
+        }
+        routes.add(new Avatar.Route(timeUs, change.regionId(), change.ownerNodeId(), change.gatewayNodeId()));
+        while (routes.size() > 1 && routes.get(1).startUs() < timeUs - RETAINED_ROUTE_US) {
+            routes.removeFirst();
+        }
+    }
+
+    private void setGroup(Avatar avatar, Roster roster, long timeUs) {
+        if (avatar.groupId == roster.groupId()) {
+            return;
+        }
+        Group previous = groups.get(avatar.groupId);
+        if (previous != null) {
+            previous.members.remove(avatar);
+            previous.changedUs = timeUs;
+            if (previous.members.isEmpty()) {
+                groups.remove(avatar.groupId);
+            }
+        }
+        avatar.groupId = roster.groupId();
+        if (avatar.groupId != 0) {
+            Group group = groups.computeIfAbsent(avatar.groupId, _ -> new Group());
+            group.members.add(avatar);
+            group.members.sort(Comparator.comparingLong(member -> member.id));
+            group.changedUs = timeUs;
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package dev.throng.loadtest.check;
+
+import dev.throng.loadtest.history.HistoryFile;
+import dev.throng.loadtest.history.HistorySource;
+import dev.throng.loadtest.history.RunPlan;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Judges P1 to P8 and the latency goal from the histories of one run. docs/guarantees.md states each rule. */
+public final class Checker {
+    /** Records are judged this long after they are read, so that a check knows what happened shortly afterwards. */
+    private static final long LOOKAHEAD_US = 5_000_000;
+
+    private final Run run;
+    private final LatencyCheck latency;
+    private final LoadCheck load;
+    private final AdmissionCheck admission;
+    private final PartitionCheck partition;
+    private final List<Check> checks;
+    private final ArrayDeque<Entry> unjudgedEntries = new ArrayDeque<>();
+    private long nextSlot;
+
+    private Checker(List<RunPlan> plans) {
+        run = new Run(plans.getFirst());
+        latency = new LatencyCheck(run);
+        load = new LoadCheck(run, plans);
+        admission = new AdmissionCheck(run);
+        partition = new PartitionCheck(run);
+        checks = List.of(
+                load,
+                new OwnershipCheck(run),
+                new ItemCheck(run, load::isComplete),
+                new ViewCheck(run, latency),
+                new DeadlineCheck(run),
+                new TransferCheck(run),
+                new GroupCheck(run),
+                admission,
+                new ServerCheck(run),
+                partition,
+                latency);
+    }
+
+    /**
+     * Checks all histories in {@code directories}.
+     *
+     * @throws HistoryException if a directory has no history, or a history is unreadable or from another run
+     */
+    public static Report checkDirectories(List<Path> directories) {
+        return check(directories.stream()
+                .flatMap(directory ->
+                        HistoryFile.findAll(directory.toAbsolutePath().normalize()).stream())
+                .distinct()
+                .toList());
+    }
+
+    /**
+     * Checks the histories of one run.
+     *
+     * @throws HistoryException if there is none, or one is unreadable or from another run
+     */
+    public static Report check(List<? extends HistorySource> sources) {
+        try (var history = new MergedHistory(sources)) {
+            var checker = new Checker(history.getPlans());
+            for (Entry entry; (entry = history.readEntry()) != null; ) {
+                checker.run.learn(entry);
+                checker.unjudgedEntries.add(entry);
+                checker.judgeUntil(entry.timeUs() - LOOKAHEAD_US);
+            }
+            checker.judgeUntil(Long.MAX_VALUE);
+            checker.checks.forEach(Check::finish);
+            return checker.createReport();
+        }
+    }
+
+    private void judgeUntil(long timeUs) {
+        while (!unjudgedEntries.isEmpty() && unjudgedEntries.element().timeUs() <= timeUs) {
+            Entry entry = unjudgedEntries.remove();
+            for (; Snapshot.toTimeUs(nextSlot) <= entry.timeUs(); nextSlot++) {
+                Snapshot snapshot = run.positions.getSnapshot(nextSlot);
+                checks.forEach(check -> check.onSlot(snapshot));
+            }
+            for (Check check : checks) {
+                check.onEntry(entry);
+            }
+        }
+    }
+
+    private Report createReport() {
+        Findings findings = run.findings;
+        TimeSeries series = run.series;
+        Verdict verdict = findings.getVerdict();
+        long refusedGroups = series.getTotal(Metric.REFUSED_GROUPS);
+        return new Report(
+                Report.FORMAT_VERSION,
+                run.plan.name(),
+                run.plan.seed(),
+                verdict,
+                findings.getCounts(),
+                findings.getMessages(),
+                findings.isLatencyGoalMet(),
+                verdict == Verdict.PASS && refusedGroups == 0 && latency.hasSamples(),
+                (int) series.getMax(Metric.AVATARS),
+                refusedGroups,
+                latency.getLatency(),
+                run.getJudgedMax(Metric.MAX_INPUT_DELAY_MS),
+                load.getStaleFraction(),
+                series.getTotal(Metric.HANDOFFS),
+                series.getTotal(Metric.REPARTITION_MOVES),
+                series.getTotal(Metric.SPLITS),
+                series.getTotal(Metric.MERGES),
+                (int) series.getMax(Metric.REGIONS),
+                partition.getRegionCount(),
+                series.getTotal(Metric.TICK_OVERRUNS),
+                run.getJudgedMax(Metric.MAX_TICK_MS),
+                run.getJudgedMax(Metric.MAX_NEIGHBOUR_SKEW_MS),
+                latency.recovery.getWorstDistribution(),
+                admission.getLoginDistribution(),
+                admission.getTeleportDistribution(),
+                TimeSeries.round(series.sum(Metric.SERVER_CPU_SECONDS, 0, Integer.MAX_VALUE)),
+                (long) series.getMax(Metric.MAX_RESIDENT_BYTES),
+                load.getBytesPerClientPerSecond(),
+                load.getWorstLateFraction(),
+                createPopulations(),
+                partition.getVenues(),
+                latency.recovery.getFaults(),
+                run.getEvidenceCounts(),
+                series.toRows());
+    }
+
+    private Map<String, Report.Population> createPopulations() {
+        var populations = new TreeMap<String, Report.Population>();
+        for (Avatar avatar : run.avatars.getAll()) {
+            populations.computeIfAbsent(
+                    avatar.population,
+                    name -> new Report.Population(
+                            latency.getWorstWindowP99Ms(name), load.getBytesPerClientPerSecond(name)));
+        }
+        return populations;
+    }
+}

@@ -1,0 +1,19 @@
+package dev.throng.loadtest.check;
+
+import dev.throng.loadtest.history.HistoryRecord;
+
+/**
+ * A record on the run's common time axis.
+ *
+ * @param offsetUs what to add to the times inside {@code record}; {@code timeUs} already includes it
+ */
+record Entry(int historyIndex, long offsetUs, long timeUs, HistoryRecord record) {
+    long toRunTimeUs(long recordedUs) {
+        return recordedUs + offsetUs;
+    }
+
+    /** Returns a key for a session that is unique in the run. */
+    long toSessionKey(int sessionId) {
+        return (long) historyIndex << 32 | sessionId;
+    }
+}

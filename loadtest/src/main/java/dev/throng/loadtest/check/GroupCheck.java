@@ -1,0 +1,114 @@
+package dev.throng.loadtest.check;
+
+import dev.throng.loadtest.check.AvatarRegistry.Group;
+import dev.throng.loadtest.history.Promise;
+import dev.throng.protocol.game.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that members who have stood together for 2 s have one owner (P6). */
+final class GroupCheck implements Check {
+    private static final long TOGETHER_US = 2_000_000;
+
+    /** The group radius, less the error of sampled positions. */
+    private static final int RADIUS = Limits.GROUP_RADIUS - 100;
+
+    /** Two clients learn of one handoff at different times, so owners must differ in this many slots in a row. */
+    private static final int MIN_MISMATCH_SLOTS = 2;
+
+    private static final class Member {
+        long anchorId;
+        long togetherSinceUs;
+        int mismatchSlotCount;
+    }
+
+    private final Run run;
+    private final Int2ObjectHashMap<Member> members = new Int2ObjectHashMap<>();
+
+    GroupCheck(Run run) {
+        this.run = run;
+    }
+
+    /** Returns the members who certainly stood with {@code avatar} until shortly before it moved at {@code timeUs}. */
+    static List<Avatar> findStandingWith(Run run, Avatar avatar, long timeUs) {
+        long endUs = timeUs - Run.SECOND_US / 2;
+        long startUs = endUs - TOGETHER_US - Run.SECOND_US / 2;
+        Group group = run.avatars.findGroup(avatar.groupId);
+        if (group == null
+                || group.changedUs > startUs
+                || !run.plan.timingChecked()
+                || run.faults.isDuringFailover(startUs, timeUs)
+                || run.faults.isOutage(startUs, timeUs)) {
+            return List.of();
+        }
+        List<Avatar> standing = new ArrayList<>(group.members);
+        for (Snapshot snapshot : run.positions.getSnapshots(startUs, endUs)) {
+            Avatar anchor = findAnchor(group, snapshot);
+            if (anchor == null || !isTogether(snapshot, anchor, avatar)) {
+                return List.of();
+            }
+            standing.removeIf(member -> !isTogether(snapshot, anchor, member) || !isTogether(snapshot, avatar, member));
+        }
+        return standing;
+    }
+
+    @Override
+    public void onSlot(Snapshot snapshot) {
+        for (Group group : run.avatars.getGroups()) {
+            Avatar anchor = findAnchor(group, snapshot);
+            for (Avatar avatar : group.members) {
+                Member member = members.computeIfAbsent(avatar.index, (int _) -> new Member());
+                boolean together = anchor != null
+                        && group.changedUs < snapshot.getTimeUs()
+                        && isTogether(snapshot, anchor, avatar);
+                if (anchor != null && together && member.anchorId == anchor.id) {
+                    compareOwners(snapshot.getTimeUs(), anchor, avatar, member);
+                } else {
+                    member.anchorId = anchor != null && together ? anchor.id : 0;
+                    member.togetherSinceUs = snapshot.getTimeUs();
+                    member.mismatchSlotCount = 0;
+                }
+            }
+        }
+    }
+
+    private void compareOwners(long timeUs, Avatar anchor, Avatar avatar, Member member) {
+        if (timeUs - member.togetherSinceUs < TOGETHER_US
+                || avatar.findOwnerNodeId(timeUs) == anchor.findOwnerNodeId(timeUs)) {
+            member.mismatchSlotCount = 0;
+            return;
+        }
+        long startUs = timeUs - TOGETHER_US;
+        if (run.isTimed(startUs, timeUs)
+                && run.faults.findHit(anchor, startUs, timeUs) == null
+                && run.faults.findHit(avatar, startUs, timeUs) == null
+                && ++member.mismatchSlotCount == MIN_MISMATCH_SLOTS) {
+            run.findings.reportTiming(
+                    Promise.P6,
+                    timeUs,
+                    "avatars %d and %d of group %d have stood together for %.2f s, but their owners are nodes %d and %d",
+                    anchor.id,
+                    avatar.id,
+                    avatar.groupId,
+                    (timeUs - member.togetherSinceUs) / 1e6,
+                    anchor.findOwnerNodeId(timeUs),
+                    avatar.findOwnerNodeId(timeUs));
+        }
+    }
+
+    /** Returns the member with the lowest identifier that is in the world. */
+    private static @Nullable Avatar findAnchor(Group group, Snapshot snapshot) {
+        for (Avatar member : group.members) {
+            if (snapshot.contains(member)) {
+                return member;
+            }
+        }
+        return null;
+    }
+
+    private static boolean isTogether(Snapshot snapshot, Avatar first, Avatar second) {
+        return snapshot.isCurrent(first) && snapshot.isCurrent(second) && snapshot.getDistance(first, second) <= RADIUS;
+    }
+}

@@ -1,0 +1,212 @@
+package dev.throng.loadtest.check;
+
+import dev.throng.loadtest.check.GroundObjects.GroundObject;
+import dev.throng.loadtest.history.HistoryRecord;
+import dev.throng.loadtest.history.Promise;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Trade;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.agrona.collections.Long2LongCounterMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * Checks that each item ends in exactly one inventory or on the ground (P2). It only counts, so the order of events in
+ * different processes does not matter. An item in an action without a final result may be anywhere.
+ */
+final class ItemCheck implements Check {
+    private final Run run;
+    private final BooleanSupplier historyComplete;
+    private final LongHashSet suppliedItemIds = new LongHashSet();
+    private final LongHashSet uncertainItemIds = new LongHashSet();
+    private final LongHashSet pickedUpObjectIds = new LongHashSet();
+    private final Long2LongCounterMap dropCounts = new Long2LongCounterMap(0);
+    private final Long2LongCounterMap pickupCounts = new Long2LongCounterMap(0);
+    private final Map<Long, List<Long>> finalInventories = new TreeMap<>();
+    private final Map<ActionKey, Action> unansweredActions = new HashMap<>();
+
+    /** For each offer without a final result, the items that its receiver tried to pay with. */
+    private final Map<ActionKey, List<Long>> payments = new HashMap<>();
+
+    /** For each trade that its receiver has not seen close, the offered item. */
+    private final Map<ActionKey, Long> escrowedItemIds = new HashMap<>();
+
+    private boolean worldWasEmpty = true;
+    private int openSessionCount;
+
+    ItemCheck(Run run, BooleanSupplier historyComplete) {
+        this.run = run;
+        this.historyComplete = historyComplete;
+    }
+
+    @Override
+    public void onEntry(Entry entry) {
+        switch (entry.record()) {
+            case HistoryRecord.LoggedIn loggedIn -> onLoggedIn(loggedIn.state());
+            case HistoryRecord.SessionEnded ended -> {
+                Avatar.Login login = run.avatars.getLogin(entry, ended.sessionId());
+                if (login.loggedInUs != Avatar.NEVER) {
+                    openSessionCount--;
+                    if (login.avatar.logins.stream()
+                            .noneMatch(
+                                    other -> other.loggedInUs > login.loggedInUs && other.loggedInUs != Avatar.NEVER)) {
+                        finalInventories.put(login.avatar.id, ended.itemIds());
+                    }
+                }
+            }
+            case HistoryRecord.ActionSent sent ->
+                onSent(new ActionKey(sent.avatarId(), sent.sequence()), sent.action());
+            case HistoryRecord.ActionAnswered answer
+            when answer.status() != ActionStatus.PENDING ->
+                onAnswered(new ActionKey(answer.avatarId(), answer.sequence()), answer.status(), entry.timeUs());
+            case HistoryRecord.StateReset(AvatarState state) ->
+                state.openTrades().forEach(trade -> onTradeOpened(state.avatarId(), trade));
+            case HistoryRecord.OwnEvent(long avatarId, long _, EntityEvent.TradeOpened(Trade trade)) ->
+                onTradeOpened(avatarId, trade);
+            case HistoryRecord.OwnEvent(long avatarId, long _, EntityEvent.TradeClosed closed)
+            when avatarId != closed.offererId() ->
+                escrowedItemIds.remove(new ActionKey(closed.offererId(), closed.offerSequence()));
+            default -> {}
+        }
+    }
+
+    @Override
+    public void finish() {
+        if (!historyComplete.getAsBoolean() || openSessionCount > 0) {
+            return;
+        }
+        unansweredActions.values().forEach(this::markUncertain);
+        payments.values().forEach(uncertainItemIds::addAll);
+        var holderIds = new Long2ObjectHashMap<List<Long>>();
+        finalInventories.forEach((avatarId, itemIds) -> itemIds.forEach(itemId -> holderIds
+                .computeIfAbsent(itemId.longValue(), (long _) -> new ArrayList<>(1))
+                .add(avatarId)));
+        var objectCounts = new Long2LongCounterMap(0);
+        run.objects.getAll().forEach(object -> objectCounts.incrementAndGet(object.sighting.itemId()));
+        var itemIds = new LongHashSet();
+        itemIds.addAll(suppliedItemIds);
+        itemIds.addAll(holderIds.keySet());
+        objectCounts.forEach((itemId, _) -> itemIds.add(itemId));
+        itemIds.removeAll(uncertainItemIds);
+        itemIds.stream()
+                .sorted()
+                .forEach(itemId -> checkItem(
+                        itemId, holderIds.getOrDefault(itemId.longValue(), List.of()), objectCounts.get(itemId)));
+    }
+
+    private void checkItem(long itemId, List<Long> holderIds, long objectCount) {
+        long endUs = run.endSecond * Run.SECOND_US;
+        if (!suppliedItemIds.contains(itemId) && itemId < Ids.MIN_GRANTED_ITEM_ID) {
+            if (worldWasEmpty && !run.avatars.hasForeignAvatar()) {
+                run.findings.reportSafety(
+                        Promise.P2, endUs, "item %d, held by %s, was never issued", itemId, holderIds);
+            }
+            return;
+        }
+        run.countEvidence("itemsAudited", 1);
+        long groundCount = dropCounts.get(itemId) - pickupCounts.get(itemId);
+        boolean extraObject = worldWasEmpty && !run.avatars.hasForeignAvatar() && objectCount > dropCounts.get(itemId);
+        if (holderIds.size() + groundCount != 1 || holderIds.size() > 1 || extraObject) {
+            run.findings.reportSafety(
+                    Promise.P2,
+                    endUs,
+                    "item %d is not conserved: avatars %s hold it after %d drops, %d pickups and %d ground objects",
+                    itemId,
+                    holderIds,
+                    dropCounts.get(itemId),
+                    pickupCounts.get(itemId),
+                    objectCount);
+        }
+    }
+
+    private void onLoggedIn(AvatarState state) {
+        openSessionCount++;
+        if (finalInventories.putIfAbsent(state.avatarId(), state.itemIds()) != null) {
+            return;
+        }
+        if (state.lastInputSequence() == 0) {
+            for (int index = 0; index < Ids.STARTER_ITEM_COUNT; index++) {
+                suppliedItemIds.add(Ids.getStarterItemId(state.avatarId(), index));
+            }
+        } else {
+            worldWasEmpty = false;
+            suppliedItemIds.addAll(state.itemIds());
+        }
+    }
+
+    private void onSent(ActionKey key, Action action) {
+        Action replaced = unansweredActions.put(key, action);
+        if (replaced != null) {
+            markUncertain(replaced); // A later session reuses the numbers of inputs that were never applied.
+        }
+        if (action instanceof Action.OfferTrade) {
+            payments.put(key, new ArrayList<>());
+        } else if (action instanceof Action.AcceptTrade accept) {
+            List<Long> offerPayments = payments.get(new ActionKey(accept.offererId(), accept.offerSequence()));
+            if (offerPayments != null) {
+                offerPayments.add(accept.itemId());
+            }
+        }
+        long partnerId = switch (action) {
+            case Action.OfferTrade offer -> offer.targetId();
+            case Action.AcceptTrade accept -> accept.offererId();
+            default -> key.avatarId();
+        };
+        if (run.avatars.find(partnerId) == null) {
+            run.avatars.noteForeignAvatar();
+            markUncertain(action);
+        }
+    }
+
+    private void onAnswered(ActionKey key, ActionStatus status, long timeUs) {
+        Action action = unansweredActions.remove(key);
+        payments.remove(key);
+        if (status != ActionStatus.OK) {
+            return;
+        }
+        if (action instanceof Action.Drop drop) {
+            dropCounts.incrementAndGet(drop.itemId());
+        } else if (action instanceof Action.Pickup pickup) {
+            GroundObject object = run.objects.find(pickup.targetId());
+            if (!pickedUpObjectIds.add(pickup.targetId())) {
+                run.findings.reportSafety(
+                        Promise.P2, timeUs, "object %d was picked up a second time, by %s", pickup.targetId(), key);
+            }
+            if (object != null) {
+                pickupCounts.incrementAndGet(object.sighting.itemId());
+            }
+        }
+    }
+
+    private void onTradeOpened(long avatarId, Trade trade) {
+        if (avatarId == trade.receiverId()) {
+            escrowedItemIds.put(new ActionKey(trade.offererId(), trade.offerSequence()), trade.itemId());
+        }
+    }
+
+    private void markUncertain(Action action) {
+        switch (action) {
+            case Action.OfferTrade offer -> uncertainItemIds.add(offer.itemId());
+            case Action.Drop drop -> uncertainItemIds.add(drop.itemId());
+            case Action.AcceptTrade accept -> {
+                uncertainItemIds.add(accept.itemId());
+                uncertainItemIds.add(
+                        escrowedItemIds.getOrDefault(new ActionKey(accept.offererId(), accept.offerSequence()), 0L));
+            }
+            case Action.Pickup pickup -> {
+                GroundObject object = run.objects.find(pickup.targetId());
+                uncertainItemIds.add(object == null ? 0 : object.sighting.itemId());
+            }
+            default -> {}
+        }
+    }
+}

@@ -1,0 +1,190 @@
+package dev.throng.loadtest.check;
+
+import dev.throng.loadtest.history.HistoryRecord;
+import dev.throng.loadtest.history.HistoryRecord.Activity;
+import dev.throng.loadtest.history.Promise;
+import dev.throng.loadtest.history.RunPlan;
+import dev.throng.protocol.game.Limits;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** Checks that the bots offered the planned load on schedule, and totals bandwidth and stale marks (P4). */
+final class LoadCheck implements Check {
+    private static final double MAX_LATE_INPUT_FRACTION = 0.01;
+    private static final double MIN_OFFERED_INPUT_FRACTION = 0.95;
+    private static final double MAX_STALE_FRACTION = 0.001;
+    private static final int INPUTS_PER_SECOND = 1000 / Limits.TICK_MS;
+
+    /** Sums over the activity of several clients or seconds. */
+    private static final class Totals {
+        long clientSecondCount;
+        long byteCount;
+        long observationCount;
+        long markedCount;
+        long expectedInputCount;
+        long inputCount;
+
+        void add(Activity activity) {
+            clientSecondCount++;
+            byteCount += activity.byteCount();
+            observationCount += activity.observationCount();
+            markedCount += activity.markedCount();
+        }
+
+        double getBytesPerClientPerSecond() {
+            return Math.rint(byteCount / (double) Math.max(1, clientSecondCount));
+        }
+
+        double getStaleFraction() {
+            return markedCount / (double) Math.max(1, observationCount);
+        }
+    }
+
+    private final Run run;
+    private final List<RunPlan> plans;
+    private final Totals judged = new Totals();
+    private final Totals faultFree = new Totals();
+    private final Map<String, Totals> populations = new HashMap<>();
+    private final Int2ObjectHashMap<Totals> seconds = new Int2ObjectHashMap<>();
+    private int endedHistoryCount;
+    private double worstLateFraction;
+
+    LoadCheck(Run run, List<RunPlan> plans) {
+        this.run = run;
+        this.plans = plans;
+    }
+
+    /** Returns, at the end, whether every shard's history is present and was closed. */
+    boolean isComplete() {
+        return endedHistoryCount == plans.size() && countShards() == getPlannedShardCount();
+    }
+
+    double getStaleFraction() {
+        return faultFree.getStaleFraction();
+    }
+
+    double getWorstLateFraction() {
+        return TimeSeries.round(worstLateFraction);
+    }
+
+    double getBytesPerClientPerSecond() {
+        return judged.getBytesPerClientPerSecond();
+    }
+
+    double getBytesPerClientPerSecond(String population) {
+        return populations.getOrDefault(population, new Totals()).getBytesPerClientPerSecond();
+    }
+
+    @Override
+    public void onEntry(Entry entry) {
+        if (entry.record() instanceof Activity activity) {
+            onActivity(activity, entry.toRunTimeUs(activity.second() * Run.SECOND_US));
+        } else if (entry.record() instanceof HistoryRecord.RunEnded) {
+            endedHistoryCount++;
+        }
+    }
+
+    @Override
+    public void finish() {
+        seconds.forEachInt((second, totals) -> {
+            run.series.set(Metric.BYTES_PER_CLIENT, second, totals.getBytesPerClientPerSecond());
+            run.series.set(Metric.STALE_FRACTION, second, totals.getStaleFraction());
+        });
+        if (run.plan.timingChecked() && getStaleFraction() > MAX_STALE_FRACTION) {
+            run.findings.reportTiming(
+                    Promise.P4,
+                    run.endSecond * Run.SECOND_US,
+                    "%.3f%% of first-tier observations were marked stale without a fault; the limit is 0.1%%",
+                    100 * getStaleFraction());
+        }
+        checkCompleteness();
+        checkSchedule();
+    }
+
+    private void onActivity(Activity activity, long startUs) {
+        Avatar avatar = run.avatars.get(activity.avatarId());
+        long middleUs = startUs + Run.SECOND_US / 2;
+        seconds.computeIfAbsent(Run.toSecond(middleUs), (int _) -> new Totals()).add(activity);
+        run.series.add(Metric.INPUTS, middleUs, activity.inputCount());
+        run.series.add(Metric.LATE_INPUTS, middleUs, activity.lateInputCount());
+        if (!run.isJudgedSecond(Run.toSecond(middleUs))) {
+            return;
+        }
+        judged.add(activity);
+        populations.computeIfAbsent(avatar.population, _ -> new Totals()).add(activity);
+        if (!run.faults.isDuringFault(startUs - Run.SECOND_US, startUs + Run.SECOND_US)) {
+            faultFree.add(activity);
+            if (avatar.wasOnline(startUs - Run.SECOND_US, startUs + 2 * Run.SECOND_US)) {
+                faultFree.expectedInputCount += INPUTS_PER_SECOND;
+                faultFree.inputCount += activity.inputCount();
+            }
+        }
+    }
+
+    private void checkCompleteness() {
+        if (endedHistoryCount < plans.size()) {
+            run.findings.reportLoadMissed(
+                    "%d of %d histories end before their run did", plans.size() - endedHistoryCount, plans.size());
+        }
+        if (countShards() < getPlannedShardCount()) {
+            run.findings.reportLoadMissed("only %d of %d shards have a history", countShards(), getPlannedShardCount());
+        }
+        if (run.avatars.getAll().size() < run.plan.avatarCount()) {
+            run.findings.reportLoadMissed(
+                    "only %d of %d planned avatars tried to log in",
+                    run.avatars.getAll().size(), run.plan.avatarCount());
+        }
+        long lastEndUs = run.avatars.getAll().stream()
+                .flatMap(avatar -> avatar.logins.stream())
+                .filter(login -> login.audited)
+                .mapToLong(login -> login.endedUs)
+                .max()
+                .orElse(Avatar.NEVER);
+        if (lastEndUs < run.plan.durationMs() * 1000 - Run.SECOND_US) {
+            run.findings.reportLoadMissed(
+                    "the bots stopped after %.1f s of the planned %.1f s",
+                    lastEndUs / 1e6, run.plan.durationMs() / 1e3);
+        }
+    }
+
+    private void checkSchedule() {
+        int worstSecond = 0;
+        int lastStart = Math.max(run.firstJudgedSecond, run.endSecond - WindowedLatency.WINDOW_SECONDS);
+        for (int start = run.firstJudgedSecond; start <= lastStart; start++) {
+            int end = Math.min(run.endSecond, start + WindowedLatency.WINDOW_SECONDS);
+            double fraction = run.series.sum(Metric.LATE_INPUTS, start, end)
+                    / Math.max(1, run.series.sum(Metric.INPUTS, start, end));
+            if (fraction > worstLateFraction) {
+                worstLateFraction = fraction;
+                worstSecond = start;
+            }
+        }
+        if (worstLateFraction > MAX_LATE_INPUT_FRACTION) {
+            run.findings.reportLoadMissed(
+                    "the bots fell behind: they sent %.1f%% of their inputs over 50 ms late in the 10 s from %d s",
+                    100 * worstLateFraction, worstSecond);
+        }
+        if (faultFree.inputCount < MIN_OFFERED_INPUT_FRACTION * faultFree.expectedInputCount) {
+            run.findings.reportLoadMissed(
+                    "the bots sent only %d of %d due inputs", faultFree.inputCount, faultFree.expectedInputCount);
+        }
+    }
+
+    private long countShards() {
+        return plans.stream()
+                .filter(plan -> plan.shardIndex() >= 0 && plan.shardCount() == getPlannedShardCount())
+                .map(RunPlan::shardIndex)
+                .distinct()
+                .count();
+    }
+
+    private int getPlannedShardCount() {
+        return plans.stream()
+                .filter(plan -> plan.shardIndex() >= 0)
+                .mapToInt(RunPlan::shardCount)
+                .max()
+                .orElse(1);
+    }
+}

@@ -1,0 +1,116 @@
+package dev.throng.loadtest.check;
+
+import dev.throng.loadtest.check.Avatar.Login;
+import dev.throng.loadtest.history.HistoryRecord;
+import dev.throng.loadtest.history.HistoryRecord.VersionSeen;
+import dev.throng.loadtest.history.Promise;
+import dev.throng.protocol.game.AvatarState;
+import java.util.HashMap;
+import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** Compares versions between processes (P1), and each login with the avatar's earlier sessions (P1, P2). */
+final class OwnershipCheck implements Check {
+    /** Sightings are kept for one to two periods, which is longer than any client may lag. */
+    private static final long PERIOD_SLOTS = 15 * HistoryRecord.Activity.SLOTS_PER_SECOND;
+
+    private final Run run;
+    private Long2ObjectHashMap<VersionSeen> recentSightings = new Long2ObjectHashMap<>();
+    private Long2ObjectHashMap<VersionSeen> olderSightings = new Long2ObjectHashMap<>();
+
+    /** By avatar: the end of the previous session, and the state of the latest login. */
+    private final Map<Long, HistoryRecord.SessionEnded> lastEnds = new HashMap<>();
+
+    private final Map<Long, LoginState> lastLogins = new HashMap<>();
+
+    private record LoginState(Login login, long version, long lastInputSequence) {}
+
+    OwnershipCheck(Run run) {
+        this.run = run;
+    }
+
+    static long toKey(VersionSeen seen) {
+        return seen.entityId() * 0x9E3779B97F4A7C15L + seen.version();
+    }
+
+    @Override
+    public void onEntry(Entry entry) {
+        switch (entry.record()) {
+            case VersionSeen seen -> compareSighting(seen, entry.timeUs());
+            case HistoryRecord.Violation violation ->
+                run.findings.reportSafety(violation.promise(), violation.count(), entry.timeUs(), violation.message());
+            case HistoryRecord.LoggedIn loggedIn ->
+                onLoggedIn(run.avatars.getLogin(entry, loggedIn.sessionId()), loggedIn.state());
+            case HistoryRecord.SessionEnded ended ->
+                onSessionEnded(run.avatars.getLogin(entry, ended.sessionId()), ended);
+            default -> {}
+        }
+    }
+
+    @Override
+    public void onSlot(Snapshot snapshot) {
+        if (snapshot.slot % PERIOD_SLOTS == 0) {
+            olderSightings = recentSightings;
+            recentSightings = new Long2ObjectHashMap<>();
+        }
+    }
+
+    private void compareSighting(VersionSeen seen, long timeUs) {
+        long key = toKey(seen);
+        VersionSeen first = recentSightings.getOrDefault(key, olderSightings.get(key));
+        if (first == null || first.entityId() != seen.entityId()) {
+            recentSightings.put(key, seen);
+            return;
+        }
+        run.countEvidence("versionsComparedBetweenProcesses", 1);
+        if (!first.equals(seen)) {
+            run.findings.reportSafety(
+                    Promise.P1,
+                    timeUs,
+                    "two bot processes saw different owners or values of entity %d version %d, from nodes %d and %d",
+                    seen.entityId(),
+                    seen.version(),
+                    first.ownerNodeId(),
+                    seen.ownerNodeId());
+        }
+    }
+
+    private void onLoggedIn(Login login, AvatarState state) {
+        lastLogins.put(login.avatar.id, new LoginState(login, state.version(), state.lastInputSequence()));
+        HistoryRecord.SessionEnded previous = lastEnds.get(login.avatar.id);
+        if (previous != null
+                && (state.version() < previous.version()
+                        || state.lastInputSequence() < previous.acknowledgedSequence())) {
+            run.findings.reportSafety(
+                    Promise.P2,
+                    login.loggedInUs,
+                    "avatar %d logged in at version %d with input %d, but an earlier session saw version %d with input %d",
+                    login.avatar.id,
+                    state.version(),
+                    state.lastInputSequence(),
+                    previous.version(),
+                    previous.acknowledgedSequence());
+        }
+    }
+
+    private void onSessionEnded(Login login, HistoryRecord.SessionEnded ended) {
+        if (login.loggedInUs == Avatar.NEVER) {
+            return;
+        }
+        lastEnds.put(login.avatar.id, ended);
+        LoginState newer = lastLogins.get(login.avatar.id);
+        if (newer != null
+                && newer.login.dueUs > login.loggedInUs
+                && ended.acknowledgedSequence() > newer.lastInputSequence) {
+            run.findings.reportSafety(
+                    Promise.P1,
+                    login.endedUs,
+                    "two sessions controlled avatar %d: the older had input %d acknowledged, and the newer began after"
+                            + " input %d at version %d",
+                    login.avatar.id,
+                    ended.acknowledgedSequence(),
+                    newer.lastInputSequence,
+                    newer.version);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package dev.throng.loadtest.check;
+
+import dev.throng.loadtest.history.HistoryRecord.RegionArea;
+import dev.throng.loadtest.history.HistoryRecord.ServerSample;
+import dev.throng.loadtest.history.Promise;
+import dev.throng.loadtest.history.RunPlan;
+import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.WorldStatus.TreeChange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Checks the split tree's history (P7): no thrashing, few repartition moves, and servers given back. */
+final class PartitionCheck implements Check {
+    private static final long MIN_CYCLE_US = 60_000_000;
+    private static final long MIN_SETTLING_MS = 60_000;
+    private static final int MINUTE_SECONDS = 60;
+    private static final double MAX_MOVED_FRACTION = 0.05;
+
+    private record TimedChange(long timeUs, TreeChange change) {}
+
+    private record Leadership(int nodeId, RegionArea region) {}
+
+    private final Run run;
+    private final List<VenueTracker> venues;
+    private final List<TimedChange> changes = new ArrayList<>();
+    private final Map<List<Long>, Long> nextChangeIndexes = new HashMap<>();
+
+    /** The regions with an area. A region whose leader is down keeps its entry until another node reports it. */
+    private final Map<Integer, Leadership> leaderships = new TreeMap<>();
+
+    PartitionCheck(Run run) {
+        this.run = run;
+        venues = run.plan.venues().stream()
+                .map(venue -> new VenueTracker(run, venue))
+                .toList();
+    }
+
+    int getRegionCount() {
+        return leaderships.size();
+    }
+
+    List<Report.Venue> getVenues() {
+        return venues.stream().map(VenueTracker::toReport).toList();
+    }
+
+    @Override
+    public void onEntry(Entry entry) {
+        if (!(entry.record() instanceof ServerSample sample)) {
+            return;
+        }
+        leaderships.values().removeIf(leadership -> leadership.nodeId == sample.nodeId());
+        for (RegionArea region : sample.regions()) {
+            leaderships.compute(
+                    region.regionId(),
+                    (_, _) -> region.area().isEmpty() ? null : new Leadership(sample.nodeId(), region));
+        }
+        List<Long> process = List.of((long) sample.nodeId(), sample.bootNonce());
+        long firstNewIndex = nextChangeIndexes.getOrDefault(process, 0L);
+        for (TreeChange change : sample.changes()) {
+            if (change.index() >= firstNewIndex) {
+                nextChangeIndexes.merge(process, change.index() + 1, Math::max);
+                changes.add(new TimedChange(entry.timeUs() - change.ageMs() * 1000, change));
+            }
+        }
+    }
+
+    @Override
+    public void onSlot(Snapshot snapshot) {
+        if (snapshot.isStartOfSecond() && !leaderships.isEmpty()) {
+            int second = Run.toSecond(snapshot.getTimeUs());
+            run.series.set(Metric.REGIONS, second, leaderships.size());
+            run.series.set(Metric.ACTIVE_NODES, second, countNodes(Rectangle.WORLD));
+            venues.forEach(venue ->
+                    venue.onSecond(second, snapshot.countInside(venue.getBounds()), countNodes(venue.getBounds())));
+        }
+    }
+
+    @Override
+    public void finish() {
+        run.series.raise(Metric.REGIONS, run.endSecond * Run.SECOND_US, leaderships.size());
+        changes.sort(Comparator.comparingLong(TimedChange::timeUs));
+        for (int index = 0; index < changes.size(); index++) {
+            if (changes.get(index).change.merge()) {
+                checkCycle(index);
+            }
+        }
+        run.plan.oscillations().forEach(this::checkMoves);
+    }
+
+    private int countNodes(Rectangle bounds) {
+        return (int) leaderships.values().stream()
+                .filter(leadership -> leadership.region.area().stream().anyMatch(bounds::intersects))
+                .mapToInt(Leadership::nodeId)
+                .distinct()
+                .count();
+    }
+
+    /** Looks for the split that the merge undid, and for a later split that gives part of the same area away again. */
+    private void checkCycle(int mergeIndex) {
+        TimedChange merge = changes.get(mergeIndex);
+        Optional<TimedChange> split = changes.subList(0, mergeIndex).reversed().stream()
+                .takeWhile(earlier -> earlier.timeUs >= merge.timeUs - MIN_CYCLE_US)
+                .filter(earlier -> !earlier.change.merge() && earlier.change.childId() == merge.change.childId())
+                .findFirst();
+        split.ifPresent(first -> changes.subList(mergeIndex + 1, changes.size()).stream()
+                .takeWhile(later -> later.timeUs <= first.timeUs + MIN_CYCLE_US)
+                .filter(later -> !later.change.merge() && later.change.bounds().intersects(merge.change.bounds()))
+                .filter(later -> run.plan.timingChecked() && !run.faults.isOutage(first.timeUs, later.timeUs))
+                .findFirst()
+                .ifPresent(second -> run.findings.reportTiming(
+                        Promise.P7,
+                        second.timeUs,
+                        "the area %s of region %d was split at %.1f s, merged at %.1f s and split again",
+                        merge.change.bounds(),
+                        merge.change.childId(),
+                        first.timeUs / 1e6,
+                        merge.timeUs / 1e6)));
+    }
+
+    /** A crowd has settled after two periods, and no sooner than after a minute. */
+    private void checkMoves(RunPlan.Oscillation oscillation) {
+        int settledSecond =
+                (int) Math.ceilDiv(oscillation.startMs() + Math.max(MIN_SETTLING_MS, 2 * oscillation.periodMs()), 1000);
+        int endSecond = (int) Math.min(run.endSecond, oscillation.endMs() / 1000);
+        for (int start = settledSecond; start + MINUTE_SECONDS <= endSecond; start++) {
+            double moveCount = run.series.sum(Metric.REPARTITION_MOVES, start, start + MINUTE_SECONDS);
+            long endUs = (start + MINUTE_SECONDS) * Run.SECOND_US;
+            if (moveCount > 0
+                    && moveCount >= MAX_MOVED_FRACTION * oscillation.avatarCount()
+                    && run.plan.timingChecked()
+                    && !run.faults.isDuringFault(start * Run.SECOND_US, endUs)) {
+                run.findings.reportTiming(
+                        Promise.P7,
+                        endUs,
+                        "repartitioning moved %.0f avatars in the minute from %d s; the limit is 5%% of the drifting crowd of %d",
+                        moveCount,
+                        start,
+                        oscillation.avatarCount());
+                start += MINUTE_SECONDS - 1;
+            }
+        }
+    }
+}

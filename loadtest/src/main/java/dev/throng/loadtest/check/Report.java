@@ -1,0 +1,121 @@
+package dev.throng.loadtest.check;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.throng.loadtest.history.FaultKind;
+import dev.throng.loadtest.history.Promise;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** The result of a check. docs/report.md describes each field. */
+public record Report(
+        int formatVersion,
+        String scenario,
+        long seed,
+        Verdict verdict,
+        Map<Promise, Long> violations,
+        List<String> findings,
+        boolean latencyGoalMet,
+        boolean quotable,
+        int peakAvatars,
+        long refusedGroups,
+        Latency latencyMs,
+        double maxInputDelayMs,
+        double staleFraction,
+        long handoffs,
+        long repartitionMoves,
+        long splits,
+        long merges,
+        int peakRegions,
+        int finalRegions,
+        long tickOverruns,
+        double maxTickMs,
+        double maxNeighbourSkewMs,
+        Distribution recoveryMs,
+        Distribution loginMs,
+        Distribution teleportMs,
+        double serverCpuSeconds,
+        long maxResidentBytes,
+        double bytesPerClientPerSecond,
+        double worstWindowLateInputFraction,
+        Map<String, Population> populations,
+        List<Venue> venues,
+        List<Fault> faults,
+        Map<String, Long> evidence,
+        List<Map<String, Number>> timeSeries) {
+    static final int FORMAT_VERSION = 1;
+
+    /** Input-to-visible latency in milliseconds. */
+    public record Latency(
+            double worstWindowP99,
+            double p50,
+            double p99,
+            double max,
+            double crossBorderP99,
+            double handoffP99,
+            double tradeP99,
+            double voiceP99) {}
+
+    /** The tail of a distribution, in milliseconds. */
+    public record Distribution(double p99, double max) {}
+
+    /** The figures of one population's clients as observers. */
+    public record Population(double worstWindowP99Ms, double bytesPerClientPerSecond) {}
+
+    /** The avatars in a venue, and the nodes that lead a region whose area overlaps it. */
+    public record Venue(String name, int peakAvatars, int peakNodes, int finalNodes) {}
+
+    /** An injected fault. Faults that start within 2 s of each other share their recovery figures. */
+    public record Fault(
+            double atSeconds,
+            FaultKind kind,
+            List<Integer> nodeIds,
+            boolean outage,
+            int hitAvatars,
+            Distribution recoveryMs) {}
+
+    public String toJson() {
+        try {
+            return new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(this);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the verdict, the main figures and the findings as lines of text. */
+    public String formatSummary() {
+        var lines = new ArrayList<String>();
+        lines.add("verdict     " + verdict);
+        lines.add("violations  " + violations);
+        lines.add(String.format(
+                Locale.ROOT,
+                "latency     worst-window p99 %.1f ms; p50 %.1f, p99 %.1f, max %.1f; voice p99 %.1f; max input delay %.1f",
+                latencyMs.worstWindowP99,
+                latencyMs.p50,
+                latencyMs.p99,
+                latencyMs.max,
+                latencyMs.voiceP99,
+                maxInputDelayMs));
+        lines.add(String.format(
+                Locale.ROOT,
+                "load        %d avatars at peak, %d refused groups, %.0f kbit/s per client",
+                peakAvatars,
+                refusedGroups,
+                bytesPerClientPerSecond * 8 / 1000));
+        lines.add("partition   %d splits, %d merges, %d handoffs; %d regions at peak, %d at the end"
+                .formatted(splits, merges, handoffs, peakRegions, finalRegions));
+        if (!faults.isEmpty()) {
+            lines.add(String.format(
+                    Locale.ROOT,
+                    "recovery    p99 %.1f ms, max %.1f ms; faults: %d",
+                    recoveryMs.p99,
+                    recoveryMs.max,
+                    faults.size()));
+        }
+        findings.forEach(finding -> lines.add("  " + finding));
+        return String.join("\n", lines);
+    }
+}

@@ -1,0 +1,70 @@
+package dev.throng.loadtest.check;
+
+import dev.throng.loadtest.history.RunPlan;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What the checks share: facts about the run, learnt ahead of the records being judged, and their results. */
+final class Run {
+    static final long SECOND_US = 1_000_000;
+
+    final RunPlan plan;
+    final TimeSeries series = new TimeSeries();
+    final Findings findings = new Findings(series);
+    final AvatarRegistry avatars = new AvatarRegistry(series);
+    final GroundObjects objects = new GroundObjects();
+    final PositionHistory positions = new PositionHistory(avatars);
+    final FaultSchedule faults = new FaultSchedule(avatars);
+
+    /** Latency and deadlines are judged in the seconds from {@code firstJudgedSecond} until {@code endSecond}. */
+    final int firstJudgedSecond;
+
+    final int endSecond;
+    private final Map<String, long[]> evidenceCounts = new TreeMap<>();
+
+    Run(RunPlan plan) {
+        this.plan = plan;
+        firstJudgedSecond = (int) Math.ceilDiv(plan.warmupMs(), 1000);
+        endSecond = (int) Math.ceilDiv(plan.durationMs(), 1000);
+    }
+
+    static int toSecond(long timeUs) {
+        return (int) Math.max(0, timeUs / SECOND_US);
+    }
+
+    void learn(Entry entry) {
+        avatars.learn(entry);
+        objects.learn(entry);
+        positions.learn(entry);
+        faults.learn(entry);
+    }
+
+    boolean isJudgedSecond(int second) {
+        return second >= firstJudgedSecond && second < endSecond;
+    }
+
+    /** Returns whether a deadline applies to a wait from {@code startUs} to {@code endUs}, if no fault hit it. */
+    boolean isTimed(long startUs, long endUs) {
+        return plan.timingChecked() && isJudgedSecond(toSecond(startUs)) && !faults.isOutage(startUs, endUs);
+    }
+
+    /** Returns the allowance for the two client network legs. */
+    long getRoundTripUs() {
+        return plan.clientRoundTripMs() * 1000L;
+    }
+
+    double getJudgedMax(Metric metric) {
+        return series.findMax(metric, firstJudgedSecond, endSecond);
+    }
+
+    /** Counts what a check looked at, so that the report shows a check that had nothing to judge. */
+    void countEvidence(String name, long count) {
+        evidenceCounts.computeIfAbsent(name, _ -> new long[1])[0] += count;
+    }
+
+    Map<String, Long> getEvidenceCounts() {
+        var counts = new TreeMap<String, Long>();
+        evidenceCounts.forEach((name, count) -> counts.put(name, count[0]));
+        return counts;
+    }
+}

@@ -1,0 +1,91 @@
+package dev.throng.loadtest.check;
+
+import dev.throng.loadtest.history.HistoryRecord.ServerSample;
+import dev.throng.loadtest.history.Promise;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Totals the servers' own reports, and checks tick durations (P7) and neighbour skew (P8). */
+final class ServerCheck implements Check {
+    private static final long MAX_SKEW_US = 5_000;
+
+    /** A node reports the maximum of its recent past, so a report may describe this much time before the last one. */
+    private static final long REPORT_MEMORY_US = 5_000_000;
+
+    private record TimedSample(long timeUs, ServerSample sample) {}
+
+    private final Run run;
+    private final Map<Integer, TimedSample> previousSamples = new HashMap<>();
+
+    ServerCheck(Run run) {
+        this.run = run;
+    }
+
+    @Override
+    public void onEntry(Entry entry) {
+        if (!(entry.record() instanceof ServerSample sample)) {
+            return;
+        }
+        long timeUs = entry.timeUs();
+        run.countEvidence("serverSamples", 1);
+        run.series.raise(Metric.MAX_RESIDENT_BYTES, timeUs, (double) sample.residentBytes());
+        TimedSample previous = previousSamples.put(sample.nodeId(), new TimedSample(timeUs, sample));
+        if (previous == null) {
+            return; // The first report is the baseline: the cluster may be older than the run.
+        }
+        ServerSample baseline = previous.sample.bootNonce() == sample.bootNonce() ? previous.sample : null;
+        run.series.add(Metric.SERVER_CPU_SECONDS, timeUs, getIncrease(baseline, sample, ServerSample::cpuMs) / 1e3);
+        run.series.add(Metric.SPLITS, timeUs, getIncrease(baseline, sample, ServerSample::splitCount));
+        run.series.add(Metric.MERGES, timeUs, getIncrease(baseline, sample, ServerSample::mergeCount));
+        run.series.add(
+                Metric.REPARTITION_MOVES, timeUs, getIncrease(baseline, sample, ServerSample::repartitionMoveCount));
+        if (getIncrease(baseline, sample, ServerSample::divergenceCount) > 0) {
+            run.findings.reportSafety(
+                    Promise.P1, timeUs, "node %d reports that replicas computed different states", sample.nodeId());
+        }
+        if (!run.isTimed(previous.timeUs, timeUs)
+                || run.faults.isNodeFailed(sample.nodeId(), previous.timeUs, timeUs)) {
+            return;
+        }
+        checkTicks(sample, getIncrease(baseline, sample, ServerSample::tickOverrunCount), previous.timeUs, timeUs);
+        if (!run.faults.isNodeFailed(sample.nodeId(), previous.timeUs - REPORT_MEMORY_US, timeUs)) {
+            run.series.raise(Metric.MAX_TICK_MS, timeUs, sample.maxTickUs() / 1e3);
+            checkSkew(sample, timeUs);
+        }
+    }
+
+    private void checkTicks(ServerSample sample, long overrunCount, long startUs, long timeUs) {
+        run.series.add(Metric.TICK_OVERRUNS, timeUs, overrunCount);
+        // A region that loses a follower or a quorum waits for its commit, which is recovery and not a move.
+        if (overrunCount > 0
+                && run.series.sum(Metric.HANDOFFS, Run.toSecond(startUs) - 1, Run.toSecond(timeUs) + 2) > 0
+                && !run.faults.isDuringFailover(startUs, timeUs)) {
+            run.findings.reportTiming(
+                    Promise.P7,
+                    timeUs,
+                    "node %d overran %d ticks while avatars were changing owners; its longest took %.1f ms",
+                    sample.nodeId(),
+                    overrunCount,
+                    sample.maxTickUs() / 1e3);
+        }
+    }
+
+    private void checkSkew(ServerSample sample, long timeUs) {
+        run.series.raise(Metric.MAX_NEIGHBOUR_SKEW_MS, timeUs, sample.maxNeighbourSkewUs() / 1e3);
+        if (sample.maxNeighbourSkewUs() > MAX_SKEW_US) {
+            run.findings.reportTiming(
+                    Promise.P8,
+                    timeUs,
+                    "node %d ticks %.1f ms apart from a neighbour; the limit is 5 ms",
+                    sample.nodeId(),
+                    sample.maxNeighbourSkewUs() / 1e3);
+        }
+    }
+
+    private static long getIncrease(
+            @Nullable ServerSample baseline, ServerSample sample, ToLongFunction<ServerSample> counter) {
+        return counter.applyAsLong(sample) - (baseline == null ? 0 : counter.applyAsLong(baseline));
+    }
+}
