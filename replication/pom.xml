@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>throng-replication</artifactId>
-  <description>Replicated shards, write-ahead log, snapshots and channels</description>
+  <description>Replicated shards: Raft, the shared write-ahead log and snapshots</description>
   <dependencies>
     <dependency>
       <groupId>dev.throng</groupId>

@@ -4,6 +4,8 @@ import java.util.List;
 
 /** A state machine's handle on its shard. */
 public interface Replica {
+    int MAX_ENTRY_BYTES = 8 << 20;
+
     int getShardId();
 
     /**
@@ -15,6 +17,7 @@ public interface Replica {
     /**
      * Asks this leader to move leadership to {@code nodeId} once that node is a healthy voter, first swapping it into
      * the membership if necessary. 0 withdraws the request. A leader on a draining node moves without being asked.
+     * The request ends with the term.
      */
     void setPreferredLeader(int nodeId);
 

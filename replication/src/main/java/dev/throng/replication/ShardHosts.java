@@ -1,5 +1,6 @@
 package dev.throng.replication;
 
+import dev.throng.replication.raft.RaftHost;
 import dev.throng.replication.storage.Storage;
 
 /** Creates shard hosts. */
@@ -11,6 +12,7 @@ public final class ShardHosts {
     }
 
     public static ShardHost.Factory createFactory(Storage storage, ReplicationLimits limits) {
-        throw new UnsupportedOperationException("the Raft host is not implemented yet");
+        return (environment, node, directory, factory) ->
+                new RaftHost(environment, node, directory, factory, storage, limits);
     }
 }

@@ -1,2 +1,2 @@
-/** Replicated shards, write-ahead log, snapshots and channels. */
+/** Replicated shards: Raft, the shared write-ahead log and snapshots. */
 package dev.throng.replication;

@@ -180,15 +180,16 @@ public final class FileStorage implements Storage, AutoCloseable {
     }
 
     @Override
-    public void deleteCheckpoint(int shardId) {
+    public void deleteCheckpoint(int shardId, Runnable onDurable) {
         submitOperation(checkpointExecutor, "delete a checkpoint", () -> {
             Files.deleteIfExists(resolveFile(directory, shardId, CHECKPOINT_SUFFIX));
             syncPath(directory);
+            reportCompletion(onDurable);
         });
     }
 
     @Override
-    public long poll() {
+    public void poll() {
         StorageException reported = failure;
         if (reported != null) {
             throw reported;
@@ -196,6 +197,10 @@ public final class FileStorage implements Storage, AutoCloseable {
         for (Runnable completion = completions.poll(); completion != null; completion = completions.poll()) {
             completion.run();
         }
+    }
+
+    @Override
+    public long getNextCompletionNs() {
         return Long.MAX_VALUE;
     }
 

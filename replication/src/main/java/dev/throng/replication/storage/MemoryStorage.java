@@ -15,8 +15,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * A simulated disk with seeded latency and faults. It outlives the hosts that use it: after {@link #crashProcess} or
- * {@link #cutPower}, start a new host on the same instance. It needs no wake-up, since {@link #poll} returns the time
- * of the next completion.
+ * {@link #cutPower}, start a new host on the same instance. It needs no wake-up, since it knows the time of its next
+ * completion.
  */
 public final class MemoryStorage implements Storage {
     private static final int SECTOR_BYTES = 512;
@@ -162,12 +162,12 @@ public final class MemoryStorage implements Storage {
     }
 
     @Override
-    public void deleteCheckpoint(int shardId) {
-        queueAtomicOperation(() -> checkpoints.remove(shardId), () -> {});
+    public void deleteCheckpoint(int shardId, Runnable onDurable) {
+        queueAtomicOperation(() -> checkpoints.remove(shardId), onDurable);
     }
 
     @Override
-    public long poll() {
+    public void poll() {
         long nowNs = clock.nanoTime();
         for (ArrayDeque<Operation> queue : queues) {
             if (failing && !queue.isEmpty()) {
@@ -179,6 +179,10 @@ public final class MemoryStorage implements Storage {
                 operation.onDurable.run();
             }
         }
+    }
+
+    @Override
+    public long getNextCompletionNs() {
         return Math.min(getDueTime(logQueue), getDueTime(checkpointQueue));
     }
 

@@ -32,13 +32,15 @@ public interface Storage {
 
     void deleteSegment(long segmentNumber);
 
-    void deleteCheckpoint(int shardId);
+    void deleteCheckpoint(int shardId, Runnable onDurable);
 
     /**
-     * Runs the callbacks of completed writes. Returns the clock time of the next completion, or {@link Long#MAX_VALUE}
-     * if there is none or the implementation wakes the driver itself.
+     * Runs the callbacks of completed writes.
      *
      * @throws StorageException if a write or fsync has failed; the node must stop
      */
-    long poll();
+    void poll();
+
+    /** Returns the clock time of the next completion, or {@link Long#MAX_VALUE} if the driver is woken instead. */
+    long getNextCompletionNs();
 }

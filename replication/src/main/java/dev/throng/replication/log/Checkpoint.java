@@ -1,0 +1,68 @@
+package dev.throng.replication.log;
+
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.RecordCodec;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's whole durable state before the record at {@code lsn}. A replica exists on a disk if its checkpoint does.
+ *
+ * <pre>0 magic | 4 CRC-32C of the rest | 8 version | 12 metadata | the snapshot's chunks</pre>
+ *
+ * @param entries the log after the snapshot
+ */
+record Checkpoint(long lsn, long term, boolean established, Snapshot snapshot, List<LogEntry> entries) {
+    private static final int MAGIC = 0x54484350;
+    private static final int VERSION = 1;
+    private static final int CHECKSUM_OFFSET = 4;
+    private static final int VERSION_OFFSET = 8;
+    private static final int HEADER_BYTES = 12;
+    private static final RecordCodec<Metadata> METADATA_CODEC = RecordCodec.of(Metadata.class);
+
+    /** {@code checkpoint} lacks its chunks, which are written without a copy. */
+    private record Metadata(Checkpoint checkpoint, List<Integer> chunkLengths) {}
+
+    List<byte[]> encode() {
+        ByteBuffer header =
+                ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putInt(0).putInt(VERSION);
+        List<byte[]> parts = new ArrayList<>();
+        List<Integer> chunkLengths =
+                snapshot.chunks().stream().map(chunk -> chunk.length).toList();
+        parts.add(METADATA_CODEC.encode(new Metadata(withChunks(List.of()), chunkLengths)));
+        parts.addAll(snapshot.chunks());
+        var checksum = new CRC32C();
+        checksum.update(header.array(), VERSION_OFFSET, HEADER_BYTES - VERSION_OFFSET);
+        parts.forEach(checksum::update);
+        parts.addFirst(header.putInt(CHECKSUM_OFFSET, (int) checksum.getValue()).array());
+        return parts;
+    }
+
+    /** Returns the checkpoint in {@code file}, or null if it is corrupt. */
+    static @Nullable Checkpoint decode(int shardId, byte[] file) {
+        ByteBuffer buffer = ByteBuffer.wrap(file);
+        if (file.length < HEADER_BYTES
+                || buffer.getInt(0) != MAGIC
+                || buffer.getInt(CHECKSUM_OFFSET)
+                        != WalFrame.computeChecksum(file, VERSION_OFFSET, file.length - VERSION_OFFSET)) {
+            return null;
+        }
+        WalFrame.requireVersion("checkpoint of shardId=" + shardId, buffer.getInt(VERSION_OFFSET), VERSION);
+        var reader = new ByteReader(file, HEADER_BYTES, file.length - HEADER_BYTES);
+        Metadata metadata = METADATA_CODEC.read(reader);
+        List<byte[]> chunks = new ArrayList<>();
+        for (int length : metadata.chunkLengths) {
+            chunks.add(Arrays.copyOfRange(file, reader.position(), reader.position() + length));
+            reader.skip(length);
+        }
+        return metadata.checkpoint.withChunks(chunks);
+    }
+
+    private Checkpoint withChunks(List<byte[]> chunks) {
+        return new Checkpoint(lsn, term, established, snapshot.withChunks(chunks), entries);
+    }
+}

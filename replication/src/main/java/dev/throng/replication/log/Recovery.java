@@ -1,0 +1,133 @@
+package dev.throng.replication.log;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rebuilds a node's replicas from its checkpoints and log.
+ *
+ * <p>A frame is written only after its predecessor is fsynced. A damaged last frame is therefore a torn write that
+ * nobody was told of, and the next run reuses its LSNs. A gap in the LSNs is corruption: every replica whose checkpoint
+ * precedes it may have lost a record, so it is deleted, and its peers rebuild it.
+ */
+public final class Recovery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
+
+    /** {@code store} holds the log that follows {@code snapshot}. */
+    public record RecoveredReplica(ReplicaStore store, Snapshot snapshot) {}
+
+    private record Numbered(long lsn, WalRecord record) {}
+
+    private final WriteAheadLog wal;
+    private final Map<Integer, Checkpoint> checkpoints = new LinkedHashMap<>();
+    private final List<Integer> damagedShardIds = new ArrayList<>();
+    private final List<RecoveredReplica> replicas = new ArrayList<>();
+
+    // The log is gapless from startLsn to endLsn. These are its records that no checkpoint covers.
+    private final List<Numbered> records = new ArrayList<>();
+    private long startLsn;
+    private long endLsn;
+    private long retainedLsn;
+
+    private Recovery(WriteAheadLog wal) {
+        this.wal = wal;
+    }
+
+    /** Reads the storage of {@code wal}, which must be unused, and prepares it for appending. */
+    public static Recovery recoverReplicas(WriteAheadLog wal) {
+        var recovery = new Recovery(wal);
+        recovery.readCheckpoints();
+        recovery.readSegments();
+        recovery.replayRecords();
+        recovery.deleteDamagedReplicas();
+        return recovery;
+    }
+
+    public List<RecoveredReplica> getReplicas() {
+        return replicas;
+    }
+
+    public List<Integer> getDamagedShardIds() {
+        return damagedShardIds;
+    }
+
+    private void readCheckpoints() {
+        for (int shardId : wal.storage.listCheckpoints()) {
+            Checkpoint checkpoint = Checkpoint.decode(shardId, wal.storage.readCheckpoint(shardId));
+            if (checkpoint == null) {
+                damagedShardIds.add(shardId);
+            } else {
+                checkpoints.put(shardId, checkpoint);
+            }
+        }
+    }
+
+    private void readSegments() {
+        for (long number : wal.storage.listSegments()) {
+            List<WalFrame> frames = WalFrame.decodeSegment(number, wal.storage.readSegment(number));
+            wal.addSegment(number, frames.isEmpty() ? endLsn : frames.getFirst().firstLsn());
+            frames.forEach(this::readFrame);
+        }
+        for (Checkpoint checkpoint : checkpoints.values()) {
+            if (checkpoint.lsn() > endLsn) {
+                restartAt(checkpoint.lsn());
+            }
+        }
+        wal.resumeAt(endLsn);
+    }
+
+    private void readFrame(WalFrame frame) {
+        if (frame.firstLsn() != endLsn) {
+            restartAt(frame.firstLsn());
+        }
+        retainedLsn = frame.retainedLsn();
+        for (WalRecord record : frame.records()) {
+            Checkpoint checkpoint = checkpoints.get(record.shardId());
+            if (checkpoint != null && endLsn >= checkpoint.lsn()) {
+                records.add(new Numbered(endLsn, record));
+            }
+            endLsn++;
+        }
+    }
+
+    private void restartAt(long lsn) {
+        records.clear();
+        startLsn = lsn;
+        endLsn = lsn;
+    }
+
+    private void replayRecords() {
+        Map<Integer, ReplicaStore> stores = new HashMap<>();
+        checkpoints.forEach((shardId, checkpoint) -> {
+            if (Math.max(checkpoint.lsn(), retainedLsn) < startLsn) {
+                damagedShardIds.add(shardId);
+            } else {
+                var store = new ReplicaStore(shardId, wal, checkpoint);
+                stores.put(shardId, store);
+                replicas.add(new RecoveredReplica(store, checkpoint.snapshot()));
+            }
+        });
+        for (Numbered numbered : records) {
+            ReplicaStore store = stores.get(numbered.record.shardId());
+            if (store != null) {
+                store.applyRecord(numbered.lsn, numbered.record);
+            }
+        }
+    }
+
+    private void deleteDamagedReplicas() {
+        long damagedLsn = retainedLsn;
+        for (int shardId : damagedShardIds) {
+            LOGGER.error("The stored replica of shardId={} is corrupt. It is deleted and rebuilt from peers.", shardId);
+            LongSupplier retainer = () -> damagedLsn;
+            wal.addRetainer(retainer);
+            wal.deleteCheckpoint(shardId, retainer);
+        }
+    }
+}

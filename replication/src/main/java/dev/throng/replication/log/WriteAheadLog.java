@@ -1,0 +1,163 @@
+package dev.throng.replication.log;
+
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.replication.ReplicationLimits;
+import dev.throng.replication.storage.Storage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The log that all replicas of a node share. At most one frame is being written; the records that arrive meanwhile
+ * form the next, which is the group commit. A segment is deleted once every replica has a checkpoint beyond it.
+ */
+public final class WriteAheadLog {
+    /** Replicas that need an older segment than the newest ones of this count take a checkpoint. */
+    private static final int TARGET_SEGMENT_COUNT = 8;
+
+    private static final long MAX_BACKLOG_BYTES = 32 << 20;
+    private static final int SCRATCH_BYTES = 64 << 10;
+    private static final int MAX_SCRATCH_BYTES = 1 << 20;
+
+    private record Segment(long number, long firstLsn) {}
+
+    private record Barrier(long lsn, Runnable onDurable) {}
+
+    final Storage storage;
+    final ReplicationLimits limits;
+    private final RandomGenerator random;
+    private final List<Segment> segments = new ArrayList<>();
+    private final List<LongSupplier> retainers = new ArrayList<>();
+    private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
+    private List<WalRecord> pendingRecords = new ArrayList<>();
+    private ByteWriter scratch = new ByteWriter(SCRATCH_BYTES);
+    private long pendingBytes;
+    private long nextLsn;
+    private long durableLsn;
+    private boolean writing;
+    private long segmentSalt;
+    /** The offset of the next frame. 0 starts a new segment, as every run of the process does. */
+    private int segmentOffset;
+
+    private long syncCount;
+    private long writtenBytes;
+
+    public WriteAheadLog(Storage storage, ReplicationLimits limits, RandomGenerator random) {
+        this.storage = storage;
+        this.limits = limits;
+        this.random = random;
+    }
+
+    /** Runs {@code onDurable} once every record appended so far is fsynced, which may be at once. */
+    public void runWhenDurable(Runnable onDurable) {
+        if (durableLsn == nextLsn && barriers.isEmpty()) {
+            onDurable.run();
+        } else {
+            barriers.add(new Barrier(nextLsn, onDurable));
+        }
+    }
+
+    /** Returns whether the disk has fallen so far behind that replicas must stop appending. */
+    public boolean isBacklogged() {
+        return pendingBytes > MAX_BACKLOG_BYTES;
+    }
+
+    /** Starts to write the pending records, unless a write is in progress. */
+    public void flushRecords() {
+        if (writing || pendingRecords.isEmpty()) {
+            return;
+        }
+        if (segmentOffset == 0) {
+            addSegment(segments.isEmpty() ? 1 : segments.getLast().number + 1, durableLsn);
+            segmentSalt = random.nextLong();
+        }
+        long retainedLsn = findRetainedLsn();
+        long segmentNumber = segments.getLast().number;
+        byte[] frame =
+                new WalFrame(durableLsn, retainedLsn, pendingRecords).encode(segmentNumber, segmentSalt, scratch);
+        long endLsn = nextLsn;
+        storage.writeSegment(segmentNumber, segmentOffset, frame, () -> onFrameDurable(endLsn, retainedLsn));
+        writing = true;
+        syncCount++;
+        writtenBytes += frame.length;
+        segmentOffset += Math.ceilDiv(frame.length, Storage.BLOCK_BYTES) * Storage.BLOCK_BYTES;
+        if (segmentOffset >= limits.segmentBytes()) {
+            segmentOffset = 0;
+        }
+        pendingRecords = new ArrayList<>();
+        pendingBytes = 0;
+        if (frame.length > MAX_SCRATCH_BYTES) {
+            scratch = new ByteWriter(SCRATCH_BYTES);
+        }
+    }
+
+    public long getSyncCount() {
+        return syncCount;
+    }
+
+    public long getWrittenBytes() {
+        return writtenBytes;
+    }
+
+    public int getSegmentCount() {
+        return segments.size();
+    }
+
+    /** Queues {@code record} and returns its LSN. */
+    long appendRecord(WalRecord record) {
+        pendingRecords.add(record);
+        pendingBytes += record instanceof WalRecord.Entry entry ? entry.entry().getSizeBytes() : 0;
+        return nextLsn++;
+    }
+
+    long getNextLsn() {
+        return nextLsn;
+    }
+
+    /** Returns whether keeping the record at {@code lsn} holds the log above its target size. */
+    boolean isOverdue(long lsn) {
+        return segments.size() > TARGET_SEGMENT_COUNT
+                && lsn < segments.get(segments.size() - TARGET_SEGMENT_COUNT).firstLsn;
+    }
+
+    /** Keeps the records from the LSN that {@code retainer} returns. */
+    void addRetainer(LongSupplier retainer) {
+        retainers.add(retainer);
+    }
+
+    /** Deletes a checkpoint. Until then its records stay, since a crash would otherwise revive an older state. */
+    void deleteCheckpoint(int shardId, LongSupplier retainer) {
+        runWhenDurable(() -> storage.deleteCheckpoint(shardId, () -> retainers.remove(retainer)));
+    }
+
+    void addSegment(long number, long firstLsn) {
+        segments.add(new Segment(number, firstLsn));
+    }
+
+    void resumeAt(long lsn) {
+        nextLsn = lsn;
+        durableLsn = lsn;
+    }
+
+    private long findRetainedLsn() {
+        long retainedLsn = durableLsn;
+        for (LongSupplier retainer : retainers) {
+            retainedLsn = Math.min(retainedLsn, retainer.getAsLong());
+        }
+        return retainedLsn;
+    }
+
+    private void onFrameDurable(long endLsn, long retainedLsn) {
+        writing = false;
+        durableLsn = endLsn;
+        // Only a durable retainedLsn lets recovery tell a deleted segment from a lost one.
+        while (segments.size() > 1 && segments.get(1).firstLsn <= retainedLsn) {
+            storage.deleteSegment(segments.removeFirst().number);
+        }
+        while (!barriers.isEmpty() && barriers.element().lsn <= durableLsn) {
+            barriers.remove().onDurable.run();
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package dev.throng.replication.raft;
+
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Clock;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.replication.ReplicationLimits;
+import dev.throng.replication.log.WriteAheadLog;
+import dev.throng.replication.storage.Storage;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** What the replicas of one node share. */
+final class HostContext {
+    final int nodeId;
+    final RandomGenerator random;
+    final Directory directory;
+    final ReplicationLimits limits;
+    final WriteAheadLog wal;
+    final Outbox outbox;
+    final Map<Integer, RaftReplica> replicas = new LinkedHashMap<>();
+
+    private final Clock clock;
+    private final long bootNonce;
+    private final Map<Counter, Long> counters = new EnumMap<>(Counter.class);
+    private long clockNs;
+    private long nowNs;
+    private long wakeUpNs = Long.MAX_VALUE;
+    private long nextSnapshotPartNs;
+    private boolean checkpointing;
+
+    HostContext(
+            NodeEnvironment environment,
+            long bootNonce,
+            Directory directory,
+            Storage storage,
+            ReplicationLimits limits) {
+        this.nodeId = environment.nodeId();
+        this.random = environment.random();
+        this.clock = environment.clock();
+        this.bootNonce = bootNonce;
+        this.directory = directory;
+        this.limits = limits;
+        this.wal = new WriteAheadLog(storage, limits, random);
+        this.outbox = new Outbox(environment.transport());
+        this.clockNs = clock.nanoTime();
+    }
+
+    /** Advances protocol time, which starts at 0 and omits the stalls of this node. */
+    void advanceTime() {
+        long previousNs = clockNs;
+        clockNs = clock.nanoTime();
+        nowNs += Math.clamp(clockNs - previousNs, 0, Timing.MAX_CLOCK_STEP_NS);
+    }
+
+    long getNowNs() {
+        return nowNs;
+    }
+
+    /** Returns the node's clock, stalls included. */
+    long getClockNs() {
+        return clockNs;
+    }
+
+    /** Returns whether protocol time has reached {@code deadlineNs}, and otherwise requests a poll for then. */
+    boolean isDue(long deadlineNs) {
+        if (nowNs < deadlineNs) {
+            requestPoll(deadlineNs);
+        }
+        return nowNs >= deadlineNs;
+    }
+
+    void requestPoll(long deadlineNs) {
+        wakeUpNs = Math.min(wakeUpNs, deadlineNs);
+    }
+
+    /** Returns the earliest requested poll as a time of the node's clock, and forgets the requests. */
+    long takeWakeUpTime() {
+        long delayNs = wakeUpNs - nowNs;
+        wakeUpNs = Long.MAX_VALUE;
+        return clockNs + delayNs;
+    }
+
+    /** Returns a value that no other run of the process draws, even from an equally seeded random source. */
+    long drawNonce() {
+        return (random.nextLong() ^ bootNonce) | 1;
+    }
+
+    boolean tryAcquireSnapshotPermit() {
+        boolean due = isDue(nextSnapshotPartNs);
+        if (due) {
+            nextSnapshotPartNs = nowNs + Timing.SNAPSHOT_PART_INTERVAL_NS;
+        }
+        return due;
+    }
+
+    /** Admits one periodic checkpoint at a time, so that no tick pays for several snapshots. */
+    boolean tryAcquireCheckpointPermit() {
+        boolean available = !checkpointing;
+        checkpointing = true;
+        return available;
+    }
+
+    void releaseCheckpointPermit() {
+        checkpointing = false;
+    }
+
+    boolean isDraining(int otherNodeId) {
+        Advertisement.Node node = directory.findNode(otherNodeId);
+        return node != null && node.draining();
+    }
+
+    void countEvent(Counter counter) {
+        counters.merge(counter, 1L, Long::sum);
+    }
+
+    long getCount(Counter counter) {
+        return counters.getOrDefault(counter, 0L);
+    }
+}

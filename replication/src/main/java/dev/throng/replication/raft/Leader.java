@@ -1,0 +1,205 @@
+package dev.throng.replication.raft;
+
+import dev.throng.replication.log.LogEntry;
+import dev.throng.replication.log.Membership;
+import dev.throng.replication.log.RaftLog;
+import dev.throng.replication.log.ReplicaStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One term of leadership: appends entries, streams them to the members, and commits what a quorum has fsynced. */
+final class Leader {
+    /** A leader whose followers answer but cannot store entries resigns at this size. */
+    private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
+
+    private final RaftReplica replica;
+    private final HostContext context;
+    private final ReplicaStore store;
+    private final long term;
+    private final long startNs;
+    private final List<FollowerStream> streams = new ArrayList<>();
+    private final MembershipPlanner planner;
+    private final LeadershipTransfer transfer;
+    private long durableIndex;
+    private int preferredNodeId;
+    private boolean planRequested;
+
+    Leader(RaftReplica replica) {
+        this.replica = replica;
+        this.context = replica.context;
+        this.store = replica.store;
+        this.term = store.getTerm();
+        this.startNs = context.getNowNs();
+        this.planner = new MembershipPlanner(replica, this);
+        this.transfer = new LeadershipTransfer(replica, this);
+    }
+
+    /** Appends the term's first entry, which restates the membership. Its commit commits all earlier entries. */
+    void startTerm(Map<Integer, Long> recoveredNonces) {
+        Membership membership = store.getLog().getMembership();
+        List<Membership.Member> members = membership.members().stream()
+                .map(member -> new Membership.Member(
+                        member.nodeId(), recoveredNonces.getOrDefault(member.nodeId(), member.nonce()), member.voter()))
+                .toList();
+        appendMembership(members, membership.replacedNodeId(), !recoveredNonces.isEmpty());
+    }
+
+    boolean proposeEntry(byte[] payload) {
+        if (transfer.isActive()) {
+            return false;
+        }
+        appendEntry(new LogEntry(term, false, payload));
+        return true;
+    }
+
+    void appendMembership(List<Membership.Member> members, int replacedNodeId, boolean recovery) {
+        var membership = new Membership(store.getLog().getLastIndex() + 1, term, members, replacedNodeId, recovery);
+        streams.removeIf(stream -> membership.findMember(stream.nodeId) == null);
+        for (Membership.Member member : members) {
+            if (member.nodeId() != context.nodeId && findStream(member.nodeId()) == null) {
+                streams.add(new FollowerStream(replica, member.nodeId()));
+            }
+        }
+        appendEntry(new LogEntry(term, true, Membership.CODEC.encode(membership)));
+    }
+
+    int getPreferredNodeId() {
+        return preferredNodeId;
+    }
+
+    void setPreferredNodeId(int nodeId) {
+        int otherNodeId = nodeId == context.nodeId ? 0 : nodeId;
+        planRequested |= otherNodeId != preferredNodeId;
+        preferredNodeId = otherNodeId;
+    }
+
+    @Nullable
+    FollowerStream findStream(int nodeId) {
+        for (FollowerStream stream : streams) {
+            if (stream.nodeId == nodeId) {
+                return stream;
+            }
+        }
+        return null;
+    }
+
+    boolean isHealthy(int nodeId) {
+        FollowerStream stream = findStream(nodeId);
+        return stream == null ? nodeId == context.nodeId && replica.isCounted() : stream.isHealthy();
+    }
+
+    /** Returns the index up to which the log may be trimmed without failing a follower's catch-up. */
+    long findTrimIndex(long appliedIndex) {
+        long trimIndex = appliedIndex;
+        for (FollowerStream stream : streams) {
+            trimIndex = Math.min(trimIndex, stream.findRetainedIndex());
+        }
+        return trimIndex;
+    }
+
+    void onResponse(int senderNodeId, Message response) {
+        FollowerStream stream = findStream(senderNodeId);
+        if (stream == null) {
+            return;
+        }
+        switch (response) {
+            case Message.Accepted accepted
+            when accepted.term() == term -> {
+                stream.onAccepted(accepted);
+                advanceCommitIndex();
+            }
+            case Message.Rejected rejected when rejected.term() == term -> stream.onRejected(rejected);
+            case Message.SnapshotProgress progress -> stream.onSnapshotProgress(progress);
+            default -> {}
+        }
+    }
+
+    void poll(boolean heartbeat) {
+        RaftLog log = store.getLog();
+        if (heartbeat) {
+            advanceCommitIndex();
+            if (!hasQuorum()
+                    || context.wal.isBacklogged()
+                    || log.countBytes(store.getCommitIndex(), log.getLastIndex()) > MAX_UNCOMMITTED_BYTES) {
+                context.countEvent(Counter.QUORUM_LOSSES);
+                replica.resignLeadership();
+                return;
+            }
+        }
+        if ((heartbeat || planRequested)
+                && !transfer.isActive()
+                && store.getCommitIndex() >= log.getMembership().index()) {
+            planRequested = false;
+            transfer.considerTransfer();
+            if (!transfer.isActive()) {
+                planner.planNextChange();
+            }
+        }
+        for (FollowerStream stream : streams) {
+            stream.poll(heartbeat);
+        }
+        transfer.poll();
+    }
+
+    private void appendEntry(LogEntry entry) {
+        long index = store.getLog().getLastIndex() + 1;
+        store.putEntry(index, entry);
+        replica.runWhenDurable(() -> {
+            durableIndex = index;
+            if (replica.isLeader()) {
+                advanceCommitIndex();
+            }
+        });
+    }
+
+    private void advanceCommitIndex() {
+        RaftLog log = store.getLog();
+        if (store.getCommitIndex() == log.getLastIndex()) {
+            return;
+        }
+        Membership membership = log.getMembership();
+        var indexes = new long[membership.members().size()];
+        int voterCount = 0;
+        for (Membership.Member member : membership.members()) {
+            if (member.voter()) {
+                indexes[voterCount++] = findCountedIndex(member.nodeId());
+            }
+        }
+        Arrays.sort(indexes);
+        long quorumIndex = indexes[indexes.length - membership.getQuorumSize()];
+        if (quorumIndex > store.getCommitIndex() && log.getTerm(quorumIndex) == term) {
+            planRequested |= store.getCommitIndex() < membership.index();
+            store.raiseCommitIndex(quorumIndex);
+            context.requestPoll(context.getNowNs());
+        }
+    }
+
+    private long findCountedIndex(int nodeId) {
+        FollowerStream stream = findStream(nodeId);
+        if (stream == null) {
+            return replica.isCounted() ? durableIndex : 0;
+        }
+        return stream.getCountedIndex();
+    }
+
+    /** In a recovery term, the named voters sustain the leader while they catch up to the entry that counts them. */
+    private boolean hasQuorum() {
+        Membership membership = store.getLog().getMembership();
+        int voterCount = 0;
+        for (Membership.Member member : membership.members()) {
+            FollowerStream stream = findStream(member.nodeId());
+            boolean counted = stream == null ? replica.isCounted() : stream.isCounted();
+            boolean recovering = membership.recovery()
+                    && member.nonce() != Message.NO_NONCE
+                    && member.nonce() == (stream == null ? replica.nonce : stream.getNonce());
+            if (member.voter() && (counted || recovering) && (stream == null || stream.isResponsive())) {
+                voterCount++;
+            }
+        }
+        long graceNs = term == 1 && store.getCommitIndex() == 0 ? Timing.CREATION_GRACE_NS : Timing.QUORUM_TIMEOUT_NS;
+        return voterCount >= membership.getQuorumSize() || context.getNowNs() < startNs + graceNs;
+    }
+}

@@ -1,0 +1,166 @@
+package dev.throng.replication.raft;
+
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.replication.log.Membership;
+import dev.throng.replication.log.Membership.Member;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Chooses a leader's next membership entry. It runs only while the latest one is committed, and takes the first step
+ * that applies:
+ *
+ * <ol>
+ *   <li>Rejoin: name the current incarnation of each restarted or new replica.
+ *   <li>With six voters, remove the replaced one.
+ *   <li>Promote a healthy learner, or remove a silent one.
+ *   <li>Add a learner in place of a silent voter, or for the preferred leader.
+ * </ol>
+ */
+final class MembershipPlanner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MembershipPlanner.class);
+
+    private final RaftReplica replica;
+    private final HostContext context;
+    private final Leader leader;
+    /** The last learner that did not respond, which other candidates now precede. */
+    private int failedLearnerId;
+
+    MembershipPlanner(RaftReplica replica, Leader leader) {
+        this.replica = replica;
+        this.context = replica.context;
+        this.leader = leader;
+    }
+
+    void planNextChange() {
+        Membership membership = replica.getLog().getMembership();
+        if (membership.members().stream().anyMatch(member -> findCurrentNonce(member) != member.nonce())) {
+            List<Member> members = membership.members().stream()
+                    .map(member -> new Member(member.nodeId(), findCurrentNonce(member), member.voter()))
+                    .toList();
+            appendChange(Counter.REJOINS, members, membership.replacedNodeId());
+        } else if (membership.countVoters() > Membership.VOTER_COUNT) {
+            if (membership.replacedNodeId() != context.nodeId) {
+                removeMember(membership, membership.replacedNodeId());
+            }
+        } else if (membership.members().size() > Membership.VOTER_COUNT) {
+            advanceLearner(membership);
+        } else if (!replaceSilentVoter(membership)) {
+            addPreferredLeader(membership);
+        }
+    }
+
+    private long findCurrentNonce(Member member) {
+        FollowerStream stream = leader.findStream(member.nodeId());
+        if (stream == null) {
+            return replica.nonce;
+        }
+        return stream.getNonce() == Message.NO_NONCE ? member.nonce() : stream.getNonce();
+    }
+
+    private void advanceLearner(Membership membership) {
+        Member learner = membership.members().getLast();
+        if (leader.isHealthy(learner.nodeId())) {
+            // The sixth voter raises the quorum from three to four, and is itself the fourth.
+            List<Member> members = new ArrayList<>(membership.members());
+            members.set(members.size() - 1, new Member(learner.nodeId(), learner.nonce(), true));
+            appendChange(Counter.LEARNERS_PROMOTED, members, membership.replacedNodeId());
+        } else if (getSilenceNs(learner.nodeId()) >= Timing.LEARNER_TIMEOUT_NS) {
+            failedLearnerId = learner.nodeId();
+            removeMember(membership, learner.nodeId());
+        }
+    }
+
+    private boolean replaceSilentVoter(Membership membership) {
+        for (Member member : membership.members()) {
+            if (getSilenceNs(member.nodeId()) >= Timing.REPLACEMENT_TIMEOUT_NS) {
+                int nodeId = chooseReplacement(membership, member.nodeId());
+                if (nodeId != 0) {
+                    addLearner(membership, nodeId, member.nodeId());
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Prefers a node that shares a shard with this one, since each further peer costs a connection. */
+    private int chooseReplacement(Membership membership, int replacedNodeId) {
+        List<NodeDescriptor> candidates = context.directory.listAvailableNodes().stream()
+                .map(Advertisement.Node::descriptor)
+                .filter(node -> canReplace(membership, node, replacedNodeId))
+                .toList();
+        List<NodeDescriptor> untried = narrowCandidates(candidates, node -> node.nodeId() != failedLearnerId);
+        List<NodeDescriptor> peers = narrowCandidates(
+                untried,
+                node -> context.replicas.values().stream()
+                        .anyMatch(other -> other.getLog().getMembership().isVoter(node.nodeId())));
+        return peers.isEmpty()
+                ? 0
+                : peers.get(context.random.nextInt(peers.size())).nodeId();
+    }
+
+    private static List<NodeDescriptor> narrowCandidates(
+            List<NodeDescriptor> nodes, Predicate<NodeDescriptor> preference) {
+        List<NodeDescriptor> preferred = nodes.stream().filter(preference).toList();
+        return preferred.isEmpty() ? nodes : preferred;
+    }
+
+    /** Replaces the voter in the preferred node's failure domain, or else an unhealthy one, or else the oldest. */
+    private void addPreferredLeader(Membership membership) {
+        int nodeId = leader.getPreferredNodeId();
+        Advertisement.Node preferred = context.directory.findNode(nodeId);
+        if (preferred == null || preferred.draining() || !context.directory.isLive(nodeId)) {
+            return;
+        }
+        membership.listVoterIds().stream()
+                .filter(voterId -> canReplace(membership, preferred.descriptor(), voterId))
+                .min(Comparator.comparing((Integer voterId) -> voterId == context.nodeId)
+                        .thenComparing(leader::isHealthy)
+                        .thenComparing(voterId -> voterId == ShardIds.getPreferredNodeId(replica.getShardId())))
+                .ifPresent(voterId -> addLearner(membership, nodeId, voterId));
+    }
+
+    /** A responsive member whose failure domain is not known yet might share the candidate's, so it blocks. */
+    private boolean canReplace(Membership membership, NodeDescriptor candidate, int replacedNodeId) {
+        return membership.findMember(candidate.nodeId()) == null
+                && membership.members().stream()
+                        .filter(member -> member.nodeId() != replacedNodeId)
+                        .allMatch(member -> {
+                            Advertisement.Node node = context.directory.findNode(member.nodeId());
+                            return node == null
+                                    ? getSilenceNs(member.nodeId()) >= Timing.REPLACEMENT_TIMEOUT_NS
+                                    : !node.descriptor().failureDomain().equals(candidate.failureDomain());
+                        });
+    }
+
+    private void addLearner(Membership membership, int nodeId, int replacedNodeId) {
+        LOGGER.info("Replacing nodeId={} with nodeId={} in shardId={}", replacedNodeId, nodeId, replica.getShardId());
+        List<Member> members = new ArrayList<>(membership.members());
+        members.add(new Member(nodeId, Message.NO_NONCE, false));
+        appendChange(Counter.LEARNERS_ADDED, members, replacedNodeId);
+    }
+
+    private void removeMember(Membership membership, int nodeId) {
+        List<Member> members = membership.members().stream()
+                .filter(member -> member.nodeId() != nodeId)
+                .toList();
+        appendChange(Counter.MEMBERS_REMOVED, members, 0);
+    }
+
+    private void appendChange(Counter counter, List<Member> members, int replacedNodeId) {
+        context.countEvent(counter);
+        leader.appendMembership(members, replacedNodeId, false);
+    }
+
+    private long getSilenceNs(int nodeId) {
+        FollowerStream stream = leader.findStream(nodeId);
+        return stream == null ? 0 : stream.getSilenceNs();
+    }
+}

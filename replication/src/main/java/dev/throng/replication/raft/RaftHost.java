@@ -1,0 +1,247 @@
+package dev.throng.replication.raft;
+
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.MalformedMessageException;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.Service;
+import dev.throng.replication.ReplicationLimits;
+import dev.throng.replication.ShardDefinition;
+import dev.throng.replication.ShardHost;
+import dev.throng.replication.log.Membership;
+import dev.throng.replication.log.Recovery;
+import dev.throng.replication.log.ReplicaStore;
+import dev.throng.replication.log.Snapshot;
+import dev.throng.replication.storage.Storage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Routes messages to a node's replicas, creates and deletes them, and drives their shared log and heartbeat. */
+public final class RaftHost implements ShardHost {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftHost.class);
+
+    private final HostContext context;
+    private final Storage storage;
+    private final long bootNonce;
+    private final StateMachineFactory stateMachineFactory;
+    private final SnapshotReceiver snapshotReceiver;
+    private final Set<Integer> hostedShardIds = new HashSet<>();
+    private final Map<Integer, ShardDefinition> pendingDefinitions = new LinkedHashMap<>();
+    private boolean recovered;
+    private long nextHeartbeatNs;
+
+    public RaftHost(
+            NodeEnvironment environment,
+            NodeDescriptor node,
+            Directory directory,
+            StateMachineFactory stateMachineFactory,
+            Storage storage,
+            ReplicationLimits limits) {
+        if (node.bootNonce() == Message.NO_NONCE) {
+            throw new IllegalArgumentException("bootNonce must not be " + Message.NO_NONCE);
+        }
+        this.context = new HostContext(environment, node.bootNonce(), directory, storage, limits);
+        this.storage = storage;
+        this.bootNonce = node.bootNonce();
+        this.stateMachineFactory = stateMachineFactory;
+        this.snapshotReceiver = new SnapshotReceiver(context);
+    }
+
+    @Override
+    public void createShard(ShardDefinition definition) {
+        List<Integer> nodeIds = definition.members().stream()
+                .map(ShardDefinition.Member::nodeId)
+                .toList();
+        if (nodeIds.size() != Membership.VOTER_COUNT || new HashSet<>(nodeIds).size() != nodeIds.size()) {
+            throw new IllegalArgumentException("shardId=%d needs %d distinct members, but has nodeIds=%s"
+                    .formatted(definition.shardId(), Membership.VOTER_COUNT, nodeIds));
+        }
+        if (definition.members().contains(new ShardDefinition.Member(context.nodeId, bootNonce))) {
+            pendingDefinitions.putIfAbsent(definition.shardId(), definition);
+            context.requestPoll(context.getNowNs());
+        }
+    }
+
+    @Override
+    public void onMessage(int senderNodeId, Service service, byte[] batch) {
+        if (!recovered) {
+            recoverReplicas();
+        }
+        context.advanceTime();
+        for (Message message : decodeBatch(senderNodeId, batch)) {
+            dispatchMessage(senderNodeId, message);
+        }
+    }
+
+    @Override
+    public long poll() {
+        if (!recovered) {
+            recoverReplicas();
+        }
+        context.advanceTime();
+        storage.poll();
+        createPendingShards();
+        boolean heartbeat = context.getNowNs() >= nextHeartbeatNs;
+        if (heartbeat) {
+            nextHeartbeatNs = context.getNowNs() + Timing.HEARTBEAT_INTERVAL_NS;
+            snapshotReceiver.expireTransfers();
+        }
+        // A state machine may propose to any shard while it applies, so all of them apply before any sends.
+        for (RaftReplica replica : context.replicas.values()) {
+            replica.applyCommittedEntries();
+        }
+        for (RaftReplica replica : context.replicas.values()) {
+            replica.pollRole(heartbeat);
+        }
+        context.wal.flushRecords();
+        context.outbox.flushBatches(heartbeat);
+        context.requestPoll(nextHeartbeatNs);
+        return Math.min(context.takeWakeUpTime(), storage.getNextCompletionNs());
+    }
+
+    @Override
+    public Map<String, Long> getCounters() {
+        Map<String, Long> counters = new LinkedHashMap<>();
+        for (Counter counter : Counter.values()) {
+            counters.put(counter.metricName, context.getCount(counter));
+        }
+        Collection<RaftReplica> replicas = context.replicas.values();
+        counters.put("raftReplicas", (long) replicas.size());
+        counters.put(
+                "raftLeaders", replicas.stream().filter(RaftReplica::isLeader).count());
+        counters.put(
+                "raftUncountedReplicas",
+                replicas.stream().filter(replica -> !replica.isCounted()).count());
+        counters.put(
+                "raftLogBytes",
+                replicas.stream()
+                        .map(RaftReplica::getLog)
+                        .mapToLong(log -> log.countBytes(0, log.getLastIndex()))
+                        .sum());
+        counters.put("raftSentBatches", context.outbox.getSentBatchCount());
+        counters.put("raftSentBytes", context.outbox.getSentBytes());
+        counters.put("walSyncs", context.wal.getSyncCount());
+        counters.put("walWrittenBytes", context.wal.getWrittenBytes());
+        counters.put("walSegments", (long) context.wal.getSegmentCount());
+        return counters;
+    }
+
+    private void recoverReplicas() {
+        recovered = true;
+        Recovery recovery = Recovery.recoverReplicas(context.wal);
+        for (int shardId : recovery.getDamagedShardIds()) {
+            hostedShardIds.add(shardId);
+            context.countEvent(Counter.CORRUPT_REPLICAS);
+        }
+        for (Recovery.RecoveredReplica replica : recovery.getReplicas()) {
+            addReplica(replica.store(), replica.snapshot());
+        }
+    }
+
+    private void createPendingShards() {
+        while (!pendingDefinitions.isEmpty()) {
+            createReplica(Objects.requireNonNull(pendingDefinitions.remove(
+                    pendingDefinitions.keySet().iterator().next())));
+        }
+    }
+
+    private void createReplica(ShardDefinition definition) {
+        if (hostedShardIds.contains(definition.shardId())) {
+            return;
+        }
+        List<Membership.Member> members = definition.members().stream()
+                .map(member -> new Membership.Member(member.nodeId(), member.bootNonce(), true))
+                .toList();
+        var initial = new Snapshot(0, 0, new Membership(0, 0, members, 0, false), List.of());
+        addReplica(new ReplicaStore(definition.shardId(), context.wal, initial, 1), initial)
+                .startNewShard(initial);
+    }
+
+    /** A second replica of a shard in one run has forgotten the votes of the first, so it needs another nonce. */
+    private RaftReplica addReplica(ReplicaStore store, Snapshot snapshot) {
+        long nonce = hostedShardIds.add(store.getShardId()) ? bootNonce : context.drawNonce();
+        var replica = new RaftReplica(context, store, nonce, snapshot, stateMachineFactory);
+        context.replicas.put(store.getShardId(), replica);
+        return replica;
+    }
+
+    private List<Message> decodeBatch(int senderNodeId, byte[] batch) {
+        try {
+            var reader = new ByteReader(batch);
+            int version = reader.readUnsignedByte();
+            if (version != Message.VERSION) {
+                throw new MalformedMessageException(
+                        "version=%d differs from version=%d".formatted(version, Message.VERSION));
+            }
+            List<Message> messages = new ArrayList<>();
+            while (reader.hasRemaining()) {
+                messages.add(Message.CODEC.read(reader));
+            }
+            return messages;
+        } catch (MalformedMessageException e) {
+            context.countEvent(Counter.MALFORMED_BATCHES);
+            if (Long.bitCount(context.getCount(Counter.MALFORMED_BATCHES)) == 1) {
+                LOGGER.warn("Dropped a replication batch from nodeId={}: {}", senderNodeId, e.getMessage());
+            }
+            return List.of();
+        }
+    }
+
+    private void dispatchMessage(int senderNodeId, Message message) {
+        RaftReplica replica = context.replicas.get(message.shardId());
+        if (message instanceof Message.Create create) {
+            createShard(create.definition());
+            createPendingShards();
+        } else if (message instanceof Message.SnapshotPart part) {
+            onSnapshotPart(senderNodeId, part, replica);
+        } else if (replica == null) {
+            reportMissingReplica(senderNodeId, message);
+        } else if (message instanceof Message.Removed removed) {
+            if (replica.isSupersededBy(removed)) {
+                context.replicas.remove(removed.shardId());
+                replica.deleteReplica();
+            }
+        } else {
+            replica.onMessage(senderNodeId, message);
+        }
+    }
+
+    private void onSnapshotPart(int senderNodeId, Message.SnapshotPart part, @Nullable RaftReplica replica) {
+        if (replica != null && !replica.acceptLeader(senderNodeId, part.term())) {
+            return;
+        }
+        Snapshot snapshot = snapshotReceiver.receivePart(senderNodeId, part);
+        if (snapshot == null) {
+            return;
+        }
+        if (replica == null) {
+            addReplica(new ReplicaStore(part.shardId(), context.wal, snapshot, part.term()), snapshot)
+                    .joinShard(senderNodeId, snapshot);
+        } else {
+            replica.installSnapshot(snapshot);
+        }
+    }
+
+    private void reportMissingReplica(int senderNodeId, Message message) {
+        if (message instanceof Message.Append append) {
+            context.outbox.sendMessage(
+                    senderNodeId,
+                    new Message.Rejected(append.shardId(), append.term(), Message.NO_NONCE, append.stream(), 0));
+        } else if (message instanceof Message.VoteRequest request) {
+            context.outbox.sendMessage(
+                    senderNodeId,
+                    new Message.VoteResponse(
+                            request.shardId(), request.round(), 0, Message.NO_NONCE, Standing.EMPTY, true));
+        }
+    }
+}

@@ -1,0 +1,324 @@
+package dev.throng.replication.raft;
+
+import dev.throng.replication.Replica;
+import dev.throng.replication.ShardDefinition;
+import dev.throng.replication.ShardHost;
+import dev.throng.replication.log.Membership;
+import dev.throng.replication.log.RaftLog;
+import dev.throng.replication.log.ReplicaStore;
+import dev.throng.replication.log.Snapshot;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica: its term, its standing and its role. It is a {@link Leader}, a {@link Follower} of a known leader, or
+ * neither; {@link Election} runs whenever it does not lead.
+ */
+final class RaftReplica implements Replica {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
+
+    final HostContext context;
+    final ReplicaStore store;
+    /** Identifies this incarnation, which remembers every vote and acknowledgement that it has sent. */
+    final long nonce;
+
+    final Applier applier;
+    private final Election election;
+    private @Nullable Leader leader;
+    private @Nullable Follower follower;
+    private boolean admitted;
+    private boolean counted;
+    /** Whether the log rests on a checkpoint that is still being written. The replica is silent until then. */
+    private boolean installing;
+
+    private boolean deleted;
+
+    RaftReplica(
+            HostContext context, ReplicaStore store, long nonce, Snapshot base, ShardHost.StateMachineFactory factory) {
+        this.context = context;
+        this.store = store;
+        this.nonce = nonce;
+        this.election = new Election(this);
+        this.applier = new Applier(context, store, factory.createStateMachine(this), base);
+    }
+
+    @Override
+    public int getShardId() {
+        return store.getShardId();
+    }
+
+    @Override
+    public boolean propose(byte[] entry) {
+        if (entry.length > MAX_ENTRY_BYTES) {
+            throw new IllegalArgumentException("entryBytes=%d exceeds maxEntryBytes=%d for shardId=%d"
+                    .formatted(entry.length, MAX_ENTRY_BYTES, getShardId()));
+        }
+        return leader != null && applier.getAnnouncedTerm() == store.getTerm() && leader.proposeEntry(entry);
+    }
+
+    @Override
+    public void setPreferredLeader(int nodeId) {
+        if (leader != null) {
+            leader.setPreferredNodeId(nodeId);
+        }
+    }
+
+    @Override
+    public List<Integer> getMemberNodeIds() {
+        return getLog().getMembership().listVoterIds();
+    }
+
+    @Override
+    public List<Integer> getHealthyNodeIds() {
+        return leader == null
+                ? List.of()
+                : getMemberNodeIds().stream().filter(leader::isHealthy).toList();
+    }
+
+    RaftLog getLog() {
+        return store.getLog();
+    }
+
+    boolean isLeader() {
+        return leader != null;
+    }
+
+    boolean isCounted() {
+        return counted;
+    }
+
+    Standing getStanding() {
+        if (counted) {
+            return Standing.COUNTED;
+        }
+        return store.isEstablished() ? Standing.RESTARTED : Standing.EMPTY;
+    }
+
+    /** Returns the leader that this replica follows in its current term, or 0. */
+    int getLeaderNodeId() {
+        return follower == null ? 0 : follower.leaderNodeId;
+    }
+
+    /** Starts a replica of a definition. The first member leads term 1 without an election. */
+    void startNewShard(Snapshot initial) {
+        announceDefinition();
+        store.markEstablished();
+        int firstNodeId = initial.membership().members().getFirst().nodeId();
+        if (firstNodeId != context.nodeId) {
+            follower = new Follower(this, firstNodeId);
+        }
+        writeBaseCheckpoint(initial, () -> {
+            election.postponeCampaign(Timing.CREATION_GRACE_NS);
+            if (firstNodeId == context.nodeId) {
+                transitionToLeader(Map.of());
+            }
+        });
+    }
+
+    /** Starts a replica from the snapshot that {@code leaderNodeId} sent. */
+    void joinShard(int leaderNodeId, Snapshot snapshot) {
+        follower = new Follower(this, leaderNodeId);
+        context.countEvent(Counter.SNAPSHOTS_INSTALLED);
+        writeBaseCheckpoint(snapshot, () -> {});
+    }
+
+    void installSnapshot(Snapshot snapshot) {
+        if (snapshot.index() <= store.getCommitIndex() || getLog().containsEntry(snapshot.index(), snapshot.term())) {
+            Objects.requireNonNull(follower).confirmCommitted(snapshot.index());
+            return;
+        }
+        context.countEvent(Counter.SNAPSHOTS_INSTALLED);
+        store.resetLog(snapshot);
+        applier.scheduleRestore(snapshot);
+        writeBaseCheckpoint(snapshot, () -> {});
+    }
+
+    /** Sends the definition to the other members while the shard may still lack a quorum of replicas. */
+    void announceDefinition() {
+        if (store.getCommitIndex() == 0) {
+            List<ShardDefinition.Member> members = getLog().getMembershipAt(0).members().stream()
+                    .map(member -> new ShardDefinition.Member(member.nodeId(), member.nonce()))
+                    .toList();
+            var create = new Message.Create(new ShardDefinition(getShardId(), members));
+            members.stream()
+                    .filter(member -> member.nodeId() != context.nodeId)
+                    .forEach(member -> context.outbox.sendMessage(member.nodeId(), create));
+        }
+    }
+
+    boolean isSupersededBy(Message.Removed removed) {
+        Membership latest = getLog().getMembership();
+        return Election.isAtLeast(removed.term(), removed.index(), latest.term(), latest.index());
+    }
+
+    void deleteReplica() {
+        LOGGER.info(
+                "Deleting the replica of shardId={}, which no longer includes nodeId={}", getShardId(), context.nodeId);
+        context.countEvent(Counter.REPLICAS_DELETED);
+        deleted = true;
+        leader = null;
+        follower = null;
+        store.deleteReplica();
+        applier.closeStateMachine();
+    }
+
+    void onMessage(int senderNodeId, Message message) {
+        if (installing) {
+            return;
+        }
+        switch (message) {
+            case Message.Append append -> {
+                if (acceptLeader(senderNodeId, append.term())) {
+                    Objects.requireNonNull(follower).onAppend(append);
+                }
+            }
+            case Message.TimeoutNow timeout -> {
+                if (acceptLeader(senderNodeId, timeout.term())
+                        && getLog().containsEntry(timeout.lastIndex(), timeout.term())) {
+                    store.raiseCommitIndex(timeout.commitIndex());
+                    election.startTransferredCampaign();
+                }
+            }
+            case Message.VoteRequest request -> election.onVoteRequest(senderNodeId, request);
+            case Message.VoteResponse response -> election.onVoteResponse(senderNodeId, response);
+            case Message.Rejected rejected
+            when rejected.term() > store.getTerm() -> {
+                boolean deposed = isLeader();
+                raiseTerm(rejected.term());
+                if (deposed) {
+                    // The greater term may be that of a failed candidate, and then nobody else leads.
+                    election.scheduleCampaign(0);
+                }
+            }
+            default -> {
+                if (leader != null) {
+                    leader.onResponse(senderNodeId, message);
+                }
+            }
+        }
+    }
+
+    /** Follows the sender and returns true, unless its {@code term} is over or this replica is installing. */
+    boolean acceptLeader(int senderNodeId, long term) {
+        if (installing) {
+            return false;
+        }
+        if (term < store.getTerm()) {
+            context.outbox.sendMessage(
+                    senderNodeId, new Message.Rejected(getShardId(), store.getTerm(), nonce, Follower.NO_STREAM, 0));
+            return false;
+        }
+        if (term > store.getTerm()) {
+            raiseTerm(term);
+        }
+        if (follower == null && leader == null) {
+            follower = new Follower(this, senderNodeId);
+        }
+        if (getLeaderNodeId() != senderNodeId) {
+            throw new IllegalStateException("shardId=%d has two leaders in term=%d: nodeId=%d and nodeId=%d"
+                    .formatted(getShardId(), term, senderNodeId, leader == null ? getLeaderNodeId() : context.nodeId));
+        }
+        election.onLeaderContact();
+        return true;
+    }
+
+    void raiseTerm(long term) {
+        store.raiseTerm(term);
+        leader = null;
+        follower = null;
+        election.onTermRaised();
+    }
+
+    /** {@code recoveredNonces} holds the voters of a recovery election, and is empty after any other. */
+    void transitionToLeader(Map<Integer, Long> recoveredNonces) {
+        LOGGER.debug("nodeId={} leads shardId={} in term={}", context.nodeId, getShardId(), store.getTerm());
+        election.onLeaderContact();
+        leader = new Leader(this);
+        leader.startTerm(recoveredNonces);
+        context.requestPoll(context.getNowNs());
+    }
+
+    /** Gives up leadership. The pre-vote that follows tells the followers at once. */
+    void resignLeadership() {
+        leader = null;
+        election.scheduleCampaign(0);
+        context.requestPoll(context.getNowNs());
+    }
+
+    /** Runs {@code action} once the replica's state is fsynced, unless its term has changed by then. */
+    void runWhenDurable(Runnable action) {
+        long term = store.getTerm();
+        context.wal.runWhenDurable(() -> {
+            if (!deleted && store.getTerm() == term) {
+                action.run();
+            }
+        });
+    }
+
+    void applyCommittedEntries() {
+        applier.applyEntries(leader == null ? 0 : store.getTerm());
+    }
+
+    void pollRole(boolean heartbeat) {
+        if (installing) {
+            return;
+        }
+        if (!admitted) {
+            checkAdmission();
+        }
+        if (leader != null) {
+            leader.poll(heartbeat);
+        } else {
+            election.poll();
+        }
+        if (heartbeat) {
+            long appliedIndex = applier.getAppliedIndex();
+            getLog().trimPrefix(
+                            leader == null ? appliedIndex : leader.findTrimIndex(appliedIndex),
+                            context.limits.retainedLogBytes());
+            if (store.needsCheckpoint() && context.tryAcquireCheckpointPermit()) {
+                context.countEvent(Counter.CHECKPOINTS);
+                store.writeCheckpoint(applier.takeSnapshot(), context::releaseCheckpointPermit);
+            }
+        }
+    }
+
+    /** The restart rule: an incarnation counts once its log holds a committed or recovery entry that names it. */
+    private void checkAdmission() {
+        Membership latest = getLog().getMembership();
+        admitted = getLog().getMembershipAt(store.getCommitIndex()).namesIncarnation(context.nodeId, nonce)
+                || (latest.recovery() && latest.namesIncarnation(context.nodeId, nonce));
+        if (admitted) {
+            store.markEstablished();
+            context.wal.runWhenDurable(() -> {
+                counted = true;
+                context.requestPoll(context.getNowNs());
+                if (follower != null && !installing) {
+                    follower.sendAcceptance();
+                }
+            });
+        }
+    }
+
+    private void writeBaseCheckpoint(Snapshot base, Runnable onDurable) {
+        installing = true;
+        store.writeCheckpoint(base, () -> {
+            if (deleted) {
+                return;
+            }
+            installing = false;
+            election.onLeaderContact();
+            if (!admitted) {
+                checkAdmission();
+            }
+            if (follower != null) {
+                follower.requestEntries(base.index());
+            }
+            onDurable.run();
+        });
+    }
+}

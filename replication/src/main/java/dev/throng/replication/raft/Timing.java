@@ -1,0 +1,44 @@
+package dev.throng.replication.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/** The protocol's intervals and timeouts. */
+final class Timing {
+    static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(50);
+
+    /** The silence of a leader after which the first-ranked follower starts a pre-vote. */
+    static final long ELECTION_TIMEOUT_NS = 3 * HEARTBEAT_INTERVAL_NS;
+
+    /** A follower that has heard its leader within this time denies pre-votes. */
+    static final long LEADER_CONTACT_TIMEOUT_NS = 2 * HEARTBEAT_INTERVAL_NS;
+
+    static final long RANK_DELAY_NS = MILLISECONDS.toNanos(20);
+
+    /** A leader without responses from a quorum steps down. A response may wait one interval for a shared batch. */
+    static final long QUORUM_TIMEOUT_NS = 4 * HEARTBEAT_INTERVAL_NS;
+
+    /** The extra time that the members of a new shard have to create their replicas. */
+    static final long CREATION_GRACE_NS = SECONDS.toNanos(1);
+
+    /** How long restarted replicas wait for the other members before they elect without them. */
+    static final long RECOVERY_GRACE_NS = SECONDS.toNanos(5);
+
+    /** The longest time for which a leadership transfer refuses proposals. */
+    static final long TRANSFER_TIMEOUT_NS = MILLISECONDS.toNanos(50);
+
+    static final long TRANSFER_RETRY_NS = MILLISECONDS.toNanos(500);
+    static final long REPLACEMENT_TIMEOUT_NS = SECONDS.toNanos(20);
+    static final long LEARNER_TIMEOUT_NS = SECONDS.toNanos(5);
+
+    /** The gap between two snapshot parts that one node sends. */
+    static final long SNAPSHOT_PART_INTERVAL_NS = MILLISECONDS.toNanos(4);
+
+    static final long SNAPSHOT_RETRY_NS = MILLISECONDS.toNanos(200);
+    static final long SNAPSHOT_TIMEOUT_NS = SECONDS.toNanos(3);
+
+    /** A longer gap between calls is a stall of this node, and does not count as the silence of another. */
+    static final long MAX_CLOCK_STEP_NS = MILLISECONDS.toNanos(60);
+
+    private Timing() {}
+}

@@ -1,0 +1,69 @@
+package dev.throng.replication;
+
+import dev.throng.replication.storage.Storage;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reports the bytes that are durable on {@code disk} to {@code observer}. */
+record ObservedStorage(Storage disk, Consumer<byte[]> observer) implements Storage {
+    @Override
+    public List<Long> listSegments() {
+        return disk.listSegments();
+    }
+
+    @Override
+    public byte[] readSegment(long segmentNumber) {
+        return observeBytes(disk.readSegment(segmentNumber));
+    }
+
+    @Override
+    public List<Integer> listCheckpoints() {
+        return disk.listCheckpoints();
+    }
+
+    @Override
+    public byte[] readCheckpoint(int shardId) {
+        return observeBytes(disk.readCheckpoint(shardId));
+    }
+
+    @Override
+    public void writeSegment(long segmentNumber, int offset, byte[] bytes, Runnable onDurable) {
+        disk.writeSegment(segmentNumber, offset, bytes, () -> {
+            observer.accept(bytes);
+            onDurable.run();
+        });
+    }
+
+    @Override
+    public void writeCheckpoint(int shardId, List<byte[]> parts, Runnable onDurable) {
+        disk.writeCheckpoint(shardId, parts, () -> {
+            parts.forEach(observer);
+            onDurable.run();
+        });
+    }
+
+    @Override
+    public void deleteSegment(long segmentNumber) {
+        disk.deleteSegment(segmentNumber);
+    }
+
+    @Override
+    public void deleteCheckpoint(int shardId, Runnable onDurable) {
+        disk.deleteCheckpoint(shardId, onDurable);
+    }
+
+    @Override
+    public void poll() {
+        disk.poll();
+    }
+
+    @Override
+    public long getNextCompletionNs() {
+        return disk.getNextCompletionNs();
+    }
+
+    private byte[] observeBytes(byte[] bytes) {
+        observer.accept(bytes);
+        return bytes;
+    }
+}

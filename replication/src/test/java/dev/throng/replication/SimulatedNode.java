@@ -1,0 +1,128 @@
+package dev.throng.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.protocol.node.Clock;
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.Service;
+import dev.throng.replication.storage.MemoryStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** A machine: its disk, and the host that currently runs on it, if any. */
+final class SimulatedNode {
+    private static final int MAX_POLLS_PER_INSTANT = 1000;
+
+    final int nodeId;
+    final MemoryStorage disk;
+    final Map<Integer, CheckedStateMachine> machines = new TreeMap<>();
+    private final SimulatedCluster cluster;
+    private final Clock clock;
+    private final List<Runnable> pausedDeliveries = new ArrayList<>();
+    NodeDescriptor descriptor;
+    Directory directory;
+    ShardHost host;
+    boolean paused;
+    boolean draining;
+    private long pollTimeNs = Long.MAX_VALUE;
+
+    SimulatedNode(SimulatedCluster cluster, int nodeId) {
+        this.cluster = cluster;
+        this.nodeId = nodeId;
+        long clockOffsetNs = cluster.random.nextLong(-1L << 50, 1L << 50);
+        clock = () -> cluster.nowNs + clockOffsetNs;
+        disk = new MemoryStorage(clock, cluster.random.split());
+    }
+
+    boolean isRunning() {
+        return host != null && !paused;
+    }
+
+    void startProcess() {
+        descriptor =
+                new NodeDescriptor(nodeId, cluster.random.nextLong(), cluster.getFailureDomain(nodeId), "", "", "", 1);
+        directory = new Directory(new ClusterDefinition(1, List.of(descriptor)), clock);
+        var environment = new NodeEnvironment(
+                nodeId,
+                clock,
+                cluster.random.split(),
+                (targetId, _, message) -> cluster.sendMessage(nodeId, targetId, message));
+        var storage = new ObservedStorage(disk, bytes -> cluster.ledger.recordDurable(nodeId, bytes));
+        host = ShardHosts.createFactory(storage, cluster.limits).start(environment, descriptor, directory, replica -> {
+            var machine = new CheckedStateMachine(replica, cluster.ledger, cluster.snapshotChunkCount);
+            CheckedStateMachine previous = machines.put(replica.getShardId(), machine);
+            assertThat(previous == null || previous.closed)
+                    .as("previous replica is closed")
+                    .isTrue();
+            return machine;
+        });
+        pollHost();
+    }
+
+    void killProcess() {
+        disk.crashProcess();
+        host = null;
+        paused = false;
+        draining = false;
+        pollTimeNs = Long.MAX_VALUE;
+        machines.clear();
+        pausedDeliveries.clear();
+    }
+
+    void cutPower() {
+        disk.cutPower();
+        killProcess();
+    }
+
+    void resumeProcess() {
+        paused = false;
+        // A resumed process may run its timers before it reads its sockets.
+        if (cluster.random.nextBoolean()) {
+            pollHost();
+        }
+        pausedDeliveries.forEach(Runnable::run);
+        pausedDeliveries.clear();
+        pollHost();
+    }
+
+    void receiveMessage(int senderNodeId, byte[] message) {
+        if (paused) {
+            pausedDeliveries.add(() -> host.onMessage(senderNodeId, Service.REPLICATION, message));
+        } else if (host != null) {
+            host.onMessage(senderNodeId, Service.REPLICATION, message);
+            pollHost();
+        }
+    }
+
+    void pollHost() {
+        if (!isRunning()) {
+            return;
+        }
+        long delayNs = 0;
+        for (int pollCount = 0; delayNs <= 0; pollCount++) {
+            if (pollCount == MAX_POLLS_PER_INSTANT) {
+                throw new AssertionError("nodeId=%d polls without end".formatted(nodeId));
+            }
+            delayNs = host.poll() - clock.nanoTime();
+        }
+        long timeNs = cluster.nowNs + delayNs;
+        if (timeNs != pollTimeNs) {
+            pollTimeNs = timeNs;
+            cluster.scheduleAt(timeNs, () -> {
+                if (pollTimeNs == timeNs) {
+                    pollHost();
+                }
+            });
+        }
+    }
+
+    long getCounter(String name) {
+        return Objects.requireNonNull(host.getCounters().get(name), name);
+    }
+}
