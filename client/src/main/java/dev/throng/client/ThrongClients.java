@@ -13,6 +13,11 @@ public final class ThrongClients {
             RandomGenerator random,
             LoginOptions options,
             ClientListener listener) {
-        throw new UnsupportedOperationException();
+        if (options.gatewayAddresses().isEmpty()) {
+            throw new IllegalArgumentException("gatewayAddresses must not be empty");
+        }
+        var session = new ClientSession(loop, connector, random, options, listener);
+        session.start();
+        return session;
     }
 }

@@ -1,19 +1,79 @@
 package dev.throng.client.netty;
 
 import dev.throng.client.ClientLoop;
+import dev.throng.protocol.game.Limits;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** Threads that run clients over real sockets. */
+/** Threads that run clients over real sockets. One thread serves many clients. */
 public final class NettyClientGroup implements AutoCloseable {
-    /** Starts the threads. {@code trustCertificate} is a PEM file for wss, or null for the JDK's trust store. */
-    public NettyClientGroup(int threadCount, @Nullable Path trustCertificate) {}
+    private final EventLoopGroup group;
+    private final List<ClientLoop> loops = new ArrayList<>();
+    private final @Nullable Path trustCertificate;
+    private @Nullable SslContext sslContext;
 
-    public List<ClientLoop> getLoops() {
-        throw new UnsupportedOperationException();
+    /** Starts the threads. {@code trustCertificate} is a PEM file for wss, or null for the JDK's trust store. */
+    public NettyClientGroup(int threadCount, @Nullable Path trustCertificate) {
+        Limits.requireRange("threadCount", threadCount, 1, 1024);
+        this.trustCertificate = trustCertificate;
+        if (trustCertificate != null) {
+            getSslContext(); // An unreadable file fails here, not in every connection.
+        }
+        boolean epoll = Epoll.isAvailable();
+        group = new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory("throng-client", true),
+                epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        group.forEach(executor -> {
+            var eventLoop = (EventLoop) executor;
+            Bootstrap bootstrap = new Bootstrap()
+                    .group(eventLoop)
+                    .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
+                    .option(ChannelOption.TCP_NODELAY, true);
+            loops.add(new NettyClientLoop(eventLoop, bootstrap, this::getSslContext));
+        });
     }
 
+    /** Returns one loop per thread. Their clock is {@link System#nanoTime}. */
+    public List<ClientLoop> getLoops() {
+        return List.copyOf(loops);
+    }
+
+    /** Closes every connection and waits for the threads to end. Do not call it on one of them. */
     @Override
-    public void close() {}
+    public void close() {
+        group.shutdownGracefully(0, 2, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    private synchronized SslContext getSslContext() {
+        if (sslContext == null) {
+            try {
+                var builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+                if (trustCertificate != null) {
+                    builder.trustManager(trustCertificate.toFile());
+                }
+                sslContext = builder.build();
+            } catch (SSLException e) {
+                throw new IllegalArgumentException("trustCertificate=%s is not usable".formatted(trustCertificate), e);
+            }
+        }
+        return sslContext;
+    }
 }

@@ -1,0 +1,342 @@
+package dev.throng.client;
+
+import dev.throng.client.ClientListener.CloseReason;
+import dev.throng.protocol.client.ClientMessage;
+import dev.throng.protocol.client.CloseCode;
+import dev.throng.protocol.client.EntityView;
+import dev.throng.protocol.client.GatewayMessage;
+import dev.throng.protocol.client.InputQueue;
+import dev.throng.protocol.client.SessionLimits;
+import dev.throng.protocol.client.ViewDecoder;
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.codec.MalformedMessageException;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Input;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Position;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The client's end of a session: what must survive a change of connection. {@link LinkSelector} makes those changes. */
+final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.Owner {
+    private final ClientLoop loop;
+    private final ClientListener listener;
+    private final Position spawn;
+    private final long sessionId;
+    private final FailureDetector detector = new FailureDetector();
+    private final LinkSelector links;
+    private final InputQueue inputs = new InputQueue();
+    private final UnresolvedActions actions = new UnresolvedActions();
+    private final VoiceFilter voiceFilter = new VoiceFilter();
+    private final Set<Long> pinnedIds = new LinkedHashSet<>();
+    private final ByteWriter writer = new ByteWriter();
+    private @Nullable OwnAvatar avatar;
+    private @Nullable ViewTap tap;
+    private @Nullable ViewDecoder decoder;
+    private int sessionEpoch;
+    private long voiceSequence;
+    private long logoutSequence;
+    private long pollDueNs = Long.MAX_VALUE;
+    private boolean pendingReported;
+    private boolean resetRequired;
+    private boolean loggedOut;
+    private boolean closed;
+
+    ClientSession(
+            ClientLoop loop,
+            Connector connector,
+            RandomGenerator random,
+            LoginOptions options,
+            ClientListener listener) {
+        this.loop = loop;
+        this.listener = listener;
+        spawn = options.spawn();
+        sessionId = random.nextLong(1, Ids.MAX_ID + 1);
+        links = new LinkSelector(this, loop, connector, random, options, detector);
+    }
+
+    void start() {
+        requestPoll(links.poll(loop.nanoTime()));
+    }
+
+    @Override
+    public long sendInput(Input input) {
+        requireLoggedIn();
+        if (input.action() != null && actions.isFull()) {
+            throw new IllegalStateException(
+                    "unresolvedActions=%d has reached its limit".formatted(Limits.MAX_UNRESOLVED_ACTIONS));
+        }
+        long sequence = inputs.add(input);
+        if (input.action() != null) {
+            actions.add(sequence);
+        }
+        if (input.action() instanceof Action.Logout && logoutSequence == 0) {
+            logoutSequence = sequence;
+        }
+        detector.onInputSent(loop.nanoTime());
+        sendInputsFrom(sequence);
+        if (inputs.isFull()) {
+            end(CloseReason.EXPIRED, "unacknowledgedInputs=%d has reached its limit".formatted(inputs.size()));
+        }
+        return sequence;
+    }
+
+    @Override
+    public boolean canSendAction() {
+        return !actions.isFull();
+    }
+
+    @Override
+    public void sendVoice(byte[] frame) {
+        requireLoggedIn();
+        sendMessage(new ClientMessage.Voice(++voiceSequence, frame));
+    }
+
+    @Override
+    public void setPinned(long avatarId, boolean pinned) {
+        var message = new ClientMessage.Pin(avatarId, pinned);
+        if (pinned && pinnedIds.size() == SessionLimits.MAX_PIN_COUNT && !pinnedIds.contains(avatarId)) {
+            throw new IllegalStateException("pinCount=%d has reached its limit".formatted(pinnedIds.size()));
+        }
+        if (pinned ? pinnedIds.add(avatarId) : pinnedIds.remove(avatarId)) {
+            sendMessage(message);
+        }
+    }
+
+    @Override
+    public @Nullable AvatarState getState() {
+        return avatar == null ? null : avatar.getState();
+    }
+
+    @Override
+    public Collection<? extends EntityView> getEntities() {
+        return decoder == null ? List.of() : decoder.getEntities();
+    }
+
+    @Override
+    public @Nullable EntityView findEntity(long entityId) {
+        return decoder == null ? null : decoder.findEntity(entityId);
+    }
+
+    @Override
+    public void reconnect(long delayMs) {
+        Limits.requireRange("delayMs", delayMs, 0, Integer.MAX_VALUE);
+        long resumeTimeNs = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMs);
+        links.disconnect(resumeTimeNs);
+        requestPoll(resumeTimeNs);
+    }
+
+    @Override
+    public void setReading(boolean reading) {
+        links.setReading(reading);
+    }
+
+    @Override
+    public void close() {
+        end(CloseReason.CLOSED_BY_APPLICATION, "closed by the application");
+    }
+
+    @Override
+    public void onActivated(GatewayLink link, int regionHint) {
+        if (avatar == null || decoder == null) {
+            link.sendMessage(new ClientMessage.Login(sessionId, spawn, regionHint));
+            pinnedIds.forEach(pinnedId -> link.sendMessage(new ClientMessage.Pin(pinnedId, true)));
+        } else {
+            sendResume(link, avatar, resetRequired ? new byte[0] : decoder.exportCursor(), regionHint);
+        }
+    }
+
+    @Override
+    public void onViewFrame(byte[] bytes, int offset, int length) {
+        if (decoder == null || resetRequired) {
+            throw new MalformedMessageException("view frame precedes Attached");
+        }
+        long nowNs = loop.nanoTime();
+        detector.onFrame(nowNs);
+        decoder.decodeFrame(bytes, offset, length, nowNs);
+        if (loggedOut) {
+            end(CloseReason.LOGGED_OUT, "logged out");
+        }
+    }
+
+    @Override
+    public void onBytesReceived(int byteCount) {
+        listener.onBytesReceived(byteCount);
+    }
+
+    @Override
+    public void onSessionMessage(GatewayLink link, GatewayMessage message) {
+        switch (message) {
+            case GatewayMessage.LoginPending _
+            when avatar == null && !pendingReported -> {
+                pendingReported = true;
+                listener.onLoginPending();
+            }
+            case GatewayMessage.Attached attached -> onAttached(link, attached);
+            case GatewayMessage.Resumed _ -> onServed(link);
+            case GatewayMessage.ResetRequired _
+            when avatar != null -> {
+                resetRequired = true;
+                sendResume(link, avatar, new byte[0], 0);
+            }
+            case GatewayMessage.Voice voice
+            when voiceFilter.accept(voice) -> listener.onVoice(voice.speakerId(), voice.frame());
+            default -> {}
+        }
+    }
+
+    @Override
+    public void onEnded(int closeCode, String reason) {
+        end(
+                switch (closeCode) {
+                    case CloseCode.LOGGED_OUT -> CloseReason.LOGGED_OUT;
+                    case CloseCode.REFUSED -> CloseReason.REFUSED;
+                    case CloseCode.FENCED -> CloseReason.FENCED;
+                    // The gateway that relayed the logout may have failed before it reported it.
+                    case CloseCode.EXPIRED -> logoutSequence == 0 ? CloseReason.EXPIRED : CloseReason.LOGGED_OUT;
+                    case CloseCode.UNAUTHORIZED -> CloseReason.UNAUTHORIZED;
+                    default -> CloseReason.PROTOCOL_ERROR;
+                },
+                reason);
+    }
+
+    @Override
+    public void requestPoll(long timeNs) {
+        if (!closed && timeNs < pollDueNs) {
+            pollDueNs = timeNs;
+            loop.schedule(timeNs, () -> {
+                if (!closed && pollDueNs == timeNs) {
+                    poll();
+                }
+            });
+        }
+    }
+
+    @Override
+    public void onOwnVersion(EntityView entity, List<EntityEvent> events) {
+        for (int index = 0; index < events.size(); index++) {
+            if (events.get(index) instanceof EntityEvent.SessionStarted started
+                    && started.sessionEpoch() > sessionEpoch) {
+                end(CloseReason.FENCED, "another login has taken the avatar");
+            }
+        }
+        if (!closed) {
+            requireLoggedIn().applyVersion(entity, events);
+        }
+    }
+
+    @Override
+    public void onAcknowledged(long lastInputSequence) {
+        if (!closed) {
+            requireLoggedIn().setLastInputSequence(lastInputSequence);
+            if (inputs.acknowledge(lastInputSequence)) {
+                detector.onAcknowledged(inputs.size() > 0, loop.nanoTime());
+            }
+        }
+    }
+
+    @Override
+    public void onActionResult(EntityEvent.ActionResult result) {
+        if (!closed && actions.accept(result)) {
+            loggedOut |= result.sequence() == logoutSequence && result.status() == ActionStatus.OK;
+            listener.onActionResult(result.sequence(), result.status());
+        }
+    }
+
+    private void poll() {
+        pollDueNs = Long.MAX_VALUE;
+        long nowNs = loop.nanoTime();
+        requestPoll(Math.min(links.poll(nowNs), nowNs + Limits.TICK_NS));
+        if (decoder != null && !closed) {
+            decoder.checkStaleness(nowNs);
+        }
+    }
+
+    private void onAttached(GatewayLink link, GatewayMessage.Attached attached) {
+        AvatarState state = attached.state();
+        ViewDecoder previousDecoder = decoder;
+        sessionEpoch = attached.sessionEpoch();
+        avatar = new OwnAvatar(state);
+        resetRequired = false;
+        onAcknowledged(state.lastInputSequence());
+        if (previousDecoder == null) {
+            tap = new ViewTap(state.avatarId(), this, listener);
+            decoder = new ViewDecoder(state.avatarId(), tap);
+        }
+        onServed(link);
+        if (closed) {
+            return;
+        }
+        if (previousDecoder == null) {
+            listener.onLoggedIn(state);
+            return;
+        }
+        previousDecoder.reset();
+        if (!closed) {
+            listener.onStateReset(state);
+            state.recentResults().forEach(this::onActionResult);
+        }
+    }
+
+    private void onServed(GatewayLink link) {
+        detector.onAttached(loop.nanoTime());
+        listener.onGatewayChange(Objects.requireNonNull(link.getEndpoint()).nodeId());
+    }
+
+    private void sendResume(GatewayLink link, OwnAvatar own, byte[] cursor, int regionHint) {
+        link.sendMessage(new ClientMessage.Resume(
+                sessionId,
+                sessionEpoch,
+                own.getRegionId() == 0 ? regionHint : own.getRegionId(),
+                own.getVersion(),
+                inputs.getAcknowledgedSequence(),
+                List.copyOf(pinnedIds),
+                cursor));
+        sendInputsFrom(inputs.getAcknowledgedSequence() + 1);
+    }
+
+    private void sendInputsFrom(long firstSequence) {
+        GatewayLink link = links.getActiveLink();
+        long sequence = firstSequence;
+        while (link != null && sequence <= inputs.getLastSequence()) {
+            writer.clear();
+            sequence = inputs.writeMessage(writer, sequence);
+            link.sendBytes(writer.array(), writer.size());
+        }
+    }
+
+    private void sendMessage(ClientMessage message) {
+        GatewayLink link = links.getActiveLink();
+        if (link != null) {
+            link.sendMessage(message);
+        }
+    }
+
+    private OwnAvatar requireLoggedIn() {
+        if (avatar == null) {
+            throw new IllegalStateException("the session has not logged in; wait for onLoggedIn");
+        }
+        return avatar;
+    }
+
+    private void end(CloseReason reason, String detail) {
+        if (!closed) {
+            closed = true;
+            links.disconnect(GatewayLink.NEVER);
+            if (tap != null) {
+                tap.mute();
+            }
+            listener.onClosed(reason, detail);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package dev.throng.client;
+
+import java.util.concurrent.TimeUnit;
+
+/** The timers that decide when a client doubts its active connection, and when it gives it up. */
+final class FailureDetector {
+    /** Two ticks: one frame or acknowledgement is missing. */
+    private static final long SUSPICION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long ANSWER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Longer than a region's failover. It covers a gateway that reaches the cluster, but not the avatar's owner. */
+    private static final long PROGRESS_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(600);
+
+    /** A login has no frames to miss, and may be pending for 5 s. */
+    private static final int LOGIN_TIMEOUT_FACTOR = 5;
+
+    private static final long LOGIN_PROGRESS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(6);
+
+    /** Failovers this close together suggest overload, which more of them would worsen. */
+    private static final long BACKOFF_WINDOW_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final int MAX_BACKOFF_SHIFT = 3;
+
+    private boolean loggedIn;
+    private long frameNs;
+    private long acknowledgementAwaitedSinceNs = GatewayLink.NEVER;
+    private long probeDueNs = Long.MIN_VALUE;
+    private long backoffUntilNs = Long.MIN_VALUE;
+    private int backoffShift;
+
+    /** Restarts the timers, for a new active connection or after a time in which the client did not read. */
+    void restart(long nowNs) {
+        frameNs = nowNs;
+        if (acknowledgementAwaitedSinceNs != GatewayLink.NEVER) {
+            acknowledgementAwaitedSinceNs = nowNs;
+        }
+        probeDueNs = Long.MIN_VALUE;
+    }
+
+    void onAttached(long nowNs) {
+        loggedIn = true;
+        restart(nowNs);
+    }
+
+    void onFrame(long nowNs) {
+        frameNs = nowNs;
+    }
+
+    void onInputSent(long nowNs) {
+        acknowledgementAwaitedSinceNs = Math.min(acknowledgementAwaitedSinceNs, nowNs);
+    }
+
+    void onAcknowledged(boolean inputsOutstanding, long nowNs) {
+        acknowledgementAwaitedSinceNs = inputsOutstanding ? nowNs : GatewayLink.NEVER;
+    }
+
+    void onFailover(long nowNs) {
+        backoffShift = Math.min(getBackoffShift(nowNs) + (nowNs < backoffUntilNs ? 1 : 0), MAX_BACKOFF_SHIFT);
+        backoffUntilNs = nowNs + BACKOFF_WINDOW_NS;
+    }
+
+    /** Returns the time from which the active connection is suspect, unless it makes progress before. */
+    long getSuspicionNs() {
+        return getProgressNs() + SUSPICION_TIMEOUT_NS * (loggedIn ? 1 : LOGIN_TIMEOUT_FACTOR);
+    }
+
+    /** Returns how long the active gateway has to answer a ping. */
+    long getAnswerTimeoutNs(long nowNs) {
+        return loggedIn ? ANSWER_TIMEOUT_NS << getBackoffShift(nowNs) : ANSWER_TIMEOUT_NS * LOGIN_TIMEOUT_FACTOR;
+    }
+
+    /** Returns how long a suspicion may last although the active gateway answers. */
+    long getSuspicionLimitNs(long nowNs) {
+        return loggedIn
+                ? (PROGRESS_TIMEOUT_NS << getBackoffShift(nowNs)) - SUSPICION_TIMEOUT_NS
+                : LOGIN_PROGRESS_TIMEOUT_NS;
+    }
+
+    long getProbeDueNs() {
+        return probeDueNs;
+    }
+
+    /** Returns whether to ping the gateways now. The interval grows in a long outage. */
+    boolean tryStartProbe(long nowNs) {
+        if (nowNs < probeDueNs) {
+            return false;
+        }
+        probeDueNs = nowNs + Math.clamp((nowNs - getProgressNs()) / 4, PROBE_INTERVAL_NS, 10 * PROBE_INTERVAL_NS);
+        return true;
+    }
+
+    void endSuspicion() {
+        probeDueNs = Long.MIN_VALUE;
+    }
+
+    private long getProgressNs() {
+        return Math.min(frameNs, acknowledgementAwaitedSinceNs);
+    }
+
+    private int getBackoffShift(long nowNs) {
+        return nowNs < backoffUntilNs ? backoffShift : 0;
+    }
+}

@@ -1,0 +1,146 @@
+package dev.throng.client;
+
+import dev.throng.protocol.client.ClientMessage;
+import dev.throng.protocol.client.Endpoint;
+import dev.throng.protocol.node.Clock;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to a gateway, and what the client awaits on it. */
+final class GatewayLink implements Connector.Listener {
+    /** Receives the events of open links. */
+    interface Owner {
+        void onOpen(GatewayLink link);
+
+        void onMessage(GatewayLink link, byte[] bytes, int offset, int length);
+
+        void onClosed(GatewayLink link, int code, String reason);
+    }
+
+    static final long NEVER = Long.MAX_VALUE;
+
+    private final Owner owner;
+    private final Clock clock;
+    private final String address;
+    private Connector.@Nullable Connection connection;
+    private @Nullable Endpoint endpoint;
+    private long welcomeAwaitedSinceNs;
+    private long pongAwaitedSinceNs = NEVER;
+    private long lastAnswerNs = Long.MIN_VALUE;
+    private long lastSendNs;
+
+    /** {@code endpoint} is null for a seed address, until the gateway's welcome names it. */
+    GatewayLink(Owner owner, Clock clock, String address, @Nullable Endpoint endpoint) {
+        this.owner = owner;
+        this.clock = clock;
+        this.address = address;
+        this.endpoint = endpoint;
+        welcomeAwaitedSinceNs = clock.nanoTime();
+    }
+
+    void connect(Connector connector) {
+        connection = connector.connect(address, this);
+    }
+
+    String getAddress() {
+        return address;
+    }
+
+    @Nullable
+    Endpoint getEndpoint() {
+        return endpoint;
+    }
+
+    boolean isOpen() {
+        return connection != null;
+    }
+
+    /** Returns whether the gateway has answered the hello and every release. */
+    boolean isWelcomed() {
+        return welcomeAwaitedSinceNs == NEVER;
+    }
+
+    /** Returns since when the gateway owes a welcome or a pong, or {@link #NEVER}. */
+    long getAwaitedSinceNs() {
+        return Math.min(welcomeAwaitedSinceNs, pongAwaitedSinceNs);
+    }
+
+    /** Returns when the gateway last proved with a pong that it reaches the cluster. */
+    long getLastAnswerNs() {
+        return lastAnswerNs;
+    }
+
+    long getLastSendNs() {
+        return lastSendNs;
+    }
+
+    void onWelcome(Endpoint gateway) {
+        endpoint = gateway;
+        welcomeAwaitedSinceNs = NEVER;
+    }
+
+    void onPong() {
+        pongAwaitedSinceNs = NEVER;
+        lastAnswerNs = clock.nanoTime();
+    }
+
+    void sendPing() {
+        pongAwaitedSinceNs = Math.min(pongAwaitedSinceNs, clock.nanoTime());
+        sendMessage(new ClientMessage.Ping());
+    }
+
+    void sendRelease() {
+        welcomeAwaitedSinceNs = clock.nanoTime();
+        sendMessage(new ClientMessage.Release());
+    }
+
+    void sendMessage(ClientMessage message) {
+        byte[] bytes = ClientMessage.CODEC.encode(message);
+        sendBytes(bytes, bytes.length);
+    }
+
+    void sendBytes(byte[] bytes, int length) {
+        if (connection != null) {
+            lastSendNs = clock.nanoTime();
+            connection.send(bytes, 0, length);
+        }
+    }
+
+    void setReading(boolean reading) {
+        if (connection != null) {
+            connection.setReading(reading);
+        }
+        // An answer that was not read is not overdue.
+        welcomeAwaitedSinceNs = isWelcomed() ? NEVER : clock.nanoTime();
+        pongAwaitedSinceNs = NEVER;
+    }
+
+    void close() {
+        Connector.Connection closing = connection;
+        connection = null;
+        if (closing != null) {
+            closing.close();
+        }
+    }
+
+    @Override
+    public void onOpen() {
+        if (isOpen()) {
+            owner.onOpen(this);
+        }
+    }
+
+    @Override
+    public void onMessage(byte[] bytes, int offset, int length) {
+        if (isOpen()) {
+            owner.onMessage(this, bytes, offset, length);
+        }
+    }
+
+    @Override
+    public void onClosed(int code, String reason) {
+        if (isOpen()) {
+            close();
+            owner.onClosed(this, code, reason);
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package dev.throng.client;
+
+import dev.throng.protocol.client.Endpoint;
+import dev.throng.protocol.node.Clock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Opens and closes a client's connections: to any gateway while it needs one, and otherwise to two standbys. */
+final class LinkPool {
+    private static final int STANDBY_COUNT = 2;
+    private static final int MAX_PARALLEL_ATTEMPTS = 4;
+    private static final long ATTEMPT_STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final long ANSWER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final long KEEPALIVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long MAX_BACKOFF_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Clock clock;
+    private final Connector connector;
+    private final RandomGenerator random;
+    private final GatewayLink.Owner owner;
+    private final List<String> seedAddresses;
+    private final List<GatewayLink> links = new ArrayList<>();
+    private final ArrayDeque<String> untriedAddresses = new ArrayDeque<>();
+    private List<Endpoint> nearbyNodes = List.of();
+    private long attemptDueNs = Long.MIN_VALUE;
+    private long backoffNs;
+
+    LinkPool(
+            Clock clock,
+            Connector connector,
+            RandomGenerator random,
+            GatewayLink.Owner owner,
+            List<String> seedAddresses) {
+        this.clock = clock;
+        this.connector = connector;
+        this.random = random;
+        this.owner = owner;
+        this.seedAddresses = List.copyOf(seedAddresses);
+    }
+
+    /** Returns a copy of the open links. */
+    List<GatewayLink> listLinks() {
+        links.removeIf(link -> !link.isOpen());
+        return List.copyOf(links);
+    }
+
+    void setNearbyNodes(List<Endpoint> nearbyNodes) {
+        this.nearbyNodes = nearbyNodes;
+    }
+
+    /** Returns the link to {@code gateway}, which it opens if there is none. */
+    GatewayLink connectTo(Endpoint gateway) {
+        for (GatewayLink link : listLinks()) {
+            Endpoint endpoint = link.getEndpoint();
+            if (endpoint != null && endpoint.nodeId() == gateway.nodeId()) {
+                return link;
+            }
+        }
+        return openLink(gateway.address(), gateway);
+    }
+
+    /** Starts the next round of attempts without delay, and with {@code preferredAddress} if it is not null. */
+    void resetAttempts(@Nullable String preferredAddress) {
+        untriedAddresses.clear();
+        backoffNs = 0;
+        attemptDueNs = Long.MIN_VALUE;
+        if (preferredAddress != null) {
+            untriedAddresses.add(preferredAddress);
+        }
+    }
+
+    /** Lets the next address of the round follow a failed attempt at once. */
+    void onAttemptFailed() {
+        if (!untriedAddresses.isEmpty() || backoffNs == 0) {
+            attemptDueNs = Long.MIN_VALUE;
+        }
+    }
+
+    /** Tries the known addresses in overlapping attempts, and returns when to call it again. */
+    long connectToAny(long nowNs) {
+        if (nowNs < attemptDueNs) {
+            return attemptDueNs;
+        }
+        attemptDueNs = nowNs + ATTEMPT_STAGGER_NS;
+        List<GatewayLink> open = listLinks();
+        if (open.stream().filter(link -> !link.isWelcomed()).count() >= MAX_PARALLEL_ATTEMPTS) {
+            return attemptDueNs;
+        }
+        if (untriedAddresses.isEmpty()) {
+            startRound();
+        }
+        while (!untriedAddresses.isEmpty()) {
+            String address = untriedAddresses.remove();
+            if (open.stream().noneMatch(link -> link.getAddress().equals(address))) {
+                openLink(address, null);
+                break;
+            }
+        }
+        if (untriedAddresses.isEmpty() && backoffNs > 0) {
+            attemptDueNs = nowNs + backoffNs / 2 + random.nextLong(backoffNs / 2);
+        }
+        return attemptDueNs;
+    }
+
+    void sendKeepalives(long nowNs) {
+        for (GatewayLink link : listLinks()) {
+            if (link.isWelcomed() && nowNs - link.getLastSendNs() >= KEEPALIVE_INTERVAL_NS) {
+                link.sendPing();
+            }
+        }
+    }
+
+    void closeUnresponsiveLinks(@Nullable GatewayLink active, long nowNs) {
+        for (GatewayLink link : listLinks()) {
+            if (link != active && nowNs - ANSWER_TIMEOUT_NS >= link.getAwaitedSinceNs()) {
+                link.close();
+            }
+        }
+    }
+
+    /** Keeps or opens two standbys in distinct failure domains, and closes the other idle links. */
+    void maintainStandbys(GatewayLink active, @Nullable GatewayLink migrationTarget) {
+        Set<String> usedDomains = new HashSet<>();
+        usedDomains.add(Objects.requireNonNull(active.getEndpoint()).failureDomain());
+        List<GatewayLink> open = new ArrayList<>(listLinks());
+        // The links that owe nothing come first; a gateway that was just abandoned is the last choice.
+        open.sort(Comparator.comparingLong(GatewayLink::getAwaitedSinceNs).reversed());
+        for (GatewayLink link : open) {
+            Endpoint endpoint = link.getEndpoint();
+            boolean retained = link == active
+                    || link == migrationTarget
+                    || (endpoint != null
+                            && usedDomains.size() <= STANDBY_COUNT
+                            && nearbyNodes.contains(endpoint)
+                            && usedDomains.add(endpoint.failureDomain()));
+            if (!retained) {
+                link.close();
+            }
+        }
+        if (usedDomains.size() <= STANDBY_COUNT && migrationTarget == null) {
+            for (Endpoint candidate : shuffle(nearbyNodes)) {
+                if (usedDomains.size() <= STANDBY_COUNT && usedDomains.add(candidate.failureDomain())) {
+                    openLink(candidate.address(), candidate);
+                }
+            }
+        }
+    }
+
+    void closeLinks() {
+        listLinks().forEach(GatewayLink::close);
+    }
+
+    private void startRound() {
+        Set<String> addresses = new LinkedHashSet<>();
+        shuffle(nearbyNodes).forEach(node -> addresses.add(node.address()));
+        addresses.addAll(shuffle(seedAddresses));
+        untriedAddresses.addAll(addresses);
+        backoffNs = Math.clamp(backoffNs * 2, MIN_BACKOFF_NS, MAX_BACKOFF_NS);
+    }
+
+    private GatewayLink openLink(String address, @Nullable Endpoint endpoint) {
+        var link = new GatewayLink(owner, clock, address, endpoint);
+        link.connect(connector);
+        links.add(link);
+        return link;
+    }
+
+    private <T> List<T> shuffle(List<T> items) {
+        List<T> shuffled = new ArrayList<>(items);
+        Collections.shuffle(shuffled, random);
+        return shuffled;
+    }
+}

@@ -1,0 +1,281 @@
+package dev.throng.client;
+
+import dev.throng.protocol.client.ClientMessage;
+import dev.throng.protocol.client.CloseCode;
+import dev.throng.protocol.client.GatewayMessage;
+import dev.throng.protocol.client.SessionLimits;
+import dev.throng.protocol.codec.MalformedMessageException;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Clock;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which connection carries the session: at the start, in a migration, and in a failover. */
+final class LinkSelector implements GatewayLink.Owner {
+    /** The session, which sees only the active connection. */
+    interface Owner {
+        /** Starts the session on a new active connection. {@code regionHint} is from a redirect, or 0. */
+        void onActivated(GatewayLink link, int regionHint);
+
+        void onBytesReceived(int byteCount);
+
+        void onViewFrame(byte[] bytes, int offset, int length);
+
+        void onSessionMessage(GatewayLink link, GatewayMessage message);
+
+        void onEnded(int closeCode, String reason);
+
+        /** Asks for a call to {@link #poll} at {@code timeNs} or sooner. */
+        void requestPoll(long timeNs);
+    }
+
+    private static final long MAINTENANCE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** It exceeds the time for which a full gateway's worth of migrations queues at the target. */
+    private static final long MIGRATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Owner owner;
+    private final Clock clock;
+    private final RandomGenerator random;
+    private final Supplier<String> tokenSupplier;
+    private final LinkPool pool;
+    private final FailureDetector detector;
+    private @Nullable GatewayLink active;
+    private @Nullable GatewayLink migrationTarget;
+    private int migrationRegionId;
+    private long migrationDeadlineNs;
+    private long avatarId;
+    private long suspectedSinceNs = GatewayLink.NEVER;
+    private long suspendedUntilNs = Long.MIN_VALUE;
+    private long maintenanceDueNs = Long.MIN_VALUE;
+    private boolean reading = true;
+
+    LinkSelector(
+            Owner owner,
+            Clock clock,
+            Connector connector,
+            RandomGenerator random,
+            LoginOptions options,
+            FailureDetector detector) {
+        this.owner = owner;
+        this.clock = clock;
+        this.random = random;
+        this.detector = detector;
+        tokenSupplier = options.token();
+        pool = new LinkPool(clock, connector, random, this, options.gatewayAddresses());
+        detector.restart(clock.nanoTime());
+    }
+
+    @Nullable
+    GatewayLink getActiveLink() {
+        return active;
+    }
+
+    /** Closes every connection, and opens none before {@code resumeTimeNs}. */
+    void disconnect(long resumeTimeNs) {
+        pool.resetAttempts(active == null ? null : active.getAddress());
+        pool.closeLinks();
+        active = null;
+        migrationTarget = null;
+        suspectedSinceNs = GatewayLink.NEVER;
+        suspendedUntilNs = resumeTimeNs;
+    }
+
+    void setReading(boolean reading) {
+        if (this.reading != reading) {
+            this.reading = reading;
+            suspectedSinceNs = GatewayLink.NEVER;
+            detector.restart(clock.nanoTime());
+            pool.listLinks().forEach(link -> link.setReading(reading));
+        }
+    }
+
+    /** Does the work that is due, and returns when to call it again. */
+    long poll(long nowNs) {
+        if (nowNs < suspendedUntilNs) {
+            return suspendedUntilNs;
+        }
+        long dueNs = reading ? checkActiveLink(nowNs) : GatewayLink.NEVER;
+        if (nowNs >= maintenanceDueNs) {
+            maintainLinks(nowNs);
+        }
+        return Math.min(dueNs, maintenanceDueNs);
+    }
+
+    @Override
+    public void onOpen(GatewayLink link) {
+        link.sendMessage(new ClientMessage.Hello(SessionLimits.PROTOCOL_VERSION, tokenSupplier.get()));
+    }
+
+    @Override
+    public void onMessage(GatewayLink link, byte[] bytes, int offset, int length) {
+        owner.onBytesReceived(length);
+        try {
+            if (length == 0 || bytes[offset] != GatewayMessage.VIEW_FRAME_TAG) {
+                dispatch(link, GatewayMessage.CODEC.decode(Arrays.copyOfRange(bytes, offset, offset + length)));
+            } else if (link == active) {
+                owner.onViewFrame(bytes, offset, length);
+            }
+        } catch (MalformedMessageException e) {
+            link.onClosed(CloseCode.PROTOCOL_ERROR, "malformed message from the gateway: " + e.getMessage());
+        }
+    }
+
+    @Override
+    public void onClosed(GatewayLink link, int code, String reason) {
+        boolean endsSession = link == active
+                ? code >= CloseCode.LOGGED_OUT && code <= CloseCode.RATE_LIMITED
+                : (code == CloseCode.UNAUTHORIZED || code == CloseCode.UNSUPPORTED_VERSION)
+                        && pool.listLinks().stream().noneMatch(GatewayLink::isWelcomed);
+        if (endsSession) {
+            owner.onEnded(code, reason);
+            return;
+        }
+        if (link == active) {
+            active = null;
+        } else if (link == migrationTarget) {
+            migrationTarget = null;
+        }
+        if (!link.isWelcomed()) {
+            pool.onAttemptFailed();
+        }
+        owner.requestPoll(clock.nanoTime());
+    }
+
+    private void dispatch(GatewayLink link, GatewayMessage message) {
+        switch (message) {
+            case GatewayMessage.Welcome welcome -> onWelcome(link, welcome);
+            case GatewayMessage.Pong _ -> {
+                link.onPong();
+                if (suspectedSinceNs != GatewayLink.NEVER) {
+                    owner.requestPoll(clock.nanoTime());
+                }
+            }
+            case GatewayMessage.Ready _ -> {
+                if (link == migrationTarget && link.isWelcomed()) {
+                    activate(link, migrationRegionId);
+                }
+            }
+            case GatewayMessage.Redirect redirect when link == active -> startMigration(redirect);
+            case GatewayMessage.NearbyNodes nearby
+            when link == active -> {
+                pool.setNearbyNodes(nearby.gateways());
+                maintenanceDueNs = Math.min(maintenanceDueNs, clock.nanoTime() + random.nextLong(Limits.TICK_NS * 4));
+            }
+            case GatewayMessage.Voice _ -> owner.onSessionMessage(link, message);
+            default -> {
+                if (link == active) {
+                    owner.onSessionMessage(link, message);
+                }
+            }
+        }
+    }
+
+    private void onWelcome(GatewayLink link, GatewayMessage.Welcome welcome) {
+        if (avatarId != 0 && welcome.avatarId() != avatarId) {
+            owner.onEnded(
+                    CloseCode.UNAUTHORIZED,
+                    "token names avatarId=%d instead of avatarId=%d".formatted(welcome.avatarId(), avatarId));
+            return;
+        }
+        avatarId = welcome.avatarId();
+        link.onWelcome(welcome.gateway());
+        if (active == null) {
+            activate(link, 0);
+        } else if (link == migrationTarget) {
+            link.sendMessage(new ClientMessage.Prepare());
+        } else if (suspectedSinceNs != GatewayLink.NEVER) {
+            link.sendPing();
+        }
+    }
+
+    private void startMigration(GatewayMessage.Redirect redirect) {
+        GatewayLink target = pool.connectTo(redirect.gateway());
+        if (target != active) {
+            migrationTarget = target;
+            migrationRegionId = redirect.regionId();
+            migrationDeadlineNs = clock.nanoTime() + MIGRATION_TIMEOUT_NS;
+            if (target.isWelcomed()) {
+                target.sendMessage(new ClientMessage.Prepare());
+            }
+        }
+    }
+
+    private long checkActiveLink(long nowNs) {
+        GatewayLink current = active;
+        if (current != null && nowNs < detector.getSuspicionNs()) {
+            if (suspectedSinceNs != GatewayLink.NEVER) {
+                suspectedSinceNs = GatewayLink.NEVER;
+                detector.endSuspicion();
+            }
+            pool.resetAttempts(null);
+            return detector.getSuspicionNs();
+        }
+        // Timeouts count from the first probe, so a client that was itself paused reads its sockets before it decides.
+        suspectedSinceNs = Math.min(suspectedSinceNs, nowNs);
+        if (detector.tryStartProbe(nowNs)) {
+            pool.listLinks().stream().filter(GatewayLink::isWelcomed).forEach(GatewayLink::sendPing);
+        }
+        long answerTimeoutNs = detector.getAnswerTimeoutNs(nowNs);
+        if (current != null) {
+            long giveUpNs = suspectedSinceNs + detector.getSuspicionLimitNs(nowNs);
+            if (current.getAwaitedSinceNs() != GatewayLink.NEVER) {
+                giveUpNs =
+                        Math.min(giveUpNs, Math.max(suspectedSinceNs, current.getAwaitedSinceNs()) + answerTimeoutNs);
+            }
+            if (nowNs < giveUpNs) {
+                return Math.min(giveUpNs, detector.getProbeDueNs());
+            }
+        }
+        return failOver(nowNs, suspectedSinceNs + answerTimeoutNs);
+    }
+
+    /** Switches to a standby that has answered every ping. From {@code standbyDeadlineNs} on, it tries other gateways. */
+    private long failOver(long nowNs, long standbyDeadlineNs) {
+        boolean hasStandby = false;
+        for (GatewayLink link : pool.listLinks()) {
+            if (link != active && link.isWelcomed()) {
+                hasStandby = true;
+                if (link.getLastAnswerNs() >= suspectedSinceNs && link.getAwaitedSinceNs() == GatewayLink.NEVER) {
+                    detector.onFailover(nowNs);
+                    activate(link, 0);
+                    return detector.getSuspicionNs();
+                }
+            }
+        }
+        boolean awaitsStandby = hasStandby && nowNs < standbyDeadlineNs;
+        return Math.min(detector.getProbeDueNs(), awaitsStandby ? standbyDeadlineNs : pool.connectToAny(nowNs));
+    }
+
+    private void activate(GatewayLink link, int regionHint) {
+        GatewayLink previous = active;
+        active = link;
+        migrationTarget = null;
+        suspectedSinceNs = GatewayLink.NEVER;
+        detector.restart(clock.nanoTime());
+        // Standbys are replaced later, so that their handshakes do not compete with a wave of resumes.
+        maintenanceDueNs = clock.nanoTime() + MAINTENANCE_INTERVAL_NS;
+        owner.onActivated(link, regionHint);
+        if (previous != null) {
+            previous.sendRelease();
+        }
+    }
+
+    private void maintainLinks(long nowNs) {
+        maintenanceDueNs = nowNs + MAINTENANCE_INTERVAL_NS + random.nextLong(MAINTENANCE_INTERVAL_NS);
+        pool.sendKeepalives(nowNs);
+        if (!reading) {
+            return;
+        }
+        if (nowNs >= migrationDeadlineNs) {
+            migrationTarget = null;
+        }
+        pool.closeUnresponsiveLinks(active, nowNs);
+        if (active != null && suspectedSinceNs == GatewayLink.NEVER) {
+            pool.maintainStandbys(active, migrationTarget);
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package dev.throng.client.netty;
+
+import dev.throng.client.Connector;
+import dev.throng.protocol.client.CloseCode;
+import dev.throng.protocol.client.SessionLimits;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.ReferenceCountUtil;
+import java.net.URI;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One WebSocket connection. It drives Netty's handshaker itself, because the stock protocol handler keeps reading while
+ * reading is off, and hides the close code.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+final class WebSocketConnection extends ChannelInboundHandlerAdapter implements Connector.Connection {
+    private static final int MAX_HANDSHAKE_BYTES = 8192;
+
+    /** A gateway that has left this much unread is gone; the session resends its inputs on another connection. */
+    private static final int MAX_UNSENT_BYTES = 1 << 20;
+
+    private final NettyClientLoop loop;
+    private final Connector.Listener listener;
+    private @Nullable Channel channel;
+    private @Nullable WebSocketClientHandshaker handshaker;
+    private boolean closed;
+
+    WebSocketConnection(NettyClientLoop loop, Connector.Listener listener) {
+        this.loop = loop;
+        this.listener = listener;
+    }
+
+    static URI parseAddress(String address) {
+        URI uri = URI.create(address);
+        if (uri.getHost() == null || !("ws".equals(uri.getScheme()) || "wss".equals(uri.getScheme()))) {
+            throw new IllegalArgumentException("address=%s must be a ws:// or wss:// URL".formatted(address));
+        }
+        return uri;
+    }
+
+    void open(Bootstrap bootstrap, String address, Supplier<SslContext> sslContext) {
+        try {
+            connect(bootstrap, parseAddress(address), sslContext);
+        } catch (IllegalArgumentException e) {
+            fail(e);
+        }
+    }
+
+    @Override
+    public void send(byte[] bytes, int offset, int length) {
+        if (closed || channel == null) {
+            return;
+        }
+        if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+            channel.close();
+            return;
+        }
+        ByteBuf content = channel.alloc().buffer(length).writeBytes(bytes, offset, length);
+        channel.writeAndFlush(new BinaryWebSocketFrame(content), channel.voidPromise());
+    }
+
+    @Override
+    public void setReading(boolean reading) {
+        if (channel != null) {
+            channel.config().setAutoRead(reading);
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        Objects.requireNonNull(handshaker).handshake(context.channel());
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        try {
+            if (message instanceof BinaryWebSocketFrame frame) {
+                int length = frame.content().readableBytes();
+                deliverMessage(loop.copyMessage(frame.content()), length);
+            } else if (message instanceof FullHttpResponse response) {
+                Objects.requireNonNull(handshaker).finishHandshake(context.channel(), response);
+                listener.onOpen();
+            } else if (message instanceof CloseWebSocketFrame frame) {
+                reportClosed(frame.statusCode(), frame.reasonText());
+            } else if (message instanceof PingWebSocketFrame frame) {
+                context.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
+            }
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        reportClosed(Connector.Listener.ABNORMAL_CLOSURE, "connection closed");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(cause);
+    }
+
+    private void connect(Bootstrap bootstrap, URI uri, Supplier<SslContext> sslContext) {
+        boolean secure = uri.getScheme().equals("wss");
+        int defaultPort = secure ? 443 : 80;
+        int port = uri.getPort() < 0 ? defaultPort : uri.getPort();
+        handshaker = WebSocketClientHandshakerFactory.newHandshaker(
+                uri,
+                WebSocketVersion.V13,
+                null,
+                false,
+                EmptyHttpHeaders.INSTANCE,
+                SessionLimits.MAX_GATEWAY_MESSAGE_BYTES);
+        // The socket is not bound first, so the kernel can use each local port once per destination.
+        ChannelFuture connecting = bootstrap
+                .clone()
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel created) {
+                        if (secure) {
+                            created.pipeline()
+                                    .addLast(sslContext.get().newHandler(created.alloc(), uri.getHost(), port));
+                        }
+                        created.pipeline()
+                                .addLast(
+                                        new HttpClientCodec(),
+                                        new HttpObjectAggregator(MAX_HANDSHAKE_BYTES),
+                                        new WebSocketFrameAggregator(SessionLimits.MAX_GATEWAY_MESSAGE_BYTES),
+                                        WebSocketConnection.this);
+                    }
+                })
+                .connect(uri.getHost(), port);
+        // A channel that could not be created, for lack of file descriptors, cannot be closed either.
+        channel = connecting.channel().isRegistered() ? connecting.channel() : null;
+        connecting.addListener(result -> {
+            if (!result.isSuccess()) {
+                fail(result.cause());
+            }
+        });
+    }
+
+    private void deliverMessage(byte[] bytes, int length) {
+        try {
+            if (!closed) {
+                listener.onMessage(bytes, 0, length);
+            }
+        } catch (RuntimeException | Error e) {
+            // The view may hold half a frame, so the session cannot continue.
+            NettyClientLoop.reportException(e);
+            reportClosed(CloseCode.PROTOCOL_ERROR, "listener threw " + e);
+        }
+    }
+
+    /** Reports later, since a failure can arise within a call from the listener, or on another thread. */
+    private void fail(Throwable cause) {
+        loop.schedule(loop.nanoTime(), () -> reportClosed(Connector.Listener.ABNORMAL_CLOSURE, String.valueOf(cause)));
+    }
+
+    private void reportClosed(int code, String reason) {
+        if (!closed) {
+            close();
+            listener.onClosed(code, reason);
+        }
+    }
+}

@@ -1,0 +1,281 @@
+package dev.throng.gateway;
+
+import dev.throng.gateway.SessionCounters.Counter;
+import dev.throng.protocol.client.ClientMessage;
+import dev.throng.protocol.client.CloseCode;
+import dev.throng.protocol.client.Endpoint;
+import dev.throng.protocol.client.GatewayMessage;
+import dev.throng.protocol.client.InputQueue;
+import dev.throng.protocol.client.SessionLimits;
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.MalformedMessageException;
+import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.node.Advertisement;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One client connection: authentication, limits and dispatch. It carries at most one {@link Session} at a time. */
+final class ClientChannel implements ClientConnection.Handler {
+    private static final int MESSAGES_PER_SECOND = 200;
+    private static final int BURST_MESSAGES = 2000;
+    private static final int SESSION_START_COST = 100;
+    private static final int PIN_COST = 5;
+    private static final int BYTES_PER_SECOND = 64 << 10;
+    private static final int BURST_BYTES = 512 << 10;
+
+    /** The most bytes of answers that are queued for a client that does not read. */
+    private static final int MAX_UNREAD_ANSWER_BYTES = 128 << 10;
+
+    private static final int MAX_CLOSE_REASON_BYTES = 123;
+    private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(90);
+
+    /** An old standby must not start a new session on a token that has since expired. */
+    private static final long LOGIN_WINDOW_NS = TimeUnit.SECONDS.toNanos(30);
+
+    private final GatewayContext context;
+    private final TokenVerifier verifier;
+    private final ClientConnection connection;
+    private final long openedNs;
+    private final TokenBucket messageBudget;
+    private final TokenBucket byteBudget;
+    private @Nullable Identity identity;
+    private @Nullable Session session;
+    private long lastMessageNs;
+    private int unreadAnswerBytes;
+    private boolean closed;
+
+    ClientChannel(GatewayContext context, TokenVerifier verifier, ClientConnection connection) {
+        this.context = context;
+        this.verifier = verifier;
+        this.connection = connection;
+        openedNs = context.nanoTime();
+        lastMessageNs = openedNs;
+        messageBudget = new TokenBucket(MESSAGES_PER_SECOND, BURST_MESSAGES, openedNs);
+        byteBudget = new TokenBucket(BYTES_PER_SECOND, BURST_BYTES, openedNs);
+    }
+
+    @Nullable
+    Session getSession() {
+        return session;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    boolean isWritable() {
+        return !closed && connection.isWritable();
+    }
+
+    @Override
+    public void onMessage(byte[] bytes, int offset, int length) {
+        if (closed) {
+            return;
+        }
+        lastMessageNs = context.nanoTime();
+        if (!charge(messageBudget, 1) || !charge(byteBudget, length)) {
+            return;
+        }
+        try {
+            if (length == 0 || length > SessionLimits.MAX_CLIENT_MESSAGE_BYTES) {
+                throw new MalformedMessageException(
+                        "messageBytes=%d must be in 1..%d".formatted(length, SessionLimits.MAX_CLIENT_MESSAGE_BYTES));
+            }
+            if (identity == null) {
+                authenticate(bytes, offset, length);
+            } else if (bytes[offset] == InputQueue.MESSAGE_TAG) {
+                requireSession().onInputMessage(new ByteReader(bytes, offset + 1, length - 1));
+            } else {
+                dispatch(identity, decodeMessage(bytes, offset, length));
+            }
+        } catch (MalformedMessageException e) {
+            closeMalformed(e);
+        }
+    }
+
+    @Override
+    public void onClosed() {
+        if (!closed) {
+            closed = true;
+            endSession();
+            context.connections().onChannelClosed(identity == null ? 0 : identity.avatarId(), this);
+        }
+    }
+
+    void close(int code, String reason) {
+        if (!closed) {
+            onClosed();
+            String asciiReason = reason.replaceAll("[^ -~]", "?");
+            connection.close(code, asciiReason.substring(0, Math.min(asciiReason.length(), MAX_CLOSE_REASON_BYTES)));
+        }
+    }
+
+    void closeMalformed(MalformedMessageException cause) {
+        context.counters().increment(Counter.PROTOCOL_ERRORS);
+        close(CloseCode.PROTOCOL_ERROR, String.valueOf(cause.getMessage()));
+    }
+
+    void closeTimedOut(String reason) {
+        context.counters().increment(Counter.CONNECTION_TIMEOUTS);
+        close(CloseCode.UNAVAILABLE, reason);
+    }
+
+    /** Sends a message that the client must receive, even if it does not keep up. */
+    void sendMessage(GatewayMessage message) {
+        byte[] bytes = GatewayMessage.CODEC.encode(message);
+        unreadAnswerBytes = isWritable() ? 0 : unreadAnswerBytes + bytes.length;
+        sendBytes(bytes, 0, bytes.length);
+    }
+
+    void sendBytes(byte[] bytes, int offset, int length) {
+        if (!closed) {
+            connection.send(bytes, offset, length);
+        }
+    }
+
+    /** Sends an encoded message unless the client does not keep up, and returns whether it did. */
+    boolean offerMessage(byte[] message) {
+        boolean writable = isWritable();
+        if (writable) {
+            connection.send(message, 0, message.length);
+        }
+        return writable;
+    }
+
+    void checkTimeouts(long nowNs) {
+        int helloTimeoutMs = context.connections().getOptions().helloTimeoutMs();
+        if (identity == null && nowNs - openedNs >= TimeUnit.MILLISECONDS.toNanos(helloTimeoutMs)) {
+            closeTimedOut("no hello within helloTimeoutMs=" + helloTimeoutMs);
+        } else if (nowNs - lastMessageNs >= IDLE_TIMEOUT_NS) {
+            closeTimedOut("no message within idleTimeoutSeconds=" + TimeUnit.NANOSECONDS.toSeconds(IDLE_TIMEOUT_NS));
+        } else if (context.migrations().isDraining()
+                && (session == null || context.migrations().isDrainOverdue())) {
+            close(CloseCode.UNAVAILABLE, "gateway is draining");
+        }
+    }
+
+    private void authenticate(byte[] bytes, int offset, int length) {
+        var reader = new ByteReader(bytes, offset, length);
+        if (reader.readUnsignedByte() != ClientMessage.HELLO_TAG) {
+            throw new MalformedMessageException("the first message must be Hello");
+        }
+        long version = reader.readSigned();
+        if (version != SessionLimits.PROTOCOL_VERSION) {
+            close(
+                    CloseCode.UNSUPPORTED_VERSION,
+                    "version=%d differs from supportedVersion=%d".formatted(version, SessionLimits.PROTOCOL_VERSION));
+            return;
+        }
+        try {
+            identity = verifier.verifyToken(((ClientMessage.Hello) decodeMessage(bytes, offset, length)).token());
+            context.connections().onAuthenticated(identity.avatarId(), this);
+            sendWelcome(identity);
+        } catch (TokenVerifier.InvalidTokenException e) {
+            context.counters().increment(Counter.TOKENS_REFUSED);
+            close(CloseCode.UNAUTHORIZED, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void dispatch(Identity claims, ClientMessage message) {
+        if (unreadAnswerBytes > MAX_UNREAD_ANSWER_BYTES && !isWritable()) {
+            close(CloseCode.UNAVAILABLE, "client does not read its answers");
+            return;
+        }
+        switch (message) {
+            case ClientMessage.Hello _ -> throw new MalformedMessageException("Hello must be sent only once");
+            case ClientMessage.Login login -> {
+                requireIdle();
+                if (lastMessageNs - openedNs > LOGIN_WINDOW_NS) {
+                    closeTimedOut("Login needs a new connection");
+                } else if (charge(messageBudget, SESSION_START_COST - 1)) {
+                    startSession(claims, login.sessionId()).login(login);
+                }
+            }
+            case ClientMessage.Resume resume -> {
+                if (session != null && session.isResetRequired()) {
+                    endSession();
+                }
+                requireIdle();
+                if (charge(messageBudget, SESSION_START_COST - 1)) {
+                    startSession(claims, resume.sessionId()).resume(resume);
+                }
+            }
+            case ClientMessage.Release _ -> {
+                requireSession();
+                endSession();
+                sendWelcome(claims);
+            }
+            case ClientMessage.Prepare _ -> {
+                requireIdle();
+                context.migrations().admitMigration(this);
+            }
+            case ClientMessage.Ping _ -> context.probe().answerWhenConnected(this);
+            case ClientMessage.Pin pin -> {
+                if (charge(messageBudget, PIN_COST - 1)) {
+                    requireSession().setPinned(pin.avatarId(), pin.pinned());
+                }
+            }
+            case ClientMessage.Voice voice -> requireSession().onVoice(voice);
+        }
+    }
+
+    private Session startSession(Identity claims, long sessionId) {
+        for (Session other : context.connections().findSessions(claims.avatarId())) {
+            if (other.getSessionId() == sessionId) {
+                other.getChannel().close(CloseCode.UNAVAILABLE, "session has moved to another connection");
+            }
+        }
+        var started = new Session(context, this, claims, sessionId);
+        context.connections().addSession(started);
+        session = started;
+        return started;
+    }
+
+    private void endSession() {
+        if (session != null) {
+            session.close();
+            session = null;
+            context.connections().onSessionClosed();
+        }
+    }
+
+    private void sendWelcome(Identity claims) {
+        Advertisement.Node self =
+                context.directory().findNode(context.environment().nodeId());
+        if (self == null) {
+            close(CloseCode.UNAVAILABLE, "gateway is starting");
+        } else {
+            sendMessage(new GatewayMessage.Welcome(claims.avatarId(), Endpoint.of(self.descriptor())));
+        }
+    }
+
+    private boolean charge(TokenBucket budget, int cost) {
+        if (budget.tryTake(cost, lastMessageNs)) {
+            return true;
+        }
+        context.counters().increment(Counter.RATE_LIMIT_CLOSURES);
+        close(
+                CloseCode.RATE_LIMITED,
+                "client exceeds messagesPerSecond=%d or bytesPerSecond=%d"
+                        .formatted(MESSAGES_PER_SECOND, BYTES_PER_SECOND));
+        return false;
+    }
+
+    private Session requireSession() {
+        if (session == null) {
+            throw new MalformedMessageException("message needs a preceding Login or Resume");
+        }
+        return session;
+    }
+
+    private void requireIdle() {
+        if (session != null) {
+            throw new MalformedMessageException("message needs a connection without a session");
+        }
+    }
+
+    private static ClientMessage decodeMessage(byte[] bytes, int offset, int length) {
+        return ClientMessage.CODEC.decode(Arrays.copyOfRange(bytes, offset, offset + length));
+    }
+}

@@ -1,0 +1,60 @@
+package dev.throng.gateway;
+
+import dev.throng.gateway.view.Views;
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.NodeEnvironment;
+import java.util.ArrayDeque;
+import java.util.function.Function;
+
+/**
+ * The parts of a gateway that its connections and sessions share.
+ *
+ * @param deferredTasks run at the next poll, for work that must not happen inside a call from the views
+ */
+record GatewayContext(
+        NodeEnvironment environment,
+        Directory directory,
+        Views views,
+        ClusterLink link,
+        InputBatcher batcher,
+        VoiceRelay voice,
+        NearbyNodes nearbyNodes,
+        ConnectivityProbe probe,
+        MigrationPacer migrations,
+        ConnectionTable connections,
+        SessionCounters counters,
+        ArrayDeque<Runnable> deferredTasks) {
+
+    static GatewayContext create(
+            NodeEnvironment environment,
+            ClusterDefinition cluster,
+            GatewayOptions options,
+            Function<Directory, Views> viewsFactory) {
+        var directory = new Directory(cluster, environment.clock());
+        var link = new ClusterLink(environment.transport(), directory);
+        var counters = new SessionCounters();
+        var nearbyNodes = new NearbyNodes(environment.nodeId(), directory);
+        return new GatewayContext(
+                environment,
+                directory,
+                viewsFactory.apply(directory),
+                link,
+                new InputBatcher(environment.clock(), link, counters),
+                new VoiceRelay(environment, directory, link),
+                nearbyNodes,
+                new ConnectivityProbe(
+                        environment.clock(),
+                        link,
+                        nearbyNodes,
+                        cluster.founders().size()),
+                new MigrationPacer(environment, directory, nearbyNodes),
+                new ConnectionTable(options),
+                counters,
+                new ArrayDeque<>());
+    }
+
+    long nanoTime() {
+        return environment.clock().nanoTime();
+    }
+}

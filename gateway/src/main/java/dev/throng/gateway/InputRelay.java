@@ -1,0 +1,151 @@
+package dev.throng.gateway;
+
+import dev.throng.gateway.SessionCounters.Counter;
+import dev.throng.protocol.client.InputQueue;
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.MalformedMessageException;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.Input;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.InputRecords;
+import dev.throng.protocol.node.WorldNotice;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
+
+/** Carries one session's inputs to the avatar's region, and resends them until they are acknowledged (go-back-N). */
+final class InputRelay {
+    /** The most inputs in flight. It bounds what a client that outruns its input budget can cost a region. */
+    private static final int WINDOW_SIZE = 64;
+
+    /** An acknowledgement takes at most a tick and a commit. */
+    private static final long MIN_RESEND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(110);
+
+    private static final long MAX_RESEND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    private final GatewayContext context;
+    private final long avatarId;
+    private final ToIntFunction<Action> hintFinder;
+    private final InputQueue queue = new InputQueue();
+    private int sessionEpoch;
+    private int regionId;
+    private boolean awaitingArrival;
+    private long relayedSequence;
+    private long logoutSequence = Long.MAX_VALUE;
+    private long progressNs;
+    private long resendDueNs;
+
+    InputRelay(GatewayContext context, long avatarId, ToIntFunction<Action> hintFinder) {
+        this.context = context;
+        this.avatarId = avatarId;
+        this.hintFinder = hintFinder;
+    }
+
+    /** Returns the region to which inputs go, or 0 before {@link #start}. */
+    int getRegionId() {
+        return regionId;
+    }
+
+    long getAcknowledgedSequence() {
+        return queue.getAcknowledgedSequence();
+    }
+
+    boolean hasRelayedLogout() {
+        return logoutSequence != Long.MAX_VALUE;
+    }
+
+    /** Returns for how long inputs have been in flight without an acknowledgement. */
+    long getStallNs(long nowNs) {
+        return hasInputsInFlight() ? nowNs - progressNs : 0;
+    }
+
+    /** Drops the inputs up to {@code sequence}, and returns whether that is progress. */
+    boolean acknowledge(long sequence) {
+        if (!queue.acknowledge(sequence)) {
+            return false;
+        }
+        relayedSequence = Math.max(relayedSequence, sequence);
+        restartTimers();
+        return true;
+    }
+
+    void start(WorldNotice.Attached attached) {
+        sessionEpoch = attached.sessionEpoch();
+        regionId = attached.regionId();
+        acknowledge(attached.state().lastInputSequence());
+        relayInputs();
+        context.batcher().expediteFlush();
+    }
+
+    void onInputMessage(ByteReader reader) {
+        queue.readMessage(reader);
+        if (queue.getActionCount() > Limits.MAX_UNRESOLVED_ACTIONS) {
+            throw new MalformedMessageException("client exceeds maxUnresolvedActions=" + Limits.MAX_UNRESOLVED_ACTIONS);
+        }
+        relayInputs();
+    }
+
+    /** Takes a committed version of the avatar, whose next input {@code nextRegionId} applies. */
+    void onVersion(long lastInputSequence, int nextRegionId) {
+        if (lastInputSequence < queue.getAcknowledgedSequence()) {
+            return; // The mirror lags behind an answer from the owner.
+        }
+        boolean progressed = acknowledge(lastInputSequence);
+        boolean departed = nextRegionId != regionId;
+        // A target that installs the avatar late has discarded the inputs that came before it.
+        boolean arrivedWithoutInputs = awaitingArrival && !progressed;
+        regionId = nextRegionId;
+        awaitingArrival = departed;
+        if (departed || arrivedWithoutInputs) {
+            resendInputs(Counter.HANDOFF_RESENDS);
+        }
+        relayInputs();
+    }
+
+    void resendInputs(Counter reason) {
+        if (hasInputsInFlight()) {
+            long nowNs = context.nanoTime();
+            resendDueNs = nowNs + Math.clamp(getStallNs(nowNs) / 4, MIN_RESEND_TIMEOUT_NS, MAX_RESEND_TIMEOUT_NS);
+            for (long sequence = queue.getAcknowledgedSequence() + 1; sequence <= relayedSequence; sequence++) {
+                writeRecord(sequence);
+            }
+            context.batcher().expediteFlush();
+            context.counters().increment(reason);
+        }
+    }
+
+    void checkTimeout(long nowNs) {
+        if (nowNs >= resendDueNs) {
+            resendInputs(Counter.STALL_RESENDS);
+        }
+    }
+
+    private void relayInputs() {
+        long endSequence = Math.min(queue.getLastSequence(), queue.getAcknowledgedSequence() + WINDOW_SIZE);
+        while (regionId != 0 && relayedSequence < Math.min(endSequence, logoutSequence)) {
+            if (!hasInputsInFlight()) {
+                restartTimers();
+            }
+            writeRecord(++relayedSequence);
+            context.counters().increment(Counter.INPUTS_RELAYED);
+        }
+    }
+
+    private void writeRecord(long sequence) {
+        Input input = queue.get(sequence);
+        Action action = input.action();
+        if (action instanceof Action.Logout) {
+            logoutSequence = sequence;
+        }
+        int hint = action == null ? 0 : hintFinder.applyAsInt(action);
+        InputRecords.write(context.batcher().getBatch(regionId), avatarId, sessionEpoch, sequence, input, hint);
+    }
+
+    private boolean hasInputsInFlight() {
+        return relayedSequence > queue.getAcknowledgedSequence();
+    }
+
+    private void restartTimers() {
+        progressNs = context.nanoTime();
+        resendDueNs = progressNs + MIN_RESEND_TIMEOUT_NS;
+    }
+}

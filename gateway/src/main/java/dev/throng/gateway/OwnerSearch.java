@@ -1,0 +1,134 @@
+package dev.throng.gateway;
+
+import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.node.WorldNotice;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds an avatar's owner and attaches a session there. It repeats its requests until the session discards it.
+ *
+ * <ol>
+ *   <li>Without a region, a login sends {@code Login} and a resume sends {@code Locate} to the home shard.
+ *   <li>With a region, it sends {@code Attach} there, and follows each {@code Located} with a newer ownership epoch.
+ *   <li>A retry also asks the home shard, since the region may be gone or may have forgotten the avatar.
+ * </ol>
+ */
+final class OwnerSearch {
+    private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long LOGIN_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A region that does not know the avatar usually installs it within a tick or two. */
+    private static final long ARRIVAL_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final int MAX_ARRIVAL_RETRY_COUNT = 8;
+
+    /** A deposed leader of the home shard can report an online avatar as offline, until its successor is known. */
+    private static final long OFFLINE_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(1000);
+
+    private final GatewayContext context;
+    private final Identity identity;
+    private final long sessionId;
+    private final @Nullable Position spawn;
+    private final int homeId;
+    private int regionId;
+    private long ownershipEpoch = -1;
+    private int arrivalRetryCount;
+    private long offlineSinceNs = Long.MAX_VALUE;
+    private boolean offline;
+    private long retryDueNs;
+
+    /** {@code spawn} is null for a resume. {@code regionHint} may be any number, since it can come from a client. */
+    OwnerSearch(GatewayContext context, Identity identity, long sessionId, @Nullable Position spawn, int regionHint) {
+        this.context = context;
+        this.identity = identity;
+        this.sessionId = sessionId;
+        this.spawn = spawn;
+        homeId = context.directory().getCluster().findHomeShardId(identity.avatarId());
+        regionId = isRegion(regionHint) && context.directory().findShard(regionHint) != null ? regionHint : 0;
+    }
+
+    /** Returns the region that probably owns the avatar, or 0. */
+    int getRegionId() {
+        return regionId;
+    }
+
+    /** Returns whether the home shard has confirmed that the avatar of a resumed session is offline. */
+    boolean isOffline() {
+        return offline;
+    }
+
+    void sendRequest() {
+        retryDueNs = context.nanoTime() + RETRY_INTERVAL_NS;
+        if (regionId != 0) {
+            context.link()
+                    .sendRequest(new GatewayRequest.Attach(regionId, identity.avatarId(), sessionId, spawn == null));
+        } else if (spawn != null) {
+            context.link().sendRequest(new GatewayRequest.Login(homeId, identity, spawn));
+            retryDueNs = context.nanoTime() + LOGIN_RETRY_INTERVAL_NS;
+        } else {
+            context.link().queueLocate(identity.avatarId());
+        }
+    }
+
+    void postponeRequest(long delayNs) {
+        retryDueNs = context.nanoTime() + delayNs;
+    }
+
+    /** Returns whether {@code located} names a better region, to which the caller should now send a request. */
+    boolean onLocated(WorldNotice.Located located) {
+        boolean fromHome = located.senderShardId() == homeId;
+        if (isRegion(located.regionId())) {
+            if (fromHome) {
+                offlineSinceNs = Long.MAX_VALUE;
+            }
+            if (located.ownershipEpoch() > ownershipEpoch) {
+                boolean changed = located.regionId() != regionId;
+                ownershipEpoch = located.ownershipEpoch();
+                regionId = located.regionId();
+                return changed;
+            }
+        } else if (fromHome) {
+            onOffline();
+        }
+        if (located.senderShardId() == regionId && arrivalRetryCount < MAX_ARRIVAL_RETRY_COUNT) {
+            arrivalRetryCount++;
+            retryDueNs = Math.min(retryDueNs, context.nanoTime() + ARRIVAL_RETRY_INTERVAL_NS);
+        }
+        return false;
+    }
+
+    void onLeaderChange(IntHashSet shardIds) {
+        if (shardIds.contains(regionId == 0 ? homeId : regionId)) {
+            sendRequest();
+        }
+    }
+
+    void checkTimeout(long nowNs) {
+        if (nowNs >= retryDueNs) {
+            sendRequest();
+            if (regionId != 0) {
+                context.link().queueLocate(identity.avatarId());
+            }
+        }
+    }
+
+    private void onOffline() {
+        if (spawn != null) {
+            regionId = 0;
+            ownershipEpoch = -1;
+        } else {
+            long nowNs = context.nanoTime();
+            offlineSinceNs = Math.min(offlineSinceNs, nowNs);
+            offline = nowNs - offlineSinceNs >= OFFLINE_CONFIRMATION_NS;
+        }
+    }
+
+    private static boolean isRegion(int shardId) {
+        return shardId > 0 && !ShardIds.isHome(shardId);
+    }
+}

@@ -1,0 +1,30 @@
+package dev.throng.gateway;
+
+import dev.throng.protocol.client.GatewayMessage;
+import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.protocol.codec.Tag;
+import java.util.List;
+
+/** A message between gateways, sent as {@link Service#SESSION}. */
+sealed interface PeerMessage {
+    RecordCodec<PeerMessage> CODEC = RecordCodec.of(PeerMessage.class);
+
+    @Tag(1)
+    record Echo() implements PeerMessage {}
+
+    @Tag(2)
+    record EchoReply() implements PeerMessage {}
+
+    /** Tells a {@link GroupRendezvous} that the sender has sessions of these groups. */
+    @Tag(3)
+    record Presence(List<Long> groupIds) implements PeerMessage {}
+
+    @Tag(4)
+    record Placements(List<Placement> placements) implements PeerMessage {}
+
+    @Tag(5)
+    record GroupVoice(long groupId, GatewayMessage.Voice voice) implements PeerMessage {}
+
+    /** The gateways that have sessions of a group. */
+    record Placement(long groupId, List<Integer> nodeIds) {}
+}

@@ -1,0 +1,336 @@
+package dev.throng.gateway;
+
+import dev.throng.gateway.SessionCounters.Counter;
+import dev.throng.gateway.view.Views;
+import dev.throng.protocol.client.ClientMessage;
+import dev.throng.protocol.client.CloseCode;
+import dev.throng.protocol.client.GatewayMessage;
+import dev.throng.protocol.client.SessionLimits;
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.MalformedMessageException;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.InputRecords;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.node.WorldNotice;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** A session's stay on one connection, from {@code Login} or {@code Resume} until {@code Release} or the close. */
+final class Session implements Views.Owner {
+    private enum State {
+        /** Awaits the owner's answer to a login; then STREAMING. */
+        LOGGING_IN,
+        /** Awaits the owner's answer to a resume, and queues inputs; then STREAMING. */
+        RESUMING,
+        STREAMING,
+        /** Has lost its view, and relays inputs until the client resumes in a new session object. */
+        RESET_REQUIRED,
+        CLOSED
+    }
+
+    private static final long PENDING_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** How long a login waits for its client to follow a redirect, before it attaches here. */
+    private static final long LOGIN_REDIRECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long ATTACH_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
+
+    /** A stall longer than a failover suggests that inputs go to the wrong region, or that the session has ended. */
+    private static final long SEARCH_STALL_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** A teleport to within the first tier's range of a group member counts as joining it. */
+    private static final int STRAGGLER_DISTANCE = 10_000;
+
+    private final GatewayContext context;
+    private final ClientChannel channel;
+    private final Identity identity;
+    private final long sessionId;
+    private final long startNs;
+    private final InputRelay relay;
+    private final SessionVoice voice;
+    private final SessionPlacement placement;
+    private final Set<Long> pinnedIds = new LinkedHashSet<>();
+    private State state = State.LOGGING_IN;
+    private @Nullable OwnerSearch search;
+    private Views.@Nullable View view;
+    private int sessionEpoch;
+    private long minVersion;
+    private byte[] cursor = {};
+    private boolean mayRedirectLogin;
+    private boolean pendingSent;
+
+    Session(GatewayContext context, ClientChannel channel, Identity identity, long sessionId) {
+        this.context = context;
+        this.channel = channel;
+        this.identity = identity;
+        this.sessionId = sessionId;
+        startNs = context.nanoTime();
+        relay = new InputRelay(context, identity.avatarId(), this::findHint);
+        voice = new SessionVoice(context, channel, identity.avatarId());
+        placement = new SessionPlacement(context, channel);
+    }
+
+    long getSessionId() {
+        return sessionId;
+    }
+
+    ClientChannel getChannel() {
+        return channel;
+    }
+
+    boolean isClosed() {
+        return state == State.CLOSED;
+    }
+
+    boolean isResetRequired() {
+        return state == State.RESET_REQUIRED;
+    }
+
+    void login(ClientMessage.Login login) {
+        mayRedirectLogin = login.regionId() == 0;
+        startSearch(login.spawn(), login.regionId());
+    }
+
+    void resume(ClientMessage.Resume resume) {
+        state = State.RESUMING;
+        sessionEpoch = resume.sessionEpoch();
+        minVersion = resume.version();
+        cursor = resume.cursor();
+        pinnedIds.addAll(resume.pinnedIds());
+        relay.acknowledge(resume.acknowledgedSequence());
+        startSearch(null, resume.regionId());
+    }
+
+    void onInputMessage(ByteReader reader) {
+        requireLoggedIn();
+        relay.onInputMessage(reader);
+    }
+
+    void onVoice(ClientMessage.Voice message) {
+        requireLoggedIn();
+        voice.speak(sessionEpoch, message);
+    }
+
+    void setPinned(long avatarId, boolean pinned) {
+        boolean changed = pinned ? pinnedIds.add(avatarId) : pinnedIds.remove(avatarId);
+        if (pinnedIds.size() > SessionLimits.MAX_PIN_COUNT) {
+            throw new MalformedMessageException("client exceeds maxPinCount=" + SessionLimits.MAX_PIN_COUNT);
+        }
+        if (changed && view != null) {
+            view.setPinned(avatarId, pinned);
+        }
+    }
+
+    void onLocated(WorldNotice.Located located) {
+        OwnerSearch current = search;
+        if (current == null) {
+            return;
+        }
+        if (current.onLocated(located)) {
+            boolean redirected = mayRedirectLogin && placement.redirectLogin(current.getRegionId());
+            mayRedirectLogin = false;
+            if (redirected) {
+                current.postponeRequest(LOGIN_REDIRECT_TIMEOUT_NS);
+            } else {
+                current.sendRequest();
+            }
+        } else if (current.isOffline()) {
+            closeOffline();
+        }
+    }
+
+    void onLoginRefused() {
+        if (state == State.LOGGING_IN && search != null && search.getRegionId() == 0) {
+            context.counters().increment(Counter.LOGINS_REFUSED);
+            channel.close(CloseCode.REFUSED, "no server has capacity for the login");
+        }
+    }
+
+    void onFenced(WorldNotice.Fenced fenced) {
+        boolean superseded = fenced.sessionEpoch() > sessionEpoch
+                || (fenced.sessionEpoch() == sessionEpoch && fenced.sessionId() != sessionId);
+        // A logout fences its own session, and the notice can overtake the frame with the last version.
+        boolean awaitingLastFrame = relay.hasRelayedLogout() && search == null;
+        if (state != State.LOGGING_IN && superseded && !awaitingLastFrame) {
+            context.counters().increment(Counter.SESSIONS_FENCED);
+            channel.close(CloseCode.FENCED, "another login has taken the avatar");
+        }
+    }
+
+    void onAttached(WorldNotice.Attached attached) {
+        if (search == null || attached.sessionId() != sessionId) {
+            return;
+        }
+        if (state != State.LOGGING_IN && attached.sessionEpoch() != sessionEpoch) {
+            onFenced(new WorldNotice.Fenced(identity.avatarId(), sessionId, attached.sessionEpoch()));
+            return;
+        }
+        AvatarState avatar = attached.state();
+        if (avatar.version() < minVersion || avatar.lastInputSequence() < relay.getAcknowledgedSequence()) {
+            return; // The answer comes from a deposed leader, or was overtaken.
+        }
+        search = null;
+        if (isAttached()) {
+            relay.onVersion(avatar.lastInputSequence(), attached.regionId());
+        } else {
+            startStreaming(attached);
+        }
+    }
+
+    void onLeaderChange(IntHashSet shardIds) {
+        if (search != null) {
+            search.onLeaderChange(shardIds);
+        }
+        if (isAttached() && shardIds.contains(relay.getRegionId())) {
+            relay.resendInputs(Counter.LEADER_CHANGE_RESENDS);
+        }
+    }
+
+    void checkTimeouts(long nowNs) {
+        if (search != null) {
+            search.checkTimeout(nowNs);
+        }
+        if (isAttached()) {
+            relay.checkTimeout(nowNs);
+            placement.update(relay.getRegionId(), nowNs);
+            if (search == null && relay.getStallNs(nowNs) >= SEARCH_STALL_NS) {
+                startSearch(null, relay.getRegionId());
+            }
+        } else if (nowNs - startNs >= ATTACH_TIMEOUT_NS) {
+            channel.closeTimedOut("the avatar's owner has not answered");
+        } else if (state == State.LOGGING_IN && !pendingSent && nowNs - startNs >= PENDING_DELAY_NS) {
+            pendingSent = true;
+            channel.sendMessage(new GatewayMessage.LoginPending());
+        }
+    }
+
+    /** Only {@link ClientChannel} calls this. */
+    void close() {
+        state = State.CLOSED;
+        search = null;
+        voice.setGroup(0);
+        if (view != null) {
+            view.close();
+            view = null;
+        }
+    }
+
+    @Override
+    public boolean isWritable() {
+        return channel.isWritable();
+    }
+
+    @Override
+    public void sendFrame(byte[] bytes, int offset, int length) {
+        if (state == State.STREAMING) {
+            channel.sendBytes(bytes, offset, length);
+        }
+    }
+
+    @Override
+    public void onOwnVersion(long lastInputSequence, int regionId) {
+        if (state != State.STREAMING) {
+            return;
+        }
+        if (lastInputSequence > relay.getAcknowledgedSequence()) {
+            search = null;
+        }
+        if (ShardIds.isHome(regionId)) {
+            context.deferredTasks().add(this::closeOffline);
+        } else {
+            relay.onVersion(lastInputSequence, regionId);
+        }
+    }
+
+    @Override
+    public void onRosterChange(Roster roster) {
+        if (state == State.STREAMING) {
+            voice.setGroup(roster.groupId());
+        }
+    }
+
+    @Override
+    public void onTeleported() {
+        placement.expediteRedirect();
+    }
+
+    @Override
+    public void onResetRequired() {
+        if (state == State.STREAMING) {
+            state = State.RESET_REQUIRED;
+            view = null;
+            // Without a view, the session would not learn that it has left the group.
+            voice.setGroup(0);
+            context.counters().increment(Counter.RESETS);
+            channel.sendMessage(new GatewayMessage.ResetRequired());
+        }
+    }
+
+    private void startSearch(@Nullable Position spawn, int regionHint) {
+        search = new OwnerSearch(context, identity, sessionId, spawn, regionHint);
+        search.sendRequest();
+    }
+
+    private void startStreaming(WorldNotice.Attached attached) {
+        boolean resumed = state == State.RESUMING;
+        context.counters().increment(resumed ? Counter.RESUMES : Counter.LOGINS);
+        state = State.STREAMING;
+        sessionEpoch = attached.sessionEpoch();
+        channel.sendMessage(
+                cursor.length == 0
+                        ? new GatewayMessage.Attached(sessionEpoch, attached.state())
+                        : new GatewayMessage.Resumed());
+        voice.start(attached.state().roster().groupId(), resumed);
+        relay.start(attached);
+        try {
+            Views.View opened = context.views().openView(attached, cursor, this);
+            if (state == State.STREAMING) {
+                view = opened;
+                pinnedIds.forEach(avatarId -> opened.setPinned(avatarId, true));
+            }
+        } catch (MalformedMessageException e) {
+            channel.closeMalformed(e);
+        }
+        cursor = new byte[0];
+    }
+
+    private void closeOffline() {
+        if (isClosed()) {
+            return;
+        }
+        if (relay.hasRelayedLogout()) {
+            context.counters().increment(Counter.LOGOUTS);
+            channel.close(CloseCode.LOGGED_OUT, "logged out");
+        } else {
+            context.counters().increment(Counter.SESSIONS_EXPIRED);
+            channel.close(CloseCode.EXPIRED, "the avatar is offline");
+        }
+    }
+
+    private int findHint(Action action) {
+        return switch (action) {
+            case Action.Targeted targeted -> context.views().findRegionId(targeted.targetId());
+            case Action.Teleport(Position destination, boolean _)
+            when view != null && view.isNearGroupMember(destination.x(), destination.y(), STRAGGLER_DISTANCE) ->
+                InputRecords.STRAGGLER_HINT;
+            default -> 0;
+        };
+    }
+
+    private boolean isAttached() {
+        return state == State.STREAMING || state == State.RESET_REQUIRED;
+    }
+
+    private void requireLoggedIn() {
+        if (state == State.LOGGING_IN) {
+            throw new MalformedMessageException("message needs a completed login");
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package dev.throng.gateway;
+
+import dev.throng.gateway.SessionCounters.Counter;
+import dev.throng.protocol.client.ClientMessage;
+import dev.throng.protocol.client.GatewayMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One session as a speaker and listener in its group. */
+final class SessionVoice {
+    private static final int FRAMES_PER_SECOND = 60;
+    private static final int BURST_FRAMES = 30;
+    private static final int MAX_EARLY_FRAME_COUNT = 4;
+
+    private final GatewayContext context;
+    private final ClientChannel channel;
+    private final long avatarId;
+    private final TokenBucket budget;
+
+    /** What the client says between its resume and the owner's answer, which names the group; null afterwards. */
+    private @Nullable List<GatewayMessage.Voice> earlyFrames = new ArrayList<>();
+
+    private long groupId;
+
+    SessionVoice(GatewayContext context, ClientChannel channel, long avatarId) {
+        this.context = context;
+        this.channel = channel;
+        this.avatarId = avatarId;
+        budget = new TokenBucket(FRAMES_PER_SECOND, BURST_FRAMES, context.nanoTime());
+    }
+
+    void start(long initialGroupId, boolean resumed) {
+        setGroup(initialGroupId);
+        if (groupId != 0) {
+            if (resumed) {
+                context.voice().replayRecentFrames(groupId, this);
+            }
+            Objects.requireNonNull(earlyFrames).forEach(frame -> context.voice().publishFrame(groupId, frame));
+        }
+        earlyFrames = null;
+    }
+
+    /** Changes the group; 0 means none. */
+    void setGroup(long newGroupId) {
+        if (newGroupId == groupId) {
+            return;
+        }
+        if (groupId != 0) {
+            context.voice().removeMember(groupId, this);
+        }
+        groupId = newGroupId;
+        if (groupId != 0) {
+            context.voice().addMember(groupId, this);
+        }
+    }
+
+    void speak(int sessionEpoch, ClientMessage.Voice message) {
+        if (!budget.tryTake(1, context.nanoTime())) {
+            context.counters().increment(Counter.VOICE_FRAMES_DROPPED);
+            return;
+        }
+        context.counters().increment(Counter.VOICE_FRAMES);
+        var frame = new GatewayMessage.Voice(avatarId, sessionEpoch, message.sequence(), message.frame());
+        if (earlyFrames != null) {
+            if (earlyFrames.size() == MAX_EARLY_FRAME_COUNT) {
+                earlyFrames.removeFirst();
+                context.counters().increment(Counter.VOICE_FRAMES_DROPPED);
+            }
+            earlyFrames.add(frame);
+        } else if (groupId != 0) {
+            context.voice().publishFrame(groupId, frame);
+        }
+    }
+
+    void deliverFrame(long speakerId, byte[] message) {
+        if (speakerId != avatarId && !channel.offerMessage(message)) {
+            context.counters().increment(Counter.VOICE_FRAMES_DROPPED);
+        }
+    }
+}

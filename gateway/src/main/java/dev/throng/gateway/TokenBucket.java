@@ -1,0 +1,25 @@
+package dev.throng.gateway;
+
+import java.util.concurrent.TimeUnit;
+
+/** A rate limit that starts full. */
+final class TokenBucket {
+    private final long tokenNs;
+    private final long burstNs;
+    private long emptyAtNs;
+
+    TokenBucket(int tokensPerSecond, int burstTokens, long nowNs) {
+        tokenNs = TimeUnit.SECONDS.toNanos(1) / tokensPerSecond;
+        burstNs = tokenNs * burstTokens;
+        emptyAtNs = nowNs - burstNs;
+    }
+
+    boolean tryTake(int tokenCount, long nowNs) {
+        long nextEmptyAtNs = Math.max(emptyAtNs, nowNs - burstNs) + tokenCount * tokenNs;
+        if (nextEmptyAtNs > nowNs) {
+            return false;
+        }
+        emptyAtNs = nextEmptyAtNs;
+        return true;
+    }
+}
