@@ -13,6 +13,10 @@ import picocli.CommandLine.Command;
         scope = CommandLine.ScopeType.INHERIT,
         versionProvider = Main.VersionProvider.class,
         subcommands = {
+            DemoCommand.class,
+            RunCommand.class,
+            BotsCommand.class,
+            CheckCommand.class,
             ClusterCommand.class,
         })
 public final class Main {

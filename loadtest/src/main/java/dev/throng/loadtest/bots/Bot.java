@@ -200,8 +200,8 @@ final class Bot implements ClientListener {
             state = State.LOGGING_OUT;
             session.prepareLogout();
             session.sendInput(steering.createInput(new Action.Logout()), dueNs);
-        } else if (group.pollTeleport(this) instanceof Action teleport) {
-            groupTeleportSequence = session.sendInput(steering.createInput(teleport), dueNs);
+        } else if (group.isTeleportDue(this)) {
+            groupTeleportSequence = session.sendInput(steering.createInput(group.startTeleport(this)), dueNs);
         } else if (isRegroupDue()) {
             regroupRequested = false;
             var teleport = new Action.Teleport(steering.getAssignedPosition(), false);

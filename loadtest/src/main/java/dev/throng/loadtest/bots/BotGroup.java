@@ -88,20 +88,21 @@ final class BotGroup {
         }
     }
 
-    /** Returns the group's teleport if it is due and {@code member} is the one to send it. */
-    @Nullable
-    Action pollTeleport(Bot member) {
-        Position destination = queuedDestination;
-        if (destination == null || sentDestination != null || tick < earliestTeleportTick || !isSender(member)) {
-            return null;
-        }
+    /** Returns whether the group's teleport is due and {@code member} is the one to send it. */
+    boolean isTeleportDue(Bot member) {
+        return queuedDestination != null && sentDestination == null && tick >= earliestTeleportTick && isSender(member);
+    }
+
+    /** Returns the due teleport, which {@code member} must send. */
+    Action startTeleport(Bot member) {
+        Position destination = Objects.requireNonNull(queuedDestination);
         sentDestination = destination;
         queuedDestination = null;
         return new Action.Teleport(
                 member.getSteering().getAssignedPosition(destination.x(), destination.y()), members.size() > 1);
     }
 
-    /** Reports the final result of the action from {@link #pollTeleport}. A refused group stays where it is. */
+    /** Reports the final result of the action from {@link #startTeleport}. A refused group stays where it is. */
     void onTeleportResult(ActionStatus status) {
         Position destination = Objects.requireNonNull(sentDestination);
         sentDestination = null;

@@ -106,6 +106,18 @@ final class JsonFields {
         return values;
     }
 
+    /** Returns an array of at least one integer. */
+    List<Integer> getIntegers(String name, int min, int max) {
+        JsonNode array = getValue(name);
+        if (!array.isArray()
+                || array.isEmpty()
+                || !array.valueStream()
+                        .allMatch(value -> value.isInt() && value.asInt() >= min && value.asInt() <= max)) {
+            throw createMismatch(name, "an array of integers in %d..%d".formatted(min, max));
+        }
+        return array.valueStream().map(JsonNode::asInt).toList();
+    }
+
     ScenarioException createError(String name, String problem) {
         return new ScenarioException(getPath(name), problem);
     }

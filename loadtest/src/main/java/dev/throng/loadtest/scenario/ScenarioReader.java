@@ -17,11 +17,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Reads and validates scenario files, whose format docs/load-testing.md describes. */
 public final class ScenarioReader {
     private static final int MAX_FILE_BYTES = 16 << 20;
-    private static final double MAX_SECONDS = 7 * 24 * 3600;
+    static final double MAX_SECONDS = 7 * 24 * 3600;
     private static final double MIN_SECONDS = 0.001;
     private static final double MIN_SPEED = 0.001;
     private static final double MAX_SPEED = Limits.MAX_STEP * 10.0 / Limits.TICK_MS;
@@ -49,7 +50,7 @@ public final class ScenarioReader {
             }
             return bytes;
         } catch (IOException e) {
-            throw new ScenarioException(file.toString(), "cannot read the scenario file: " + e);
+            throw new ScenarioException(file.toString(), "cannot read the file: " + e);
         }
     }
 
@@ -58,10 +59,14 @@ public final class ScenarioReader {
         return parseBytes(json.getBytes(StandardCharsets.UTF_8));
     }
 
-    /** Jackson detects the encoding of bytes, and skips a byte order mark. */
     static Scenario parseBytes(byte[] json) {
+        return parseObject(json, ScenarioReader::readScenario);
+    }
+
+    /** Jackson detects the encoding of bytes, and skips a byte order mark. */
+    static <T> T parseObject(byte[] json, Function<JsonFields, T> converter) {
         try {
-            return JsonFields.convert(MAPPER.readTree(json), "", ScenarioReader::readScenario);
+            return JsonFields.convert(MAPPER.readTree(json), "", converter);
         } catch (JsonProcessingException e) {
             JsonLocation location = Objects.requireNonNullElse(e.getLocation(), JsonLocation.NA);
             throw new ScenarioException(

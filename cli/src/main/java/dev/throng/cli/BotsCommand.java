@@ -1,0 +1,140 @@
+package dev.throng.cli;
+
+import dev.throng.loadtest.cluster.ClusterManifest;
+import dev.throng.loadtest.run.BotSettings;
+import dev.throng.loadtest.run.RemoteRun;
+import dev.throng.server.UsageException;
+import dev.throng.server.security.Credentials;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Plays one machine's share of a scenario against a running cluster. */
+@Command(
+        name = "bots",
+        description = "Plays one shard of a scenario's bots against a running cluster, and records their history.",
+        showDefaultValues = true)
+final class BotsCommand implements Callable<Integer> {
+    private static final Pattern SHARD = Pattern.compile("(\\d{1,4})/(\\d{1,4})");
+
+    @Mixin
+    ScenarioOptions scenarioOptions = new ScenarioOptions();
+
+    @Option(
+            names = "--connect",
+            required = true,
+            split = ",",
+            paramLabel = "ADDRESSES",
+            description = "The client addresses of some nodes: ws:// or wss:// URLs, or HOST:PORT for ws://.")
+    List<String> gatewayAddresses = new ArrayList<>();
+
+    @Option(names = "--shard", paramLabel = "I/N", description = "This machine's share. Count I from 0 or from 1.")
+    String shard = "0/1";
+
+    @Option(names = "--history", required = true, paramLabel = "DIRECTORY", description = "Receives the histories.")
+    Path historyDirectory = Path.of("");
+
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIRECTORY",
+            description = "Holds token.key and ca.pem, and admin.token for --admin.")
+    Path credentialsDirectory =
+            ClusterManifest.getCredentials(new StateDirectoryOption().directory).directory();
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "TIME",
+            description = "The start of all shards, in ISO 8601 or Unix seconds. By default, when the bots are ready.")
+    @Nullable
+    String startTime;
+
+    @Option(
+            names = "--admin",
+            split = ",",
+            paramLabel = "ADDRESSES",
+            description = "The admin URLs of all nodes, whose status P7 and P8 need. Give it to one shard.")
+    List<String> adminAddresses = new ArrayList<>();
+
+    @Option(
+            names = "--round-trip-ms",
+            paramLabel = "MS",
+            description = "The round trip from the bots to the cluster, which is added to the latency goal.")
+    int roundTripMs;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Matcher matcher = SHARD.matcher(shard);
+        int shardCount = matcher.matches() ? Integer.parseInt(matcher.group(2)) : 0;
+        if (shardCount == 0 || Integer.parseInt(matcher.group(1)) > shardCount) {
+            throw new UsageException("--shard=%s must be I/N, with N at least 1 and I at most N".formatted(shard));
+        }
+        UsageException.requireRange("--round-trip-ms", roundTripMs, 0, 10_000);
+        var settings = new BotSettings(
+                scenarioOptions.readSource(),
+                toUrls("--connect", gatewayAddresses, "ws"),
+                new Credentials(credentialsDirectory),
+                historyDirectory,
+                roundTripMs);
+        var run = new RemoteRun(
+                settings,
+                Integer.parseInt(matcher.group(1)) % shardCount,
+                shardCount,
+                scenarioOptions.parseBotCpus(),
+                startTime == null ? null : parseTime(startTime),
+                toUrls("--admin", adminAddresses, "http"));
+        var _ = settings.credentials().readTokenKey();
+        if (!settings.source().load().faults().isEmpty()) {
+            System.out.println("The scenario's faults are not injected; report your own with 'throng check --faults'.");
+        }
+        run.play(System.out);
+        System.out.printf("Check the histories of all shards with 'throng check %s ...'.%n", historyDirectory);
+        return 0;
+    }
+
+    private static Instant parseTime(String text) {
+        try {
+            return text.matches("\\d{1,10}")
+                    ? Instant.ofEpochSecond(Long.parseLong(text))
+                    : OffsetDateTime.parse(text).toInstant();
+        } catch (DateTimeParseException _) {
+            throw new UsageException(
+                    "--start-at=%s must be Unix seconds or a time such as 2030-01-31T20:00:00Z".formatted(text));
+        }
+    }
+
+    /** Returns the addresses as URLs with {@code scheme} or its TLS variant. */
+    private static List<String> toUrls(String optionName, List<String> addresses, String scheme) {
+        List<String> urls = new ArrayList<>();
+        for (String address : addresses) {
+            String url = address.contains("://") ? address : scheme + "://" + address;
+            if (!isUrl(url, scheme)) {
+                throw new UsageException("%s=%s must be HOST:PORT, or a %s:// or %ss:// URL"
+                        .formatted(optionName, address, scheme, scheme));
+            }
+            urls.add(url);
+        }
+        return urls;
+    }
+
+    private static boolean isUrl(String url, String scheme) {
+        try {
+            var uri = new URI(url);
+            return uri.getHost() != null && (scheme.equals(uri.getScheme()) || (scheme + "s").equals(uri.getScheme()));
+        } catch (URISyntaxException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package dev.throng.cli;
+
+import dev.throng.loadtest.cluster.ClusterOptions;
+import dev.throng.loadtest.cluster.LocalCluster;
+import dev.throng.loadtest.run.LocalRun;
+import dev.throng.loadtest.run.RunJournal;
+import dev.throng.loadtest.run.RunReport;
+import dev.throng.loadtest.scenario.ScenarioSource;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs {@code scenarios/demo.json} at a size that suits the machine. */
+@Command(
+        name = "demo",
+        description =
+                "Surges a crowd onto one field of a local cluster, kills the busiest node, and checks every promise.")
+final class DemoCommand implements Callable<Integer> {
+    private static final int AVATARS_PER_CORE = 90;
+    private static final int MAX_AVATAR_COUNT = 3_000;
+    private static final int MAX_NODE_COUNT = 12;
+
+    /** The cluster's capacity per avatar. The field then needs several nodes, and the others can absorb a failure. */
+    private static final double CAPACITY_PER_AVATAR = 2.5;
+
+    @Mixin
+    ReportOption reportOption = new ReportOption();
+
+    @Option(names = "--keep-running", description = "After the verdict, repeats the surge until Ctrl-C.")
+    boolean keepRunning;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        int avatarCount = Math.clamp((long) coreCount * AVATARS_PER_CORE, 2 * AVATARS_PER_CORE, MAX_AVATAR_COUNT);
+        int nodeCount = Math.clamp(coreCount / 2, ClusterOptions.MIN_NODE_COUNT, MAX_NODE_COUNT);
+        int nodeCapacity = (int) (avatarCount * CAPACITY_PER_AVATAR / nodeCount);
+        Path file = Path.of(System.getProperty("throng.home", "."), "scenarios", "demo.json");
+        double scale =
+                (double) avatarCount / ScenarioSource.read(file, 1, null).load().getAvatarCount();
+        ScenarioSource source = ScenarioSource.read(file, scale, null);
+        reportOption.prepareDirectory();
+
+        RunDirectory directory = RunDirectory.create(RunDirectory.DEFAULT_PARENT);
+        var options = ClusterOptions.forLoadTest(directory.getClusterDirectory(), nodeCount, nodeCapacity);
+        RunReport report;
+        try (LocalCluster cluster = RunCommand.startCluster(options, source.load())) {
+            System.out.println(
+                    "The fans surge onto the field, lose their busiest node and go home; then regions merge.");
+            var run = new LocalRun(cluster, source, null, System.out);
+            List<RunJournal.Event> events = run.play(directory.getHistoryDirectory());
+            report = RunReport.check(directory.getHistoryDirectory(), events);
+            reportOption.publishReport(report, directory.getReportFile());
+            if (keepRunning) {
+                System.out.println("The surge repeats until Ctrl-C.");
+                RunCommand.printAddresses(cluster);
+                run.repeatUnchecked(directory.path().resolve("unchecked-history"));
+            }
+        }
+        directory.cleanUp(report);
+        return report.getExitStatus();
+    }
+}

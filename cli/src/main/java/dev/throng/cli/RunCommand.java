@@ -1,0 +1,104 @@
+package dev.throng.cli;
+
+import dev.throng.loadtest.cluster.ClusterOptions;
+import dev.throng.loadtest.cluster.LocalCluster;
+import dev.throng.loadtest.run.CpuList;
+import dev.throng.loadtest.run.LocalRun;
+import dev.throng.loadtest.run.RunJournal;
+import dev.throng.loadtest.run.RunReport;
+import dev.throng.loadtest.scenario.Scenario;
+import dev.throng.loadtest.scenario.ScenarioSource;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs a scenario against a new local cluster. */
+@Command(
+        name = "run",
+        description = {
+            "Starts a local cluster, runs a scenario with its faults, checks every promise, and stops.",
+            "Exit status: 0 pass, 1 fail, 2 bad usage or input, 3 void (the bots fell behind schedule)."
+        },
+        showDefaultValues = true)
+final class RunCommand implements Callable<Integer> {
+    @Mixin
+    ScenarioOptions scenarioOptions = new ScenarioOptions();
+
+    @Mixin
+    ReportOption reportOption = new ReportOption();
+
+    @Option(names = "--nodes", paramLabel = "N", description = "The node count.")
+    int nodeCount = ClusterOptions.MIN_NODE_COUNT;
+
+    @Option(names = "--node-capacity", paramLabel = "AVATARS", description = "The most avatars that a node is given.")
+    int nodeCapacity = ClusterOptions.DEFAULT_NODE_CAPACITY;
+
+    @Option(names = "--server-cpus", paramLabel = "LIST", description = "The CPUs of the nodes, such as 0-9.")
+    @Nullable
+    String serverCpus;
+
+    @Option(names = "--tls", description = "Uses TLS on every connection.")
+    boolean tls;
+
+    @Option(names = "--rules", paramLabel = "JAR", description = "A jar that provides GameRules.")
+    @Nullable
+    Path rulesJar;
+
+    @Option(
+            names = "--output-directory",
+            paramLabel = "DIRECTORY",
+            description = "Receives one new directory per run, with its histories, logs and disks.")
+    Path outputDirectory = RunDirectory.DEFAULT_PARENT;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ScenarioSource source = scenarioOptions.readSource();
+        Scenario scenario = source.load();
+        CpuList botCpus = scenarioOptions.parseBotCpus();
+        // Validates the options before anything is created.
+        var _ = createClusterOptions(outputDirectory);
+        LocalRun.requireFaultTargets(scenario, nodeCount);
+        reportOption.prepareDirectory();
+
+        RunDirectory directory = RunDirectory.create(outputDirectory);
+        List<RunJournal.Event> events;
+        try (LocalCluster cluster = startCluster(createClusterOptions(directory.getClusterDirectory()), scenario)) {
+            events = new LocalRun(cluster, source, botCpus, System.out).play(directory.getHistoryDirectory());
+        }
+        RunReport report = RunReport.check(directory.getHistoryDirectory(), events);
+        reportOption.publishReport(report, directory.getReportFile());
+        directory.cleanUp(report);
+        return report.getExitStatus();
+    }
+
+    /** Starts the cluster, and prints what will run on it and where to watch it. */
+    static LocalCluster startCluster(ClusterOptions options, Scenario scenario) throws IOException {
+        System.out.printf(
+                "Starting %d nodes of capacity %d for %d avatars (%.0f s, seed %d).%n",
+                options.nodeCount(),
+                options.nodeCapacity(),
+                scenario.getAvatarCount(),
+                scenario.durationSeconds(),
+                scenario.seed());
+        LocalCluster cluster = LocalCluster.start(options);
+        printAddresses(cluster);
+        return cluster;
+    }
+
+    static void printAddresses(LocalCluster cluster) {
+        System.out.println("Viewer:  " + cluster.getViewerUrl());
+        System.out.println("Console: " + cluster.getConsoleUrl());
+    }
+
+    private ClusterOptions createClusterOptions(Path stateDirectory) {
+        String cpuList = serverCpus == null
+                ? null
+                : CpuList.parse("--server-cpus", serverCpus).text();
+        return new ClusterOptions(stateDirectory, nodeCount, nodeCapacity, cpuList, tls, rulesJar, 0, true);
+    }
+}

@@ -1,0 +1,43 @@
+package dev.throng.cli;
+
+import dev.throng.loadtest.run.CpuList;
+import dev.throng.loadtest.scenario.ScenarioException;
+import dev.throng.loadtest.scenario.ScenarioSource;
+import dev.throng.server.UsageException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The scenario file of a command, and the options of its bots. */
+final class ScenarioOptions {
+    @Parameters(index = "0", paramLabel = "FILE", description = "The scenario file.")
+    Path file = Path.of("");
+
+    @Option(names = "--scale", paramLabel = "S", description = "Multiplies the avatar counts, and keeps the densities.")
+    double scale = 1;
+
+    @Option(names = "--seed", paramLabel = "K", description = "Replaces the scenario's seed.")
+    @Nullable
+    Long seed;
+
+    @Option(names = "--bot-cpus", paramLabel = "LIST", description = "The CPUs of the bots, such as 10-31.")
+    @Nullable
+    String botCpus;
+
+    /** Reads and validates the scenario. */
+    ScenarioSource readSource() {
+        try {
+            ScenarioSource source = ScenarioSource.read(file, scale, seed);
+            var _ = source.load();
+            return source;
+        } catch (ScenarioException e) {
+            throw new UsageException(String.valueOf(e.getMessage()));
+        }
+    }
+
+    @Nullable
+    CpuList parseBotCpus() {
+        return botCpus == null ? null : CpuList.parse("--bot-cpus", botCpus);
+    }
+}

@@ -1,0 +1,154 @@
+package dev.throng.loadtest.run;
+
+import dev.throng.loadtest.history.Progress;
+import dev.throng.server.UsageException;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts and supervises the {@link BotWorker} processes of this machine. None outlives this process. */
+final class BotWorkers implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(BotWorkers.class);
+    private static final int USAGE_EXIT_STATUS = 2;
+
+    private final List<Process> processes = new ArrayList<>();
+    private final Map<Process, Progress> progressByProcess = new ConcurrentHashMap<>();
+
+    private BotWorkers() {}
+
+    /** Starts the processes, and returns when all of them await {@link #startScenario}. */
+    static BotWorkers launch(BotSettings settings, WorkerLayout layout) throws IOException, InterruptedException {
+        List<String> command = createCommand(layout, settings.source().load().getAvatarCount() / layout.shardCount());
+        var workers = new BotWorkers();
+        try {
+            for (int index = 0; index < layout.processCount(); index++) {
+                var builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+                builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+                Process process = builder.start();
+                workers.processes.add(process);
+                var assignment = new BotWorker.Assignment(
+                        settings, layout.firstShardIndex() + index, layout.shardCount(), layout.threadCount());
+                writeLine(process, BotWorker.MAPPER.writeValueAsString(assignment));
+            }
+            for (Process process : workers.processes) {
+                workers.waitUntilReady(process);
+            }
+            return workers;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            workers.close();
+            throw e;
+        }
+    }
+
+    void startScenario(Instant start) throws IOException {
+        for (Process process : processes) {
+            writeLine(process, start.toString());
+        }
+    }
+
+    /** Returns whether every process has completed its history. Throws if one has failed. */
+    boolean isFinished() throws IOException {
+        boolean finished = true;
+        for (Process process : processes) {
+            if (process.isAlive()) {
+                finished = false;
+            } else if (process.exitValue() != 0) {
+                throw createExitError(process);
+            }
+        }
+        return finished;
+    }
+
+    /** Returns the latest progress of each process. */
+    List<Progress> getProgress() {
+        return List.copyOf(progressByProcess.values());
+    }
+
+    @Override
+    public void close() {
+        processes.forEach(Process::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+    }
+
+    private void waitUntilReady(Process process) throws IOException, InterruptedException {
+        if (!BotWorker.READY_LINE.equals(
+                process.inputReader(StandardCharsets.UTF_8).readLine())) {
+            if (!process.waitFor(5, TimeUnit.SECONDS)) {
+                process.destroyForcibly().waitFor();
+            }
+            throw createExitError(process);
+        }
+        Thread.ofPlatform().daemon().start(() -> readProgress(process));
+    }
+
+    /** Returns the error of a process that has exited, or throws it if the cause is the user's input. */
+    private static IOException createExitError(Process process) {
+        String message = "a bot process exited with status=%d; its error is above".formatted(process.exitValue());
+        if (process.exitValue() == USAGE_EXIT_STATUS) {
+            throw new UsageException(message);
+        }
+        return new IOException(message);
+    }
+
+    private void readProgress(Process process) {
+        try {
+            for (String line;
+                    (line = process.inputReader(StandardCharsets.UTF_8).readLine()) != null; ) {
+                if (line.startsWith("{")) {
+                    progressByProcess.put(process, BotWorker.MAPPER.readValue(line, Progress.class));
+                } else {
+                    LOG.warn("bot process pid={}: {}", process.pid(), line);
+                }
+            }
+        } catch (IOException e) {
+            LOG.debug("progress of bot process pid={} ended", process.pid(), e);
+        }
+    }
+
+    private static void writeLine(Process process, String line) throws IOException {
+        BufferedWriter writer = process.outputWriter(StandardCharsets.UTF_8);
+        writer.write(line + "\n");
+        writer.flush();
+    }
+
+    private static List<String> createCommand(WorkerLayout layout, int botCount) {
+        List<String> command = new ArrayList<>();
+        if (layout.cpus() != null) {
+            command.addAll(List.of("taskset", "-c", layout.cpus().text()));
+        }
+        command.addAll(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-Dio.netty.leakDetection.level=disabled",
+                // A collector pause would count as the cluster's latency.
+                "-XX:+UseZGC",
+                "-Xms%dm".formatted(128 + botCount / 4),
+                "-Xmx%dm".formatted(1024 + botCount),
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+PerfDisableSharedMem",
+                "-XX:+DisplayVMOutputToStderr",
+                "-Xlog:disable",
+                "-Xlog:all=warning:stderr",
+                "-XX:ActiveProcessorCount=" + Math.max(2, layout.threadCount())));
+        Arrays.stream(System.getenv()
+                        .getOrDefault("THRONG_BOT_JAVA_OPTIONS", "")
+                        .split("\\s+"))
+                .filter(option -> !option.isEmpty())
+                .forEach(command::add);
+        command.add(BotWorker.class.getName());
+        return command;
+    }
+}

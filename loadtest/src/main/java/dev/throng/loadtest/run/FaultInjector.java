@@ -1,0 +1,245 @@
+package dev.throng.loadtest.run;
+
+import dev.throng.loadtest.cluster.LocalCluster;
+import dev.throng.loadtest.cluster.Polling;
+import dev.throng.loadtest.history.HistoryRecorder;
+import dev.throng.loadtest.scenario.Fault;
+import dev.throng.loadtest.scenario.Plan;
+import dev.throng.loadtest.scenario.Scenario;
+import dev.throng.server.admin.NodeStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Injects a scenario's faults into a local cluster, each on its own thread. A node has one fault at a time. A fault
+ * that cannot be injected as written fails the run, as does a node that exits by itself.
+ */
+final class FaultInjector implements AutoCloseable {
+    /** A rollback chooses its nodes and copies their disks this long before it is due. */
+    private static final double DISK_COPY_AGE_SECONDS = 5;
+
+    private static final double MAX_CLOCK_OFFSET_SECONDS = 3_600;
+    private static final double MAX_CLOCK_DRIFT_PPM = 500;
+    private static final Duration REPLICA_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    private interface NodeOperation {
+        void apply(int nodeId) throws IOException;
+    }
+
+    private final LocalCluster cluster;
+    private final Supplier<List<NodeStatus>> statuses;
+    private final RunClock clock;
+    private final HistoryRecorder recorder;
+    private final RunJournal journal;
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final Set<Integer> unavailableNodeIds = new HashSet<>();
+    private volatile boolean closed;
+
+    FaultInjector(
+            LocalCluster cluster,
+            Supplier<List<NodeStatus>> statuses,
+            RunClock clock,
+            HistoryRecorder recorder,
+            RunJournal journal) {
+        this.cluster = cluster;
+        this.statuses = statuses;
+        this.clock = clock;
+        this.recorder = recorder;
+        this.journal = journal;
+    }
+
+    /** Schedules the faults. Those that are due together choose their nodes in the order of the file. */
+    void start(Scenario scenario) {
+        List<Fault> faults = scenario.faults().stream()
+                .sorted(Comparator.comparingDouble(FaultInjector::getSelectionSeconds))
+                .toList();
+        SplittableRandom random = Plan.createRandom(scenario.seed(), -1);
+        threads.execute(() -> {
+            try {
+                for (Fault fault : faults) {
+                    clock.sleepUntil(getSelectionSeconds(fault));
+                    RandomGenerator faultRandom = random.split();
+                    List<Integer> nodeIds = reserveNodes(fault, faultRandom);
+                    threads.execute(() -> runFault(fault, nodeIds, faultRandom));
+                }
+            } catch (InterruptedException _) {
+                // The run has ended.
+            }
+        });
+    }
+
+    /** Reports, once, each node that has exited without a fault. */
+    synchronized void detectCrashes() {
+        for (int nodeId : cluster.listNodeIds()) {
+            if (!cluster.isRunning(nodeId) && unavailableNodeIds.add(nodeId)) {
+                journal.addError("node %d exited by itself; see %s".formatted(nodeId, cluster.getLogFile(nodeId)));
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        threads.shutdownNow();
+        threads.close();
+    }
+
+    private static double getSelectionSeconds(Fault fault) {
+        return fault.atSeconds() - (fault.action() == Fault.Kind.ROLLBACK ? DISK_COPY_AGE_SECONDS : 0);
+    }
+
+    private synchronized List<Integer> reserveNodes(Fault fault, RandomGenerator random) {
+        List<Integer> availableNodeIds = new ArrayList<>(cluster.listNodeIds());
+        availableNodeIds.removeAll(unavailableNodeIds);
+        List<Integer> nodeIds = FaultTargets.select(fault, availableNodeIds, statuses.get(), random);
+        unavailableNodeIds.addAll(nodeIds);
+        return nodeIds;
+    }
+
+    private synchronized void releaseNodes(List<Integer> nodeIds) {
+        nodeIds.forEach(unavailableNodeIds::remove);
+    }
+
+    private void runFault(Fault fault, List<Integer> nodeIds, RandomGenerator random) {
+        String name = "%s of nodes %s".formatted(Fault.formatName(fault.action()), nodeIds);
+        try {
+            if (nodeIds.size() < (fault.target() == Fault.Target.ALL ? 1 : fault.count())) {
+                journal.addError("%s: count=%d exceeds the nodes without a fault".formatted(name, fault.count()));
+            }
+            if (fault.action() == Fault.Kind.ROLLBACK) {
+                applyToAll(nodeIds, cluster::takeDiskCopy);
+            }
+            clock.sleepUntil(fault.atSeconds());
+            journal.addEvent("%s (%s)".formatted(name, Fault.formatName(fault.target())));
+            switch (fault.action()) {
+                case DRAIN -> drainNodes(nodeIds, fault.durationSeconds());
+                case RESTART -> restartInTurn(nodeIds, fault.durationSeconds());
+                default -> failNodes(fault, nodeIds, random);
+            }
+            journal.addEvent(name + " ended");
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            if (!closed) {
+                journal.addError("%s failed: %s".formatted(name, e));
+            } else if (fault.action() == Fault.Kind.RESTART) {
+                journal.addError(name + " was incomplete when the run ended");
+            }
+        }
+    }
+
+    /** Injects a failure, of which the checker is told. A drain and a restart must be invisible, so it is not told. */
+    private void failNodes(Fault fault, List<Integer> nodeIds, RandomGenerator random)
+            throws IOException, InterruptedException {
+        int faultId = recorder.recordFaultStart(ClusterHistory.toFaultKind(fault.action()), nodeIds);
+        double endSeconds = clock.getSeconds() + fault.durationSeconds();
+        NodeOperation repair = injectFailure(fault.action(), nodeIds, random);
+        clock.sleepUntil(endSeconds);
+        boolean restarting = nodeIds.stream().noneMatch(cluster::isRunning);
+        applyToAll(nodeIds, repair);
+        if (restarting) {
+            cluster.waitUntilReady(nodeIds);
+        }
+        recorder.recordFaultEnd(faultId);
+        releaseNodes(nodeIds);
+    }
+
+    /** Starts the failure on all nodes at nearly the same moment, and returns the operation that ends it. */
+    private NodeOperation injectFailure(Fault.Kind kind, List<Integer> nodeIds, RandomGenerator random)
+            throws IOException {
+        switch (kind) {
+            case PAUSE -> {
+                applyToAll(nodeIds, cluster::pause);
+                return cluster::resume;
+            }
+            case PARTITION -> {
+                applyToAll(nodeIds, cluster::partition);
+                return cluster::heal;
+            }
+            case PARTITION_ONE_WAY -> {
+                boolean inbound = random.nextBoolean();
+                journal.addEvent("nodes %s cannot %s".formatted(nodeIds, inbound ? "receive" : "send"));
+                applyToAll(nodeIds, nodeId -> cluster.partitionOneWay(nodeId, inbound));
+                return cluster::heal;
+            }
+            case CLOCK_SKEW -> {
+                for (int nodeId : nodeIds) {
+                    double offsetSeconds = random.nextDouble(-MAX_CLOCK_OFFSET_SECONDS, MAX_CLOCK_OFFSET_SECONDS);
+                    double driftPpm = random.nextDouble(-MAX_CLOCK_DRIFT_PPM, MAX_CLOCK_DRIFT_PPM);
+                    journal.addEvent(
+                            "node %d: clock offset %.0f s, drift %.0f ppm".formatted(nodeId, offsetSeconds, driftPpm));
+                    cluster.skewClock(nodeId, Duration.ofNanos(Scenario.toNanos(offsetSeconds)), driftPpm);
+                }
+                return nodeId -> cluster.skewClock(nodeId, Duration.ZERO, 0);
+            }
+            case POWER_CUT -> cluster.cutPower(nodeIds);
+            default -> applyToAll(nodeIds, cluster::kill);
+        }
+        if (kind == Fault.Kind.WIPE) {
+            applyToAll(nodeIds, cluster::wipe);
+        } else if (kind == Fault.Kind.ROLLBACK) {
+            applyToAll(nodeIds, cluster::restoreDiskCopy);
+        }
+        return cluster::restart;
+    }
+
+    private void drainNodes(List<Integer> nodeIds, double durationSeconds) throws IOException, InterruptedException {
+        applyToAll(nodeIds, nodeId -> cluster.getAdminClient().setDraining(cluster.getAdminAddress(nodeId), true));
+        clock.sleepUntil(clock.getSeconds() + durationSeconds);
+        applyToAll(nodeIds, nodeId -> cluster.getAdminClient().setDraining(cluster.getAdminAddress(nodeId), false));
+        releaseNodes(nodeIds);
+    }
+
+    private void restartInTurn(List<Integer> nodeIds, double downSeconds) throws IOException, InterruptedException {
+        for (int nodeId : nodeIds) {
+            cluster.drain(nodeId);
+            clock.sleepUntil(clock.getSeconds() + downSeconds);
+            cluster.restart(nodeId);
+            cluster.waitUntilReady(List.of(nodeId));
+            Polling.waitUntil(
+                    "the replicas on node %d to catch up".formatted(nodeId),
+                    REPLICA_TIMEOUT,
+                    POLL_INTERVAL,
+                    () -> isCaughtUp(nodeId));
+            journal.addEvent("node %d restarted".formatted(nodeId));
+            releaseNodes(List.of(nodeId));
+        }
+    }
+
+    private boolean isCaughtUp(int nodeId) {
+        return cluster.fetchStatuses().stream()
+                .flatMap(status -> status.world().shards().stream())
+                .allMatch(shard -> !shard.memberNodeIds().contains(nodeId)
+                        || shard.healthyNodeIds().contains(nodeId));
+    }
+
+    /** Applies {@code operation} to the nodes concurrently. */
+    private static void applyToAll(List<Integer> nodeIds, NodeOperation operation) throws IOException {
+        List<Callable<Boolean>> tasks = nodeIds.stream()
+                .<Callable<Boolean>>map(nodeId -> () -> {
+                    operation.apply(nodeId);
+                    return true;
+                })
+                .toList();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Boolean> result : executor.invokeAll(tasks)) {
+                result.get();
+            }
+        } catch (ExecutionException | InterruptedException e) {
+            throw new IOException(Objects.requireNonNullElse(e.getCause(), e));
+        }
+    }
+}

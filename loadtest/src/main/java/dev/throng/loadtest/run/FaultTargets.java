@@ -1,0 +1,76 @@
+package dev.throng.loadtest.run;
+
+import dev.throng.loadtest.scenario.Fault;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.server.admin.NodeStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Chooses the nodes of a fault. */
+final class FaultTargets {
+    private static final int ENSEMBLE_SIZE = 5;
+
+    private FaultTargets() {}
+
+    /**
+     * Returns up to {@code fault.count()} of {@code availableNodeIds}, the best match first. Where the target names
+     * fewer nodes than the count, random ones follow.
+     */
+    static List<Integer> select(
+            Fault fault, List<Integer> availableNodeIds, List<NodeStatus> allStatuses, RandomGenerator random) {
+        List<NodeStatus> statuses = allStatuses.stream()
+                .filter(status -> availableNodeIds.contains(getNodeId(status)))
+                .toList();
+        List<Integer> shuffledNodeIds = new ArrayList<>(availableNodeIds);
+        Collections.shuffle(shuffledNodeIds, random);
+        Stream<Integer> preferredNodeIds = switch (fault.target()) {
+            case BUSIEST -> rank(statuses, FaultTargets::countAvatars).map(FaultTargets::getNodeId);
+            case BUSIEST_AND_REPLICA ->
+                rank(statuses, FaultTargets::countAvatars).limit(1).flatMap(FaultTargets::listReplicas);
+            case GATEWAY -> rank(statuses, NodeStatus::sessionCount).map(FaultTargets::getNodeId);
+            case COORDINATOR ->
+                Stream.concat(
+                        statuses.stream().filter(NodeStatus::zooKeeperLeader).map(FaultTargets::getNodeId),
+                        shuffledNodeIds.stream().filter(nodeId -> nodeId <= ENSEMBLE_SIZE));
+            case RANDOM -> Stream.empty();
+            case ALL -> availableNodeIds.stream();
+        };
+        return Stream.concat(preferredNodeIds, shuffledNodeIds.stream())
+                .filter(availableNodeIds::contains)
+                .distinct()
+                .limit(fault.target() == Fault.Target.ALL ? Long.MAX_VALUE : fault.count())
+                .toList();
+    }
+
+    private static Stream<NodeStatus> rank(List<NodeStatus> statuses, ToIntFunction<NodeStatus> score) {
+        return statuses.stream()
+                .sorted(Comparator.comparingInt(score).reversed().thenComparingInt(FaultTargets::getNodeId));
+    }
+
+    /** Lists the node, and then the replicas of the busiest region that it leads. */
+    private static Stream<Integer> listReplicas(NodeStatus status) {
+        return Stream.concat(
+                Stream.of(getNodeId(status)),
+                listRegions(status).max(Comparator.comparingInt(WorldStatus.ShardStatus::avatarCount)).stream()
+                        .flatMap(region -> region.healthyNodeIds().stream()));
+    }
+
+    private static int countAvatars(NodeStatus status) {
+        return listRegions(status)
+                .mapToInt(WorldStatus.ShardStatus::avatarCount)
+                .sum();
+    }
+
+    private static Stream<WorldStatus.ShardStatus> listRegions(NodeStatus status) {
+        return status.world().shards().stream().filter(shard -> !shard.home());
+    }
+
+    private static int getNodeId(NodeStatus status) {
+        return status.world().node().nodeId();
+    }
+}

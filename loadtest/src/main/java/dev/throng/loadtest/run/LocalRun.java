@@ -1,0 +1,96 @@
+package dev.throng.loadtest.run;
+
+import dev.throng.loadtest.cluster.Directories;
+import dev.throng.loadtest.cluster.LocalCluster;
+import dev.throng.loadtest.scenario.Fault;
+import dev.throng.loadtest.scenario.Scenario;
+import dev.throng.loadtest.scenario.ScenarioSource;
+import dev.throng.server.UsageException;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plays a scenario, with its faults, against a local cluster. */
+public final class LocalRun {
+    /** The time from when the bot processes are ready until the scenario starts. */
+    static final Duration START_DELAY = Duration.ofSeconds(1);
+
+    private final LocalCluster cluster;
+    private final ScenarioSource source;
+    private final @Nullable CpuList botCpus;
+    private final PrintStream output;
+
+    public LocalRun(LocalCluster cluster, ScenarioSource source, @Nullable CpuList botCpus, PrintStream output) {
+        this.cluster = cluster;
+        this.source = source;
+        this.botCpus = botCpus;
+        this.output = output;
+    }
+
+    /** Throws unless a cluster of {@code nodeCount} nodes has enough of them for each fault. */
+    public static void requireFaultTargets(Scenario scenario, int nodeCount) {
+        for (Fault fault : scenario.faults()) {
+            if (fault.target() != Fault.Target.ALL && fault.count() > nodeCount) {
+                throw new UsageException("faults: count=%d of the fault with atSeconds=%s exceeds --nodes=%d"
+                        .formatted(fault.count(), fault.atSeconds(), nodeCount));
+            }
+        }
+    }
+
+    /** Plays the scenario and writes its histories. The cluster keeps running. */
+    public List<RunJournal.Event> play(Path historyDirectory) throws IOException, InterruptedException {
+        Scenario scenario = source.load();
+        BotSettings settings = createSettings(historyDirectory);
+        WorkerLayout layout = planWorkers();
+        try (BotWorkers workers = BotWorkers.launch(settings, layout)) {
+            Instant start = Instant.now().plus(START_DELAY);
+            workers.startScenario(start);
+            RunClock clock = RunClock.startingAt(start);
+            var journal = new RunJournal(clock, output);
+            List<String> adminAddresses =
+                    cluster.listNodeIds().stream().map(cluster::getAdminAddress).toList();
+            try (var recorder = ClusterHistory.createRecorder(settings, layout, clock);
+                    var sampler = new StatusSampler(cluster.getAdminClient(), adminAddresses, clock, recorder);
+                    var injector = new FaultInjector(cluster, sampler::getStatuses, clock, recorder, journal)) {
+                injector.start(scenario);
+                new ProgressPrinter(output, clock, sampler::getStatuses)
+                        .followWorkers(workers, scenario, injector::detectCrashes);
+            }
+            return journal.getEvents();
+        }
+    }
+
+    /** Restarts any stopped node, and then repeats the scenario without its faults until the process is stopped. */
+    public void repeatUnchecked(Path historyDirectory) throws IOException, InterruptedException {
+        for (int nodeId : cluster.listNodeIds()) {
+            if (!cluster.isRunning(nodeId)) {
+                cluster.restart(nodeId);
+            }
+        }
+        while (true) {
+            try (BotWorkers workers = BotWorkers.launch(createSettings(historyDirectory), planWorkers())) {
+                workers.startScenario(Instant.now());
+                while (!workers.isFinished()) {
+                    Thread.sleep(START_DELAY);
+                }
+            }
+            Directories.delete(historyDirectory);
+        }
+    }
+
+    private WorkerLayout planWorkers() {
+        return WorkerLayout.planLocal(
+                source.load().getAvatarCount(),
+                botCpus,
+                Runtime.getRuntime().availableProcessors(),
+                WorkerLayout.getDescriptorLimit());
+    }
+
+    private BotSettings createSettings(Path historyDirectory) {
+        return new BotSettings(source, cluster.getClientAddresses(), cluster.getCredentials(), historyDirectory, 0);
+    }
+}

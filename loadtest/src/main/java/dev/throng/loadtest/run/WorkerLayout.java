@@ -1,0 +1,58 @@
+package dev.throng.loadtest.run;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.throng.protocol.game.Limits;
+import java.lang.management.ManagementFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bot processes of one machine. They play the shards from {@code firstShardIndex} on, of {@code shardCount}.
+ *
+ * @param threadCount the event loops of each process
+ * @param cpus where the processes run, or null for anywhere
+ */
+record WorkerLayout(
+        int firstShardIndex,
+        int processCount,
+        int shardCount,
+        int threadCount,
+        @Nullable CpuList cpus) {
+    /** Three connections, and a fourth during a migration. */
+    static final int DESCRIPTORS_PER_BOT = 4;
+
+    static final int RESERVED_DESCRIPTOR_COUNT = 400;
+    private static final int MAX_BOTS_PER_PROCESS = 4_000;
+
+    /** Beside a cluster, bots get no more threads than they need. */
+    private static final int BOTS_PER_UNPINNED_THREAD = 500;
+
+    /** Plans all {@code avatarCount} bots on a machine that also runs the cluster. */
+    static WorkerLayout planLocal(int avatarCount, @Nullable CpuList cpus, int coreCount, long descriptorLimit) {
+        int botsPerProcess = Math.clamp(
+                (descriptorLimit - RESERVED_DESCRIPTOR_COUNT) / DESCRIPTORS_PER_BOT - Limits.MAX_GROUP_SIZE,
+                Limits.MAX_GROUP_SIZE,
+                MAX_BOTS_PER_PROCESS);
+        int minProcessCount = Math.ceilDiv(avatarCount, botsPerProcess);
+        int totalThreadCount = cpus != null
+                ? cpus.count()
+                : Math.min(Math.ceilDiv(avatarCount, BOTS_PER_UNPINNED_THREAD), coreCount * 2 / 3);
+        int threadCount = Math.max(1, totalThreadCount / minProcessCount);
+        int processCount = Math.max(minProcessCount, totalThreadCount / threadCount);
+        return new WorkerLayout(0, processCount, processCount, threadCount, cpus);
+    }
+
+    /** Plans one of {@code machineCount} machines. Every machine derives the same process count. */
+    static WorkerLayout planRemote(
+            int avatarCount, int machineIndex, int machineCount, @Nullable CpuList cpus, int coreCount) {
+        int processCount = Math.ceilDiv(avatarCount, machineCount * MAX_BOTS_PER_PROCESS);
+        int threadCount = Math.ceilDiv(cpus != null ? cpus.count() : coreCount, processCount);
+        return new WorkerLayout(
+                machineIndex * processCount, processCount, machineCount * processCount, threadCount, cpus);
+    }
+
+    static long getDescriptorLimit() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount()
+                : Integer.MAX_VALUE;
+    }
+}

@@ -1,0 +1,58 @@
+package dev.throng.loadtest.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.loadtest.scenario.Fault;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.server.admin.NodeStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class FaultTargetsTest {
+    private static final List<Integer> ALL_NODE_IDS = List.of(1, 2, 3, 4, 5, 6, 7, 8);
+
+    /** Node 7 has the most avatars and node 3 the next most; node 1 the most sessions; node 4 leads ZooKeeper. */
+    private static final List<NodeStatus> STATUSES = ALL_NODE_IDS.stream()
+            .map(nodeId -> createStatus(nodeId, nodeId == 7 ? 900 : nodeId == 3 ? 500 : nodeId))
+            .toList();
+
+    @Test
+    void selectsNodesOfEachTarget() {
+        assertThat(selectNodes(Fault.Target.BUSIEST, 2, ALL_NODE_IDS)).containsExactly(7, 3);
+        assertThat(selectNodes(Fault.Target.BUSIEST_AND_REPLICA, 3, ALL_NODE_IDS))
+                .containsExactly(7, 8, 2);
+        assertThat(selectNodes(Fault.Target.GATEWAY, 1, ALL_NODE_IDS)).containsExactly(1);
+        assertThat(selectNodes(Fault.Target.COORDINATOR, 5, ALL_NODE_IDS))
+                .startsWith(4)
+                .containsOnly(1, 2, 3, 4, 5);
+        assertThat(selectNodes(Fault.Target.RANDOM, 3, ALL_NODE_IDS)).hasSize(3).doesNotHaveDuplicates();
+        assertThat(selectNodes(Fault.Target.ALL, 1, ALL_NODE_IDS)).isEqualTo(ALL_NODE_IDS);
+    }
+
+    @Test
+    void skipsNodesThatAlreadyHaveFault() {
+        assertThat(selectNodes(Fault.Target.BUSIEST, 1, List.of(1, 2, 3))).containsExactly(3);
+        assertThat(selectNodes(Fault.Target.BUSIEST_AND_REPLICA, 2, List.of(1, 2, 7)))
+                .containsExactly(7, 2);
+    }
+
+    private static List<Integer> selectNodes(Fault.Target target, int count, List<Integer> availableNodeIds) {
+        return FaultTargets.select(
+                new Fault(0, Fault.Kind.KILL, target, count, 1), availableNodeIds, STATUSES, new SplittableRandom(1));
+    }
+
+    private static NodeStatus createStatus(int nodeId, int avatarCount) {
+        List<Integer> replicas = List.of(nodeId, 8, 2);
+        var home = new WorldStatus.ShardStatus(
+                ShardIds.of(nodeId, 0), true, 0, List.of(), List.of(), 10_000 / nodeId, 0, List.of(1), List.of(1));
+        var region = new WorldStatus.ShardStatus(
+                ShardIds.of(nodeId, 1), false, 0, List.of(), List.of(), avatarCount, 0, replicas, replicas);
+        var node = new NodeDescriptor(nodeId, 1, "domain", "peer", "client", "admin", 1000);
+        var world = new WorldStatus(node, true, false, 0, List.of(home, region), Map.of(), 0, 0, List.of(), List.of());
+        return new NodeStatus(world, 100 - nodeId, false, 0, 0, 0, nodeId == 4, Map.of());
+    }
+}

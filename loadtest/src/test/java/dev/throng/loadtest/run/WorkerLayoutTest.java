@@ -1,0 +1,41 @@
+package dev.throng.loadtest.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.throng.server.UsageException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WorkerLayoutTest {
+    @Test
+    void fillsPinnedCpusWithoutExceedingThem() {
+        WorkerLayout layout = WorkerLayout.planLocal(24_000, CpuList.parse("--bot-cpus", "10-30,31,12"), 32, 20_000);
+
+        assertThat(layout.processCount()).isEqualTo(7);
+        assertThat(layout.threadCount()).isEqualTo(3);
+    }
+
+    @Test
+    void startsMoreProcessesUnderLowDescriptorLimit() {
+        WorkerLayout layout = WorkerLayout.planLocal(3_000, null, 2, 4_096);
+
+        assertThat(layout.processCount()).isEqualTo(4);
+        assertThat(layout.threadCount()).isEqualTo(1);
+    }
+
+    @Test
+    void givesMachinesOfDifferentSizesDisjointShards() {
+        assertThat(WorkerLayout.planRemote(20_000, 0, 2, null, 2)).isEqualTo(new WorkerLayout(0, 3, 6, 1, null));
+        assertThat(WorkerLayout.planRemote(20_000, 1, 2, null, 12)).isEqualTo(new WorkerLayout(3, 3, 6, 4, null));
+    }
+
+    @Test
+    void rejectsInvalidCpuList() {
+        for (String text : List.of("", "3-1", "1,", "a", "1-2-3", "99999999999")) {
+            assertThatThrownBy(() -> CpuList.parse("--bot-cpus", text))
+                    .isInstanceOf(UsageException.class)
+                    .hasMessageStartingWith("--bot-cpus=");
+        }
+    }
+}
