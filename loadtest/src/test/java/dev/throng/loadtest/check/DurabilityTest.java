@@ -1,0 +1,138 @@
+package dev.throng.loadtest.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.loadtest.history.Promise;
+import dev.throng.protocol.client.Tier;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent.ActionResult;
+import dev.throng.protocol.game.EntityEvent.Chatted;
+import dev.throng.protocol.game.EntityEvent.ItemAdded;
+import dev.throng.protocol.game.EntityEvent.ItemRemoved;
+import dev.throng.protocol.game.EntityEvent.Pushed;
+import dev.throng.protocol.game.Ids;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DurabilityTest extends SyntheticRunTestBase {
+    private static final long ITEM_ID = Ids.getStarterItemId(3, 0);
+    private static final long OBJECT_ID = Ids.MIN_ALLOCATED_ID + 1;
+
+    @Test
+    void rejectsVersionThatGoesBack() {
+        doctorOnce(3, 1, 100, version -> version.withVersion(90));
+        assertViolates(Promise.P2, "version 90 of entity 1 after version 100");
+    }
+
+    @Test
+    void rejectsEntryAtOlderVersionThanExit() {
+        run.tier = delivery -> delivery.equals(new SyntheticRun.Delivery(3, 1, 100)) ? null : Tier.FIRST;
+        doctorOnce(3, 1, 101, version -> version.withVersion(90));
+        assertViolates(Promise.P2, "version 90 of entity 1 after version 100");
+    }
+
+    @Test
+    void rejectsAcknowledgementThatIsUndone() {
+        doctorOnce(3, 3, 100, version -> version.withSequence(95));
+        assertViolates(Promise.P2, "had input 99 acknowledged");
+    }
+
+    @Test
+    void rejectsLoginThatLacksAcknowledgedInputs() {
+        run.schedule(5_025, 4, client -> {
+            client.audit();
+            run.startSession(4).logIn(client.getOwnVersion().withVersion(200).withSequence(50));
+        });
+        assertViolates(Promise.P2, "an earlier session saw version 101 with input 100");
+    }
+
+    @Test
+    void rejectsSecondFinalResult() {
+        run.send(3, 100, new Action.Emote(1), ActionStatus.OK);
+        run.emit(3, 105, new ActionResult(100, ActionStatus.BUSY));
+        assertViolates(Promise.P2, "extra result BUSY for input 100");
+    }
+
+    @Test
+    void rejectsActionWithoutResult() {
+        run.send(3, 20, new Action.Emote(1));
+        assertViolates(Promise.P2, "no final result for input 20");
+    }
+
+    @Test
+    void rejectsEffectOfRejectedPush() {
+        run.send(3, 100, new Action.Push(4, 10, 0), ActionStatus.OUT_OF_REACH);
+        run.emit(4, 101, new Pushed(3, 100, 10, 0));
+        assertViolates(Promise.P2, "rejected as OUT_OF_REACH, but took effect");
+    }
+
+    @Test
+    void rejectsEffectOfRejectedChat() {
+        run.send(3, 100, new Action.Chat(false, "hi"), ActionStatus.BUSY, new Chatted(100, 0, "hi"));
+        assertViolates(Promise.P2, "chat 100, which was rejected");
+    }
+
+    @Test
+    void rejectsLostItem() {
+        run.send(3, 100, new Action.Drop(ITEM_ID), ActionStatus.BUSY, new ItemRemoved(ITEM_ID));
+        assertViolates(Promise.P2, "item 48 is not conserved: avatars []");
+    }
+
+    @Test
+    void rejectsDuplicatedItem() {
+        run.emit(4, 100, new ItemAdded(ITEM_ID));
+        assertViolates(Promise.P2, "item 48 is not conserved: avatars [3, 4]");
+    }
+
+    @Test
+    void rejectsItemHeldTwiceByOneAvatar() {
+        run.emit(3, 100, new ItemAdded(ITEM_ID));
+        assertViolates(Promise.P2, "holds item 48 twice");
+    }
+
+    @Test
+    void rejectsItemThatWasNeverIssued() {
+        run.emit(4, 100, new ItemAdded(999));
+        assertViolates(Promise.P2, "item 999, held by [4], was never issued");
+    }
+
+    @Test
+    void acceptsGrantedItemAndItemInOpenOffer() {
+        run.emit(4, 100, new ItemAdded(Ids.MIN_GRANTED_ITEM_ID));
+        run.send(3, 290, new Action.OfferTrade(4, ITEM_ID, 0));
+        run.emit(3, 290, new ItemRemoved(ITEM_ID));
+        assertPasses();
+    }
+
+    @Test
+    void acceptsDropAndPickup() {
+        dropItem(4);
+        run.send(4, 200, new Action.Pickup(OBJECT_ID), ActionStatus.OK, new ItemAdded(ITEM_ID));
+        assertThat(assertPasses().evidence()).containsEntry("itemsAudited", 32L);
+    }
+
+    @Test
+    void rejectsObjectPickedUpTwice() {
+        dropItem(4);
+        run.send(4, 200, new Action.Pickup(OBJECT_ID), ActionStatus.OK, new ItemAdded(ITEM_ID));
+        run.send(1, 200, new Action.Pickup(OBJECT_ID), ActionStatus.OK, new ItemAdded(ITEM_ID));
+        assertViolates(Promise.P2, "picked up a second time");
+    }
+
+    @Test
+    void rejectsViewThatLacksNearbyObject() {
+        dropItem(3);
+        assertViolates(Promise.P3, "first tier of client 4 lacks object");
+    }
+
+    /** Avatar 3 drops an item, which the clients 1 to {@code observerCount} see. */
+    private void dropItem(int observerCount) {
+        run.send(3, 100, new Action.Drop(ITEM_ID), ActionStatus.OK, new ItemRemoved(ITEM_ID));
+        var object = new FakeEntity.Version(
+                OBJECT_ID, 1, 2, SyntheticRun.ORIGIN, SyntheticRun.ORIGIN, 0, ITEM_ID, 0, List.of());
+        for (int observerId = 1; observerId <= observerCount; observerId++) {
+            run.schedule(5_021, observerId, client -> client.receive(object, Tier.FIRST));
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package dev.throng.loadtest.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.client.ClientListener.CloseReason;
+import dev.throng.loadtest.history.Promise;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent.ActionResult;
+import dev.throng.protocol.game.EntityEvent.Teleported;
+import dev.throng.protocol.game.Position;
+import org.junit.jupiter.api.Test;
+
+class GroupTest extends SyntheticRunTestBase {
+    private static final Action.Teleport TELEPORT =
+            new Action.Teleport(new Position(2_000_000, SyntheticRun.ORIGIN, 0), true);
+
+    @Test
+    void rejectsTwoOwnersOfMembersStandingTogether() {
+        run.ownerByAvatarAndTick = (avatarId, tick) -> avatarId == 2 && tick / 20 == 6 ? 2 : 1;
+        assertViolates(Promise.P6, "avatars 1 and 2 of group 7 have stood together");
+    }
+
+    @Test
+    void acceptsTwoOwnersOfMembersApart() {
+        run.spawnX = avatarId -> SyntheticRun.ORIGIN + 3_100 * avatarId;
+        run.ownerByAvatarAndTick = (avatarId, _) -> avatarId;
+        assertPasses();
+    }
+
+    @Test
+    void acceptsWholeGroupTeleport() {
+        run.send(1, 100, TELEPORT, ActionStatus.PENDING);
+        run.emit(1, 190, new Teleported(1, 100, 999_900, 0, 0), new ActionResult(100, ActionStatus.OK));
+        run.emit(2, 190, new Teleported(1, 100, 999_900, 0, 0));
+        assertThat(assertPasses().teleportMs().max()).isBetween(4_530.0, 4_535.0);
+    }
+
+    @Test
+    void rejectsTeleportOfPartOfGroup() {
+        run.send(1, 100, TELEPORT, ActionStatus.OK, new Teleported(1, 100, 999_900, 0, 0));
+        assertViolates(Promise.P6, "left out avatar 2");
+    }
+
+    @Test
+    void rejectsLateFirstAnswer() {
+        run.send(3, 100, TELEPORT);
+        run.emit(3, 122, new Teleported(3, 100, 999_700, 0, 0), new ActionResult(100, ActionStatus.OK));
+        assertViolates(Promise.P6, "first answer after 1130 ms");
+    }
+
+    @Test
+    void rejectsLongPending() {
+        run.send(3, 100, TELEPORT, ActionStatus.PENDING);
+        run.emit(3, 202, new Teleported(3, 100, 999_700, 0, 0), new ActionResult(100, ActionStatus.OK));
+        assertViolates(Promise.P6, "final one after 5130 ms");
+    }
+
+    @Test
+    void rejectsUnansweredLogin() {
+        run.schedule(3_000, () -> {
+            FakeClient client = run.startSession(9);
+            run.schedule(15_000, () -> client.recorder.audit(null));
+        });
+        assertViolates(Promise.P6, "login of avatar 9 had no final answer");
+    }
+
+    @Test
+    void acceptsRefusalOfWholeGroupInFullCluster() {
+        run.admitted = avatarId -> avatarId > 2;
+        run.statusDoctorBySecond = (_, status) -> status.capacity = 1;
+        Report report = assertPasses();
+        assertThat(report.refusedGroups()).isEqualTo(1);
+        assertThat(report.quotable()).isFalse();
+    }
+
+    @Test
+    void rejectsRefusalWhileSeatsAreFree() {
+        run.admitted = avatarId -> avatarId > 2;
+        assertViolates(Promise.P6, "only 2 of 500 seats filled");
+    }
+
+    @Test
+    void rejectsRefusalOfPartOfGroup() {
+        run.admitted = avatarId -> avatarId != 2;
+        run.statusDoctorBySecond = (_, status) -> status.capacity = 1;
+        assertViolates(Promise.P6, "avatar 1 of its group 7 was admitted");
+    }
+
+    @Test
+    void rejectsRefusalOfStraggler() {
+        run.spawnX = avatarId -> avatarId == 2 ? 2_000_000 : SyntheticRun.ORIGIN + 100 * avatarId;
+        run.statusDoctorBySecond = (_, status) -> status.capacity = 1;
+        run.send(1, 100, TELEPORT, ActionStatus.REFUSED);
+        assertViolates(Promise.P6, "its group is at the destination");
+    }
+
+    @Test
+    void rejectsRefusalOfMoveInsideHotspot() {
+        run.statusDoctorBySecond = (_, status) -> status.capacity = 1;
+        run.send(
+                3,
+                100,
+                new Action.Teleport(new Position(1_005_000, SyntheticRun.ORIGIN, 0), false),
+                ActionStatus.REFUSED);
+        assertViolates(Promise.P6, "it moves at most 100 m");
+    }
+
+    @Test
+    void rejectsEviction() {
+        run.schedule(5_000, 3, client -> client.recorder.onClosed(CloseReason.EXPIRED, "idle"));
+        assertViolates(Promise.P6, "ended the session of avatar 3 as EXPIRED");
+    }
+}

@@ -1,0 +1,106 @@
+package dev.throng.loadtest.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.loadtest.history.FaultKind;
+import dev.throng.loadtest.history.Promise;
+import dev.throng.loadtest.history.RunPlan;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.node.WorldStatus.TreeChange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PartitionTest extends SyntheticRunTestBase {
+    private static final Rectangle VENUE = new Rectangle(990_000, 990_000, 1_010_000, 1_010_000);
+
+    @Test
+    void rejectsTickOverrunDuringMove() {
+        run.ownerByAvatarAndTick = (_, tick) -> tick < 190 ? 1 : 2;
+        run.statusDoctorBySecond = (second, status) ->
+                status.counters.put(WorldStatus.TICK_OVERRUNS, status.nodeId == 2 ? second / 10L : 0);
+        assertThat(assertViolates(Promise.P7, "node 2 overran 1 ticks").tickOverruns())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void rejectsSplitMergeSplitWithinMinute() {
+        changeTree(5, 30, 64);
+        assertViolates(Promise.P7, "split at 5.0 s, merged at 30.0 s and split again");
+    }
+
+    @Test
+    void acceptsSplitMergeSplitOverMinute() {
+        changeTree(5, 30, 66);
+        assertPasses();
+    }
+
+    @Test
+    void rejectsRepartitionMovesOfSettledCrowd() {
+        repartitionAt(100);
+        assertViolates(Promise.P7, "repartitioning moved 5 avatars");
+    }
+
+    @Test
+    void acceptsRepartitionMovesBeforeCrowdSettles() {
+        repartitionAt(50);
+        assertThat(assertPasses().repartitionMoves()).isEqualTo(5);
+    }
+
+    @Test
+    void rejectsEmptyVenueThatKeepsItsServers() {
+        emptyVenue(135);
+        assertViolates(Promise.P7, "5 of its 5 nodes still serve it");
+    }
+
+    @Test
+    void acceptsEmptyVenueThatReleasesItsServers() {
+        emptyVenue(125);
+        assertThat(assertPasses().venues()).containsExactly(new Report.Venue("field", 1, 5, 1));
+    }
+
+    @Test
+    void rejectsNeighbourSkewAlsoWithWrongWallClock() {
+        run.injectFault(FaultKind.CLOCK_SKEW, 5_000, 12_000, 2);
+        run.statusDoctorBySecond =
+                (second, status) -> status.skewMicros = second == 8 && status.nodeId == 2 ? 5_100 : 5_000;
+        assertThat(assertViolates(Promise.P8, "node 2 ticks 5.1 ms apart").violations())
+                .containsEntry(Promise.P8, 1L);
+    }
+
+    private void changeTree(int... seconds) {
+        run.durationSeconds = 70;
+        run.statusDoctorBySecond = (second, status) -> {
+            for (int index = 0; status.nodeId == 1 && index < seconds.length && seconds[index] <= second; index++) {
+                status.changes.add(
+                        new TreeChange(index, (second - seconds[index]) * 1000L, index == 1, 65, 129, VENUE, "load"));
+            }
+        };
+    }
+
+    private void repartitionAt(int moveSecond) {
+        run.durationSeconds = 130;
+        run.oscillations = List.of(new RunPlan.Oscillation(0, 130_000, 10_000, 100));
+        run.statusDoctorBySecond =
+                (second, status) -> status.counters.put(WorldStatus.REPARTITION_MOVES, second >= moveSecond ? 1L : 0);
+    }
+
+    /** The only visitor leaves after 10 s; all five nodes serve the venue from 3 s until {@code releaseSecond}. */
+    private void emptyVenue(int releaseSecond) {
+        run.durationSeconds = 140;
+        run.venues = List.of(new RunPlan.Venue("field", VENUE));
+        run.spawnX = avatarId -> avatarId == 3 ? SyntheticRun.ORIGIN : 2_000_000;
+        run.send(
+                3,
+                200,
+                new Action.Teleport(new Position(0, 0, 0), false),
+                ActionStatus.OK,
+                new EntityEvent.Teleported(3, 200, 500_000, 0, 0));
+        run.statusDoctorBySecond =
+                (second, status) -> status.area = second >= 3 && second < releaseSecond ? List.of(VENUE) : status.area;
+    }
+}

@@ -1,0 +1,241 @@
+package dev.throng.loadtest.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.loadtest.check.SyntheticRun.Delivery;
+import dev.throng.loadtest.history.Promise;
+import dev.throng.protocol.client.Tier;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.EntityEvent.Chatted;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.Trade;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class ViewTest extends SyntheticRunTestBase {
+    @Test
+    void rejectsGapInFirstTier() {
+        doctorOnce(3, 1, 100, _ -> null);
+        assertViolates(Promise.P3, "version 102 of first-tier entity 1 directly after version 100");
+    }
+
+    @Test
+    void rejectsRepeatedVersion() {
+        run.schedule(5_025, 3, client -> client.receive(client.entities.get(1L).value, Tier.FIRST));
+        assertViolates(Promise.P3, "version 101 of entity 1 after version 101");
+    }
+
+    @Test
+    void rejectsSilentTierChange() {
+        run.schedule(5_025, 3, client -> client.entities.get(1L).tier = Tier.SECOND);
+        run.tier = delivery -> matchPair(3, 1).test(delivery) && delivery.tick() > 100 ? Tier.SECOND : Tier.FIRST;
+        assertViolates(Promise.P3, "without an entry or tier change");
+    }
+
+    @Test
+    void rejectsSilentExit() {
+        run.schedule(5_025, 3, client -> client.entities.remove(1L));
+        assertViolates(Promise.P3, "entity 1 enter twice");
+    }
+
+    @Test
+    void rejectsResetOfClientThatKeptUp() {
+        run.schedule(5_025, 3, FakeClient::reset);
+        assertViolates(Promise.P3, "was reset although");
+    }
+
+    @Test
+    void acceptsResetOfSlowReaderAndLeavesItOutOfLatency() {
+        run.slowReaderId = 3;
+        run.schedule(5_000, 3, client -> client.recorder.onReadingChange(false));
+        run.stall(delivery -> delivery.observerId() == 3, 5_000, 9_000, true);
+        run.schedule(8_999, 3, client -> client.recorder.onReadingChange(true));
+        run.schedule(9_025, 3, FakeClient::reset);
+        assertThat(assertPasses().latencyMs().max()).isLessThan(31);
+    }
+
+    @Test
+    void rejectsMissingNeighbourAndCountsItAsLate() {
+        hideFrom(3, 4);
+        assertThat(assertViolates(Promise.P3, "client 3 lacks avatar 4").latencyGoalMet())
+                .isFalse();
+    }
+
+    @Test
+    void acceptsNeighbourThatEntersWithinOneSecond() {
+        run.spawnX = avatarId -> SyntheticRun.ORIGIN + (avatarId == 4 ? 30_000 : 100 * avatarId);
+        run.send(
+                4,
+                100,
+                new Action.Teleport(new Position(0, 0, 0), false),
+                ActionStatus.OK,
+                new EntityEvent.Teleported(4, 100, -29_000, 0, 0));
+        run.tier = delivery -> (delivery.observerId() == 4) != (delivery.subjectId() == 4) && delivery.tick() < 120
+                ? null
+                : Tier.FIRST;
+        assertPasses();
+    }
+
+    @Test
+    void rejectsMissingDistantGroupMember() {
+        run.spawnX = avatarId -> SyntheticRun.ORIGIN + 500_000 * avatarId;
+        hideFrom(1, 2);
+        assertViolates(Promise.P3, "a group member, trade partner or pin");
+    }
+
+    @Test
+    void rejectsMissingPin() {
+        run.spawnX = avatarId -> SyntheticRun.ORIGIN + 500_000 * avatarId;
+        run.schedule(3_000, 3, client -> client.recorder.onPinChange(4, true));
+        hideFrom(3, 4);
+        assertViolates(Promise.P3, "client 3 lacks avatar 4");
+    }
+
+    @Test
+    void rejectsMissingTradePartner() {
+        run.spawnX = avatarId -> SyntheticRun.ORIGIN + 500_000 * avatarId;
+        run.send(4, 120, new Action.OfferTrade(3, 64, 0));
+        run.emit(3, 121, new EntityEvent.TradeOpened(new Trade(4, 120, 3, 64, 0)));
+        hideFrom(3, 4);
+        assertViolates(Promise.P3, "client 3 lacks avatar 4");
+    }
+
+    @Test
+    void rejectsMissingPerformer() {
+        run.performerId = 4;
+        run.spawnX = avatarId -> SyntheticRun.ORIGIN + (avatarId == 4 ? 90_000 : 100 * avatarId);
+        hideFrom(3, 4);
+        assertViolates(Promise.P3, "a performer within 1 km");
+    }
+
+    @Test
+    void acceptsCrowdWithExactTiers() {
+        createCrowd();
+        assertThat(assertPasses().evidence().get("viewSamples")).isGreaterThan(100);
+    }
+
+    @Test
+    void rejectsNearAvatarInSecondTier() {
+        createCrowd();
+        Function<Delivery, Tier> exact = run.tier;
+        run.tier = delivery ->
+                delivery.observerId() <= 10 && delivery.subjectId() == 95 ? Tier.SECOND : exact.apply(delivery);
+        assertViolates(Promise.P3, "among its nearest 100 for");
+    }
+
+    @Test
+    void rejectsMissingSecondTierAvatar() {
+        createCrowd();
+        Function<Delivery, Tier> exact = run.tier;
+        run.tier =
+                delivery -> delivery.observerId() <= 10 && delivery.subjectId() == 110 ? null : exact.apply(delivery);
+        assertViolates(Promise.P3, "among its nearest 1,000");
+    }
+
+    @Test
+    void rejectsSecondTierSlowerThanTwoHertz() {
+        createCrowd();
+        doctorOnce(1, 110, 61, _ -> null);
+        assertViolates(Promise.P3, "no update of second-tier avatar 110");
+    }
+
+    @Test
+    void rejectsSkippedCrowdSummary() {
+        run.crowdTotalByTick = tick -> tick == 101 ? null : 4;
+        assertViolates(Promise.P3, "no crowd summary");
+    }
+
+    @Test
+    void rejectsWrongCrowdSummary() {
+        run.crowdTotalByTick = _ -> 50;
+        assertViolates(Promise.P3, "crowd summary of 50 avatars");
+    }
+
+    @Test
+    void rejectsLostChat() {
+        run.send(1, 100, new Action.Chat(false, "hi"), ActionStatus.OK, new Chatted(100, 0, "hi"));
+        doctorOnce(3, 1, 100, version -> version.withEvents(List.of()));
+        assertViolates(Promise.P3, "did not get chat 100");
+    }
+
+    @Test
+    void rejectsLostGroupChat() {
+        run.send(1, 100, new Action.Chat(true, "hi"), ActionStatus.OK, new Chatted(100, 7, "hi"));
+        doctorOnce(2, 1, 100, version -> version.withEvents(List.of()));
+        assertViolates(Promise.P3, "did not get chat 100");
+    }
+
+    @Test
+    void rejectsAcceptedChatThatNobodyGot() {
+        run.send(1, 100, new Action.Chat(false, "hi"), ActionStatus.OK);
+        assertViolates(Promise.P3, "never saw its accepted chats [100]");
+    }
+
+    @Test
+    void rejectsChatOutOfOrder() {
+        doctorOnce(
+                3, 1, 100, version -> version.withEvents(List.of(new Chatted(100, 0, "b"), new Chatted(99, 0, "a"))));
+        assertViolates(Promise.P3, "chat 99 of avatar 1 after chat 100");
+    }
+
+    @Test
+    void rejectsGroupChatForStranger() {
+        run.send(1, 100, new Action.Chat(true, "hi"), ActionStatus.OK, new Chatted(100, 7, "hi"));
+        doctorOnce(3, 1, 100, version -> version.withEvents(List.of(new Chatted(100, 7, "hi"))));
+        assertViolates(Promise.P3, "received group chat from avatar 1");
+    }
+
+    @Test
+    void rejectsPrivateEventForStranger() {
+        doctorOnce(3, 1, 100, version -> version.withEvents(List.of(new EntityEvent.ItemAdded(5))));
+        assertViolates(Promise.P3, "private event");
+    }
+
+    @Test
+    void acceptsTimelyVoice() {
+        speak(2, 140);
+        assertThat(assertPasses().latencyMs().voiceP99()).isBetween(140.0, 141.0);
+    }
+
+    @Test
+    void rejectsLateVoice() {
+        speak(2, 160);
+        assertViolates(Promise.P3, "voice p99 is 160");
+    }
+
+    @Test
+    void rejectsVoiceForStrangerAndCountsLostFramesAsLate() {
+        speak(3, 10);
+        assertThat(assertViolates(Promise.P3, "received voice from avatar 1")
+                        .latencyMs()
+                        .voiceP99())
+                .isGreaterThan(1_000);
+    }
+
+    private void speak(int listenerId, int delayMs) {
+        for (int timeMs = 5_000; timeMs < 6_000; timeMs += 50) {
+            int arrivalMs = timeMs + delayMs;
+            run.schedule(timeMs, 1, speaker -> {
+                byte[] frame = speaker.recorder.createVoiceFrame();
+                run.schedule(arrivalMs, listenerId, listener -> listener.recorder.onVoice(1, frame));
+            });
+        }
+    }
+
+    private void hideFrom(int observerId, int subjectId) {
+        run.tier = delivery -> matchPair(observerId, subjectId).test(delivery) ? null : Tier.FIRST;
+    }
+
+    /** 111 avatars stand 50 cm apart, and each has exactly its nearest 100 in the first tier. */
+    private void createCrowd() {
+        run.avatarCount = 111;
+        run.durationSeconds = 5;
+        run.spawnX = avatarId -> SyntheticRun.ORIGIN + 50 * avatarId;
+        run.tier = delivery -> Math.abs(delivery.subjectId() - Math.clamp(delivery.observerId(), 51, 61)) <= 50
+                ? Tier.FIRST
+                : Tier.SECOND;
+    }
+}
