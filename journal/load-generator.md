@@ -11,7 +11,9 @@ simulator, so they may have no thread, socket or system clock of their own.
 **One timing wheel per loop.** One timer per bot would be 480,000 scheduled tasks a second at 24,000 bots, each an
 allocation and a heap operation. A wheel of 50 slots of 1 ms needs at most 1,000 tasks a second per loop (both figures
 are arithmetic, not measurements). The price is that phases are quantised to 1 ms. A late loop runs the missed slots
-with their original due times, and the checker voids the run from the lag.
+with their original due times, and the checker voids the run from the lag. With a client that does nothing, 1,200
+dancing bots and their recorder cost 0.4 to 0.5 µs per input after warm-up (one run, on a shared machine), so sockets
+and view decoding, not the bots' logic, decide how many bots fit a core.
 
 **The group has the trajectory; members only track it.** Inputs are displacements, and a push or a teleport changes
 the position behind the bot's back. Steering from the acknowledged position alone would repeat each correction for

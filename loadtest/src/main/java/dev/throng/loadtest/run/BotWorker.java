@@ -1,6 +1,9 @@
 package dev.throng.loadtest.run;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.throng.client.ClientLoop;
 import dev.throng.client.netty.NettyClientGroup;
 import dev.throng.gateway.token.JwtTokens;
@@ -42,7 +45,12 @@ import org.slf4j.LoggerFactory;
  * </ol>
  */
 public final class BotWorker {
-    static final ObjectMapper MAPPER = new ObjectMapper();
+    /** Writes only the components of a record, and none of its derived getters. */
+    static final ObjectMapper MAPPER = JsonMapper.builder()
+            .visibility(PropertyAccessor.GETTER, Visibility.NONE)
+            .visibility(PropertyAccessor.FIELD, Visibility.ANY)
+            .build();
+
     static final String READY_LINE = "ready";
     private static final Duration TOKEN_LIFETIME_MARGIN = Duration.ofHours(1);
 
