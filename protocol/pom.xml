@@ -8,4 +8,11 @@
   </parent>
   <artifactId>throng-protocol</artifactId>
   <description>Wire formats, identifiers and the interfaces between modules</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

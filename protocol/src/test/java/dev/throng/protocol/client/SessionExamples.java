@@ -1,0 +1,108 @@
+package dev.throng.protocol.client;
+
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Input;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.game.Trade;
+import java.util.List;
+
+/** One value of every session message, action and event. */
+final class SessionExamples {
+    static final Position SPAWN = new Position(10_000, 20_000, 0);
+    static final Roster ROSTER = new Roster(5, 2, List.of(7L, 8L, Ids.MAX_STUDIO_ID));
+    static final Trade TRADE = new Trade(7, 12, 8, 112, 128);
+    static final Endpoint GATEWAY = new Endpoint(3, "a", "ws://h");
+
+    static final List<ClientMessage> CLIENT_MESSAGES = List.of(
+            new ClientMessage.Hello(1, "abc"),
+            new ClientMessage.Login(99, SPAWN, 0),
+            new ClientMessage.Login(Ids.MAX_ID, new Position(Limits.WORLD_SIZE, 0, Limits.WORLD_HEIGHT), 65),
+            new ClientMessage.Resume(99, 1, 65, 4, 2, List.of(8L), new byte[0]),
+            new ClientMessage.Resume(99, 1, 0, 300, 298, List.of(), new byte[] {1, -1}),
+            new ClientMessage.Release(),
+            new ClientMessage.Prepare(),
+            new ClientMessage.Ping(),
+            new ClientMessage.Pin(8, true),
+            new ClientMessage.Voice(1, new byte[] {1, 2, 3}));
+
+    static final List<GatewayMessage> GATEWAY_MESSAGES = List.of(
+            new GatewayMessage.Welcome(7, GATEWAY),
+            new GatewayMessage.LoginPending(),
+            new GatewayMessage.Attached(
+                    1,
+                    new AvatarState(7, 2, 0, SPAWN, 0, Roster.NONE, List.of(112L), List.of(), List.of(), new byte[0])),
+            new GatewayMessage.Attached(
+                    3,
+                    new AvatarState(
+                            7,
+                            900,
+                            850,
+                            SPAWN,
+                            255,
+                            ROSTER,
+                            List.of(113L, Ids.MIN_GRANTED_ITEM_ID),
+                            List.of(TRADE),
+                            List.of(new EntityEvent.ActionResult(11, ActionStatus.OUT_OF_REACH)),
+                            new byte[] {9})),
+            new GatewayMessage.Resumed(),
+            new GatewayMessage.ResetRequired(),
+            new GatewayMessage.Redirect(GATEWAY, 193),
+            new GatewayMessage.NearbyNodes(List.of(GATEWAY, new Endpoint(4, "b", "wss://example.com:7000/"))),
+            new GatewayMessage.Ready(),
+            new GatewayMessage.Pong(),
+            new GatewayMessage.Voice(8, 1, 70, new byte[] {1, 2, 3}));
+
+    static final List<Action> ACTIONS = List.of(
+            new Action.Emote(3),
+            new Action.Chat(true, "héllo 🎵"),
+            new Action.Teleport(SPAWN, true),
+            new Action.Push(8, -200, 15),
+            new Action.OfferTrade(8, 112, 0),
+            new Action.AcceptTrade(7, 12, 128),
+            new Action.DeclineTrade(7, 12),
+            new Action.CancelTrade(8, 12),
+            new Action.Drop(112),
+            new Action.Pickup(Ids.MIN_ALLOCATED_ID + 1),
+            new Action.CreateGroup(),
+            new Action.InviteToGroup(8),
+            new Action.JoinGroup(5),
+            new Action.LeaveGroup(),
+            new Action.Logout(),
+            new Action.Custom(new byte[] {0, -128}));
+
+    static final List<EntityEvent> EVENTS = List.of(
+            new EntityEvent.Emoted(3),
+            new EntityEvent.Chatted(4, 0, "hi"),
+            new EntityEvent.Pushed(7, 5, -200, 15),
+            new EntityEvent.Teleported(7, 6, -1_000_000, 2_000_000, 0),
+            new EntityEvent.CustomStateChanged(new byte[] {9}),
+            new EntityEvent.ActionResult(6, ActionStatus.PENDING),
+            new EntityEvent.ItemAdded(128),
+            new EntityEvent.ItemRemoved(112),
+            new EntityEvent.TradeOpened(TRADE),
+            new EntityEvent.TradeClosed(7, 12, ActionStatus.DECLINED),
+            new EntityEvent.Invited(5, 8),
+            new EntityEvent.GroupChanged(ROSTER),
+            new EntityEvent.SessionStarted(2));
+
+    /** The inputs with sequence numbers 1 and 2. */
+    static final List<Input> INPUTS =
+            List.of(new Input(5, -5, 0, 64, null), new Input(0, 0, 0, 64, new Action.Emote(3)));
+
+    private SessionExamples() {}
+
+    static byte[] encodeInputs() {
+        var queue = new InputQueue();
+        INPUTS.forEach(queue::add);
+        var writer = new ByteWriter();
+        queue.writeMessage(writer, 1);
+        return writer.toByteArray();
+    }
+}
