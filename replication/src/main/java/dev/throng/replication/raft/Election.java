@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's election timer, its campaigns and its votes.
@@ -39,6 +40,8 @@ final class Election {
     private final ReplicaStore store;
     private Phase phase = Phase.WAITING;
     private Ballot ballot;
+    /** The latest response of each node within the grace period. Unlike the ballot, it outlasts a split vote. */
+    private @Nullable Ballot recentResponses;
     /** In a recovery vote, the nodes whose grants are required; otherwise empty. */
     private Set<Integer> requiredNodeIds = Set.of();
 
@@ -66,6 +69,8 @@ final class Election {
     void onLeaderContact() {
         failedTermCount = 0;
         yielded = false;
+        recentResponses = null;
+        graceExpiryNs = NEVER;
         leaderContactExpiryNs = context.getNowNs() + Timing.LEADER_CONTACT_TIMEOUT_NS;
         postponeCampaign(0);
     }
@@ -104,13 +109,12 @@ final class Election {
         if (phase != Phase.PRE_VOTE) {
             phase = Phase.PRE_VOTE;
             ballot = new Ballot(context.drawNonce(), store.getLog().getMembership());
-            graceExpiryNs = NEVER;
         }
         deadlineNs = context.getNowNs() + drawRetryDelay();
         context.requestPoll(deadlineNs);
         replica.announceDefinition();
         sendRequests(PRE_VOTE_TERM, Set.of());
-        ballot.expireResponses(context.getNowNs() - Timing.RECOVERY_GRACE_NS);
+
         onVoteResponse(context.nodeId, createResponse(ballot.round, true));
     }
 
@@ -140,7 +144,7 @@ final class Election {
         }
         ballot.recordResponse(senderNodeId, response, context.getNowNs());
         if (phase == Phase.PRE_VOTE) {
-            evaluatePreVotes();
+            evaluatePreVotes(recordRecentResponse(senderNodeId, response));
         } else {
             evaluateVotes();
         }
@@ -165,15 +169,27 @@ final class Election {
         return upToDate;
     }
 
-    private void evaluatePreVotes() {
+    private Ballot recordRecentResponse(int senderNodeId, Message.VoteResponse response) {
+        if (recentResponses == null) {
+            recentResponses = new Ballot(0, store.getLog().getMembership());
+        }
+        long oldestNs = context.getNowNs() - Timing.RECOVERY_GRACE_NS;
+        ballot.expireResponses(oldestNs);
+        recentResponses.expireResponses(oldestNs);
+        recentResponses.recordResponse(senderNodeId, response, context.getNowNs());
+        return recentResponses;
+    }
+
+    private void evaluatePreVotes(Ballot recent) {
         long nextTerm = Math.max(store.getTerm(), ballot.findMaxTerm()) + 1;
         if (ballot.hasOrdinaryWin()) {
             startVote(nextTerm, Set.of());
-        } else if (!ballot.hasEstablishedQuorum()) {
+        } else if (!recent.hasEstablishedQuorum()) {
             graceExpiryNs = NEVER;
         } else {
             graceExpiryNs = Math.min(graceExpiryNs, context.getNowNs() + Timing.RECOVERY_GRACE_NS);
-            boolean complete = ballot.hasAllVotersEstablished() || context.getNowNs() >= graceExpiryNs;
+            boolean complete = (ballot.hasAllVotersEstablished() || context.getNowNs() >= graceExpiryNs)
+                    && ballot.getResponderIds().containsAll(recent.getResponderIds());
             if (complete && !ballot.hasCountedQuorum() && ballot.isUnanimous()) {
                 startVote(nextTerm, new TreeSet<>(ballot.getResponderIds()));
             }

@@ -1,0 +1,143 @@
+package dev.throng.replication.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.throng.replication.ReplicationLimits;
+import dev.throng.replication.storage.MemoryStorage;
+import dev.throng.replication.storage.Storage;
+import dev.throng.replication.storage.StorageException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class RecoveryTest {
+    private static final int SHARD_ID = 7;
+    private static final int FRAMES_PER_SEGMENT = 4;
+    private static final Snapshot INITIAL = new Snapshot(0, 0, new Membership(0, 0, List.of(), 0, false), List.of());
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private long nowNs;
+    private final MemoryStorage disk = new MemoryStorage(() -> nowNs, random);
+    private WriteAheadLog wal;
+
+    @Test
+    void keepsEveryDurableEntryThroughRepeatedTornWrites() {
+        createReplica();
+        long durableIndex = 0;
+        int tornCount = 0;
+        for (int round = 0; round < 100; round++) {
+            ReplicaStore store = recoverStore();
+            assertThat(store.getLog().getLastIndex()).isBetween(durableIndex, durableIndex + 1);
+            tornCount += store.getLog().getLastIndex() == durableIndex ? 1 : 0;
+            writeEntries(store, random.nextInt(6));
+            durableIndex = store.getLog().getLastIndex();
+            store.putEntry(durableIndex + 1, createEntry());
+            wal.flushRecords();
+            disk.cutPower();
+        }
+        assertThat(tornCount).isBetween(2, 99);
+    }
+
+    @Test
+    void deletesReplicaWithCorruptFrameBeforeTail() {
+        writeEntries(createReplica(), 10);
+        disk.writeSegment(2, Storage.BLOCK_BYTES, new byte[100], () -> {});
+        assertReplicaIsDeleted();
+    }
+
+    @Test
+    void deletesReplicaWhoseOldestSegmentIsMissing() {
+        writeEntries(createReplica(), 10);
+        disk.deleteSegment(1);
+        assertReplicaIsDeleted();
+    }
+
+    @Test
+    void deletesReplicaWithCorruptCheckpoint() {
+        writeEntries(createReplica(), 1);
+        disk.corruptCheckpoint();
+        assertReplicaIsDeleted();
+    }
+
+    @Test
+    void ignoresStaleFramesOfRecycledSegment() {
+        writeEntries(createReplica(), 5);
+        disk.writeSegment(3, 0, disk.readSegment(1), () -> {});
+        completeWrites();
+        assertThat(recoverStore().getLog().getLastIndex()).isEqualTo(5);
+    }
+
+    @Test
+    void refusesUnknownFormatVersion() {
+        createReplica();
+        byte[] file = disk.readCheckpoint(SHARD_ID);
+        ByteBuffer.wrap(file).putInt(8, 2).putInt(4, WalFrame.computeChecksum(file, 8, file.length - 8));
+        disk.writeCheckpoint(SHARD_ID, List.of(file), () -> {});
+        completeWrites();
+        assertThatThrownBy(this::recoverReplicas)
+                .isInstanceOf(StorageException.class)
+                .hasMessageContaining("format version=2");
+        assertThat(disk.listCheckpoints()).containsExactly(SHARD_ID);
+    }
+
+    @Test
+    void writesRecordsThatArriveDuringOneFsyncWithTheNext() {
+        ReplicaStore store = createReplica();
+        for (int index = 1; index <= 10; index++) {
+            store.putEntry(index, createEntry());
+            wal.flushRecords();
+        }
+        completeWrites();
+        completeWrites();
+        assertThat(wal.getSyncCount()).isEqualTo(2);
+        assertThat(recoverStore().getLog().getLastIndex()).isEqualTo(10);
+    }
+
+    private void assertReplicaIsDeleted() {
+        completeWrites();
+        Recovery recovery = recoverReplicas();
+        assertThat(recovery.getReplicas()).isEmpty();
+        assertThat(recovery.getDamagedShardIds()).containsExactly(SHARD_ID);
+        completeWrites();
+        assertThat(disk.listCheckpoints()).isEmpty();
+    }
+
+    private ReplicaStore createReplica() {
+        recoverReplicas();
+        var store = new ReplicaStore(SHARD_ID, wal, INITIAL, 1);
+        store.writeCheckpoint(INITIAL, () -> {});
+        completeWrites();
+        return store;
+    }
+
+    private Recovery recoverReplicas() {
+        wal = new WriteAheadLog(disk, new ReplicationLimits(FRAMES_PER_SEGMENT * Storage.BLOCK_BYTES, 1, 1), random);
+        return Recovery.recoverReplicas(wal);
+    }
+
+    private ReplicaStore recoverStore() {
+        return recoverReplicas().getReplicas().getFirst().store();
+    }
+
+    private void writeEntries(ReplicaStore store, int entryCount) {
+        for (int index = 0; index < entryCount; index++) {
+            store.putEntry(store.getLog().getLastIndex() + 1, createEntry());
+            completeWrites();
+        }
+    }
+
+    private LogEntry createEntry() {
+        var payload = new byte[900];
+        random.nextBytes(payload);
+        return new LogEntry(1, false, payload);
+    }
+
+    private void completeWrites() {
+        wal.flushRecords();
+        nowNs += TimeUnit.SECONDS.toNanos(1);
+        disk.poll();
+    }
+}
