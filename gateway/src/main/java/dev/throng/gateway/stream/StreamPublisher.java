@@ -5,21 +5,46 @@ import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.RegionStreams;
 import dev.throng.protocol.node.Service;
 import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
-/** Publishes the frames of a node's region replicas. */
+/** Publishes the frames of a node's region replicas to the gateways that subscribe to them. */
 public final class StreamPublisher implements RegionStreams {
-    public StreamPublisher(NodeEnvironment environment) {}
+    private static final long EXPIRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    @Override
-    public Stream openStream(int regionId, Collection<? extends PublishedEntity> entities) {
-        throw new UnsupportedOperationException();
+    private final NodeEnvironment environment;
+    private final Map<Integer, RegionStream> streams = new LinkedHashMap<>();
+    private long nextExpiryNs;
+
+    public StreamPublisher(NodeEnvironment environment) {
+        this.environment = environment;
+        this.nextExpiryNs = environment.clock().nanoTime();
     }
 
     @Override
-    public void onMessage(int senderNodeId, Service service, byte[] message) {}
+    public Stream openStream(int regionId, Collection<? extends PublishedEntity> entities) {
+        var stream = new RegionStream(regionId, entities, environment, closed -> streams.remove(regionId, closed));
+        streams.put(regionId, stream);
+        return stream;
+    }
+
+    @Override
+    public void onMessage(int senderNodeId, Service service, byte[] message) {
+        StreamRequest request = StreamRequest.CODEC.decode(message);
+        RegionStream stream = streams.get(request.regionId());
+        if (stream != null) {
+            stream.onRequest(senderNodeId, request);
+        }
+    }
 
     @Override
     public long poll() {
-        throw new UnsupportedOperationException();
+        long nowNs = environment.clock().nanoTime();
+        if (nowNs - nextExpiryNs >= 0) {
+            streams.values().forEach(stream -> stream.expireState(nowNs));
+            nextExpiryNs = nowNs + EXPIRY_INTERVAL_NS;
+        }
+        return nextExpiryNs;
     }
 }

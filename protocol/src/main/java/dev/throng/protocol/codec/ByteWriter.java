@@ -1,9 +1,14 @@
 package dev.throng.protocol.codec;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A growable, reusable output buffer. Fixed-width values are little-endian; varints are LEB128. */
 public final class ByteWriter {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     private byte[] bytes;
     private int size;
 
@@ -41,6 +46,13 @@ public final class ByteWriter {
         reserve(2);
         bytes[size++] = (byte) value;
         bytes[size++] = (byte) (value >> 8);
+    }
+
+    /** Writes the low {@code byteCount} bytes of {@code bits}, at most 8, with one store. */
+    public void writePacked(long bits, int byteCount) {
+        reserve(Long.BYTES);
+        LONGS.set(bytes, size, bits);
+        size += byteCount;
     }
 
     /** Writes {@code value} as an unsigned varint of 1 to 10 bytes. */

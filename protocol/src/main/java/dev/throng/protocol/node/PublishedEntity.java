@@ -13,6 +13,9 @@ public interface PublishedEntity {
 
     long ownershipEpoch();
 
+    /** Returns the {@code ownerNodeId} of the frame that listed this version. It is replicated state. */
+    int ownerNodeId();
+
     int x();
 
     int y();

@@ -1,0 +1,154 @@
+package dev.throng.gateway.stream;
+
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.PublishedEntity;
+import dev.throng.protocol.node.RegionStreams;
+import dev.throng.protocol.node.Service;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
+
+/** The stream of one region replica: it retains every frame, and serves gateways while the replica leads. */
+final class RegionStream implements RegionStreams.Stream {
+    private static final long DENSITY_CACHE_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** The reported age of the latest frame before this replica has published one. */
+    private static final long INITIAL_FRAME_AGE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final int regionId;
+    private final Collection<? extends PublishedEntity> entities;
+    private final NodeEnvironment environment;
+    private final Consumer<RegionStream> onClose;
+    private final FrameLog log = new FrameLog();
+    private final EncodedFrame frame = new EncodedFrame();
+    private final ByteWriter writer = new ByteWriter();
+    private final Map<Integer, Subscriber> subscribers = new LinkedHashMap<>();
+    private boolean leader;
+    private long frameTimeNs;
+    private byte @Nullable [] densityReply;
+    private long densityTimeNs;
+
+    RegionStream(
+            int regionId,
+            Collection<? extends PublishedEntity> entities,
+            NodeEnvironment environment,
+            Consumer<RegionStream> onClose) {
+        this.regionId = regionId;
+        this.entities = entities;
+        this.environment = environment;
+        this.onClose = onClose;
+        this.frameTimeNs = environment.clock().nanoTime() - INITIAL_FRAME_AGE_NS;
+    }
+
+    @Override
+    public void publishFrame(long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
+        frameTimeNs = environment.clock().nanoTime();
+        frame.encode(changedEntities, ownerNodeId);
+        for (Subscriber subscriber : subscribers.values()) {
+            writer.clear();
+            subscriber.filterFrame(frame, changedEntities, ownerNodeId, writer);
+            sendUpdate(subscriber, true, List.of(), frameTimeNs);
+        }
+        log.appendFrame(frame.records.toByteArray(), frame.departureOffsets, frameTimeNs);
+    }
+
+    @Override
+    public void setLeader(boolean isLeader) {
+        leader = isLeader;
+        if (!isLeader) {
+            subscribers.clear();
+        }
+    }
+
+    @Override
+    public List<byte[]> exportFrames() {
+        return log.exportFrames();
+    }
+
+    @Override
+    public void importFrames(long frameNumber, List<byte[]> frames) {
+        subscribers.clear();
+        log.importFrames(frames, environment.clock().nanoTime());
+    }
+
+    @Override
+    public void close() {
+        onClose.accept(this);
+    }
+
+    void onRequest(int nodeId, StreamRequest request) {
+        if (!leader) {
+            return;
+        }
+        switch (request) {
+            case StreamRequest.Subscribe subscribe -> onSubscribe(nodeId, subscribe);
+            case StreamRequest.Unsubscribe _ -> subscribers.remove(nodeId);
+            case StreamRequest.Replay replay ->
+                send(nodeId, new StreamReply.History(regionId, log.replayVersions(replay.ranges())));
+            case StreamRequest.Summarize _ -> environment.transport().send(nodeId, Service.MIRROR, getDensityReply());
+        }
+    }
+
+    void expireState(long nowNs) {
+        subscribers.values().removeIf(subscriber -> subscriber.isExpired(nowNs));
+        log.expireFrames(nowNs);
+    }
+
+    private void onSubscribe(int nodeId, StreamRequest.Subscribe request) {
+        Subscriber subscriber = subscribers.get(nodeId);
+        if (subscriber == null || subscriber.subscriptionId != request.subscriptionId()) {
+            subscriber = new Subscriber(nodeId, request.subscriptionId());
+            subscribers.put(nodeId, subscriber);
+        }
+        long nowNs = environment.clock().nanoTime();
+        writer.clear();
+        subscriber.applyRequest(request, entities, log, nowNs, writer);
+        sendUpdate(subscriber, false, request.releasedIds(), nowNs);
+    }
+
+    private void sendUpdate(Subscriber subscriber, boolean tick, List<Long> releasedIds, long nowNs) {
+        send(
+                subscriber.nodeId,
+                new StreamReply.Update(
+                        regionId,
+                        subscriber.subscriptionId,
+                        subscriber.nextSequence++,
+                        TimeUnit.NANOSECONDS.toMillis(nowNs),
+                        TimeUnit.NANOSECONDS.toMillis(nowNs - frameTimeNs),
+                        tick,
+                        releasedIds,
+                        writer.toByteArray()));
+    }
+
+    private void send(int nodeId, StreamReply reply) {
+        environment.transport().send(nodeId, Service.MIRROR, StreamReply.CODEC.encode(reply));
+    }
+
+    private byte[] getDensityReply() {
+        long nowNs = environment.clock().nanoTime();
+        if (densityReply == null || nowNs - densityTimeNs > DENSITY_CACHE_NS) {
+            densityReply = StreamReply.CODEC.encode(new StreamReply.Density(regionId, countAvatarsByCell()));
+            densityTimeNs = nowNs;
+        }
+        return densityReply;
+    }
+
+    private List<StreamReply.Cell> countAvatarsByCell() {
+        var counts = new Int2IntCounterMap(0);
+        for (PublishedEntity entity : entities) {
+            if (Ids.isAvatar(entity.id())) {
+                counts.incrementAndGet((entity.y() / StreamReply.Cell.SIZE) << 16 | entity.x() / StreamReply.Cell.SIZE);
+            }
+        }
+        List<StreamReply.Cell> cells = new ArrayList<>();
+        counts.forEach((key, count) -> cells.add(new StreamReply.Cell(key & 0xFFFF, key >> 16, count)));
+        return cells;
+    }
+}

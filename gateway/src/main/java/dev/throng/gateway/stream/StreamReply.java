@@ -1,0 +1,44 @@
+package dev.throng.gateway.stream;
+
+import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.protocol.codec.Tag;
+import java.util.List;
+
+/** A message from a region's leader to a gateway's mirror. {@code records} are {@link EntityRecord}s. */
+public sealed interface StreamReply {
+    RecordCodec<StreamReply> CODEC = RecordCodec.of(StreamReply.class);
+
+    /**
+     * The next message of a subscription.
+     *
+     * @param sequence counts from 0 within the subscription, so that the gateway detects a loss
+     * @param sendTimeMs the publisher's clock
+     * @param frameAgeMs how long ago the region's latest frame was published
+     * @param tick whether this is a frame, rather than the answer to a request
+     * @param releasedIds entities that left the subscription before {@code records}
+     */
+    @Tag(1)
+    record Update(
+            int regionId,
+            long subscriptionId,
+            long sequence,
+            long sendTimeMs,
+            long frameAgeMs,
+            boolean tick,
+            List<Long> releasedIds,
+            byte[] records)
+            implements StreamReply {}
+
+    /** The newest of the requested versions since each entity's arrival in the region, oldest first. */
+    @Tag(2)
+    record History(int regionId, byte[] records) implements StreamReply {}
+
+    /** The occupied cells of a region. */
+    @Tag(3)
+    record Density(int regionId, List<Cell> cells) implements StreamReply {}
+
+    /** A square of the world's density grid, whose origin is the world's. */
+    record Cell(int column, int row, int avatarCount) {
+        public static final int SIZE = 5_000;
+    }
+}

@@ -1,0 +1,277 @@
+package dev.throng.gateway.view;
+
+import dev.throng.protocol.client.ViewCursor;
+import dev.throng.protocol.client.ViewFormat;
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.WorldNotice;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One session's view. It decides what is due in each frame, and reports the own avatar to the session. */
+final class ClientView implements Views.View {
+    /** Frames come a tick apart, so a task that is due within half a tick runs in the current frame. */
+    private static final long HALF_TICK_MS = Limits.TICK_MS / 2;
+
+    private static final long SELECTION_INTERVAL_MS = 500;
+    /** A selection is repeated after this long when it may have caused a subscription. */
+    private static final long FOLLOW_UP_DELAY_MS = 150;
+    /** How long a session has to migrate before its gateway subscribes to the crowd of another node's region. */
+    private static final long MIGRATION_GRACE_MS = 300;
+    /** How long after a resume the second tier is complete, even on a gateway that had no subscription. */
+    private static final long RESUME_DURATION_MS = 600;
+
+    private static final long SUMMARY_INTERVAL_MS = 1_000;
+    private static final long GATHER_INTERVAL_MS = 200;
+    /** A move that no walk covers between two selections. */
+    private static final int TELEPORT_DISTANCE = 3_000;
+
+    private static final int INITIAL_RADIUS = 2_400;
+
+    private final ViewContext context;
+    private final ByteWriter writer;
+    private final Views.Owner owner;
+    private final WorldNotice.Attached attached;
+    private final MirrorEntity own;
+    private final Interests interests;
+    private final ViewLists lists;
+    private final FirstTierSender firstTier;
+    private final int schedulerIndex;
+    private final long openedMs;
+    private final boolean resumed;
+
+    private boolean started;
+    private boolean resuming;
+    private boolean logoutReported;
+    private boolean closed;
+    private int selectedX;
+    private int selectedY;
+    private int radius = INITIAL_RADIUS;
+    private int nextListIndex;
+    private long areaStartMs;
+    private long nextSelectionMs;
+    private long nextListMs;
+    private long nextSummaryMs;
+    private long nextGatherMs;
+
+    /** Opens the view. {@code cursor} is empty, or starts with the own avatar. */
+    ClientView(
+            ViewContext context,
+            WorldNotice.Attached attached,
+            List<ViewCursor.Entry> cursor,
+            Views.Owner owner,
+            long nowMs) {
+        this.context = context;
+        this.writer = context.writer();
+        this.owner = owner;
+        this.attached = attached;
+        this.openedMs = nowMs;
+        this.resumed = !cursor.isEmpty();
+        this.resuming = resumed;
+        Mirror mirror = context.mirror();
+        AvatarState state = attached.state();
+        own = mirror.getOrCreateEntity(state.avatarId(), nowMs);
+        own.getOrCreateHistory();
+        interests = new Interests(mirror, state);
+        lists = new ViewLists(mirror, writer);
+        firstTier = new FirstTierSender(context, lists, interests, nowMs);
+        for (ViewCursor.Entry entry : cursor) {
+            MirrorEntity entity = mirror.getOrCreateEntity(entry.entityId(), nowMs);
+            mirror.suggestRegion(entity, entry.regionId(), entry.version());
+            lists.addFirstTierEntry(entity, entry.version(), entry.stale());
+        }
+        mirror.suggestRegion(own, attached.regionId(), state.version());
+        interests.applyChanges(nowMs);
+        selectedX = state.position().x();
+        selectedY = state.position().y();
+        startArea(resumed || isLedLocally(attached.regionId()), nowMs);
+        nextListMs = nowMs;
+        schedulerIndex = context.scheduler().addView(this);
+        own.ownViews = Stream.concat(own.ownViews.stream(), Stream.of(this)).toList();
+    }
+
+    @Override
+    public void setPinned(long avatarId, boolean pinned) {
+        interests.setPinned(avatarId, pinned);
+    }
+
+    @Override
+    public boolean isNearGroupMember(int x, int y, int distance) {
+        return interests.isNearGroupMember(x, y, distance);
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            own.ownViews = own.ownViews.stream().filter(view -> view != this).toList();
+            lists.releaseEntries();
+            interests.releaseEntities();
+            context.scheduler().removeView(schedulerIndex);
+        }
+    }
+
+    /** Returns the square that contains the second tier, or null while the session is expected to migrate. */
+    @Nullable
+    Rectangle findArea(long nowMs) {
+        return nowMs < areaStartMs ? null : new Rectangle(selectedX, selectedY, selectedX, selectedY).expand(radius);
+    }
+
+    void onOwnVersion() {
+        if (!closed && hasCurrentOwnState() && !own.source.gone) {
+            owner.onOwnVersion(own.head.lastInputSequence, own.shardId);
+        }
+    }
+
+    /** Sends what the client lacks, and returns the size of the frame. */
+    int sendFrame(long nowMs) {
+        if (!owner.isWritable()) {
+            context.counters().unwritableFrames++;
+            return 0;
+        }
+        boolean wasStarted = started;
+        Roster previousRoster = interests.getRoster();
+        writeFrame(nowMs);
+        if (firstTier.isResetRequired()) {
+            context.counters().resets++;
+            close();
+            owner.onResetRequired();
+            return 0;
+        }
+        int frameBytes = writer.size();
+        context.counters().frames++;
+        context.counters().frameBytes += frameBytes;
+        owner.sendFrame(writer.array(), 0, frameBytes);
+        if (!wasStarted) {
+            // The mirror may have had a later version than the attachment before this view was opened.
+            onOwnVersion();
+        }
+        if (!closed && !interests.getRoster().equals(previousRoster)) {
+            owner.onRosterChange(interests.getRoster());
+        }
+        if (!closed && !logoutReported && isLogoutSent()) {
+            logoutReported = true;
+            owner.onOwnVersion(own.head.lastInputSequence, own.shardId);
+        }
+        return frameBytes;
+    }
+
+    private void writeFrame(long nowMs) {
+        writer.clear();
+        writer.writeByte(ViewFormat.MESSAGE_TYPE);
+        int ageOffset = writer.size();
+        writer.writeByte(ViewFormat.UNKNOWN_AGE);
+        writer.writeVarint(nowMs - openedMs);
+        if (!started) {
+            started = true;
+            writer.writeByte(ViewFormat.START);
+            writer.writeByte(ViewFormat.VERSION);
+            writer.writeByte(resumed ? 1 : 0);
+        }
+        if (lists.first.size == 0 && !firstTier.enterOwnAvatar(own, attached, nowMs)) {
+            context.scheduler().setNeededMask(schedulerIndex, own.source.regionBit | SendScheduler.REPAIR_BIT);
+            return;
+        }
+        firstTier.writeUpdate(nowMs);
+        writeSecondTierUpdates(nowMs);
+        if (hasCurrentOwnState()) {
+            if (!Position.isWithin(own.head.x - selectedX, own.head.y - selectedY, TELEPORT_DISTANCE)) {
+                radius = INITIAL_RADIUS;
+                startArea(isLedLocally(own.shardId), nowMs);
+            }
+            if (nowMs + HALF_TICK_MS >= nextSelectionMs || interests.isChanged()) {
+                selectEntities(nowMs);
+            }
+            if (nowMs + HALF_TICK_MS >= nextSummaryMs) {
+                nextSummaryMs = nowMs + SUMMARY_INTERVAL_MS;
+                context.crowd().writeSummary(writer, own.head.x, own.head.y, nowMs);
+            }
+            if (nowMs + HALF_TICK_MS >= nextGatherMs) {
+                nextGatherMs = nowMs + GATHER_INTERVAL_MS;
+                requestGather();
+            }
+        }
+        int ageMs = firstTier.writeMarks(nowMs);
+        writer.array()[ageOffset] = (byte) ageMs;
+        context.scheduler().setNeededMask(schedulerIndex, firstTier.getNeededMask());
+    }
+
+    /** Writes one second-tier list for each tick that has passed. */
+    private void writeSecondTierUpdates(long nowMs) {
+        nextListMs = Math.max(nextListMs, nowMs - (ViewFormat.SECOND_TIER_LIST_COUNT - 1L) * Limits.TICK_MS);
+        for (int count = 0; count < ViewFormat.SECOND_TIER_LIST_COUNT && nowMs + HALF_TICK_MS >= nextListMs; count++) {
+            lists.writeSecondTierUpdate(1 + nextListIndex);
+            nextListIndex = (nextListIndex + 1) % ViewFormat.SECOND_TIER_LIST_COUNT;
+            // Moving toward the frames' phase keeps jitter from alternating between no list and two.
+            nextListMs += Limits.TICK_MS + Long.signum(nowMs - nextListMs);
+        }
+    }
+
+    private void selectEntities(long nowMs) {
+        context.counters().selections++;
+        selectedX = own.head.x;
+        selectedY = own.head.y;
+        context.index().refresh(nowMs);
+        interests.setPerformerIds(context.planner().findPerformerIds(selectedX, selectedY, nowMs));
+        boolean interestsChanged = interests.isChanged();
+        interests.applyChanges(nowMs);
+        radius = context.selector().rankEntities(selectedX, selectedY, radius);
+        boolean complete = lists.applySelection(context.selector(), interests.getEntities());
+
+        long areaAgeMs = nowMs - areaStartMs;
+        if (!complete) {
+            nextSelectionMs = nowMs;
+        } else if (interestsChanged || areaAgeMs < FOLLOW_UP_DELAY_MS) {
+            nextSelectionMs = nowMs + FOLLOW_UP_DELAY_MS;
+        } else if (areaAgeMs < RESUME_DURATION_MS) {
+            // A random phase spreads the selections of views that were opened together.
+            nextSelectionMs = nowMs + context.environment().random().nextLong(Limits.TICK_MS, SELECTION_INTERVAL_MS);
+        } else {
+            nextSelectionMs = nowMs + SELECTION_INTERVAL_MS;
+        }
+        if (resuming && complete && nowMs - openedMs >= RESUME_DURATION_MS) {
+            resuming = false;
+            writer.writeByte(ViewFormat.END_RESUME);
+        }
+    }
+
+    private void startArea(boolean immediately, long nowMs) {
+        areaStartMs = immediately ? nowMs : nowMs + MIGRATION_GRACE_MS;
+        nextSelectionMs = nowMs;
+        nextSummaryMs = nowMs + 2 * FOLLOW_UP_DELAY_MS;
+        context.planner().expedite(areaStartMs);
+    }
+
+    private void requestGather() {
+        MirrorEntity anchor = interests.findGroupAnchor();
+        if (anchor != null
+                && anchor.shardId != own.shardId
+                && anchor.isTracked()
+                && own.isTracked()
+                && Position.isWithin(anchor.head.x - own.head.x, anchor.head.y - own.head.y, Limits.GROUP_RADIUS)) {
+            context.resolver().sendToLeader(new GatewayRequest.Gather(own.shardId, own.getId(), anchor.shardId));
+        }
+    }
+
+    private boolean hasCurrentOwnState() {
+        return own.head.version >= attached.state().version();
+    }
+
+    private boolean isLogoutSent() {
+        return own.source.gone
+                && own.shardId != 0
+                && hasCurrentOwnState()
+                && lists.first.size > 0
+                && lists.first.sentVersions[0] == (int) own.head.version;
+    }
+
+    private boolean isLedLocally(int regionId) {
+        return context.directory().findLeaderNodeId(regionId) == context.environment().nodeId();
+    }
+}

@@ -1,0 +1,113 @@
+package dev.throng.gateway.view;
+
+import dev.throng.gateway.stream.StreamReply;
+import dev.throng.gateway.stream.StreamRequest;
+import dev.throng.protocol.client.ViewFormat;
+import dev.throng.protocol.codec.ByteWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** Collects regions' avatar counts, and encodes one crowd summary for all the viewers in a cell. */
+final class CrowdDensity {
+    private static final int CELL_SIZE = StreamReply.Cell.SIZE;
+    private static final int RADIUS_IN_CELLS = 10;
+    /** The farthest that a summary extends from its viewer along an axis. */
+    static final int MAX_EXTENT = (RADIUS_IN_CELLS + 1) * CELL_SIZE;
+
+    private static final int COLUMN_COUNT = 2 * RADIUS_IN_CELLS + 1;
+    private static final long REQUEST_INTERVAL_MS = 900;
+    private static final long MERGE_INTERVAL_MS = 250;
+
+    /** A region's latest answer, which stays valid while the region is silent: its avatars then stand still. */
+    private static final class RegionCounts {
+        List<StreamReply.Cell> cells = List.of();
+        long nextRequestMs;
+    }
+
+    private final Subscriptions subscriptions;
+    private final Map<Integer, RegionCounts> countsByRegionId = new LinkedHashMap<>();
+    private final Int2IntHashMap countsByCell = new Int2IntHashMap(0);
+    private final Int2ObjectHashMap<byte[]> commandsByCell = new Int2ObjectHashMap<>();
+    private long nextMergeMs;
+
+    CrowdDensity(Subscriptions subscriptions) {
+        this.subscriptions = subscriptions;
+    }
+
+    /** Keeps the counts of exactly these regions up to date. Call it several times a second. */
+    void requestCounts(Set<Integer> regionIds, long nowMs) {
+        countsByRegionId.keySet().retainAll(regionIds);
+        for (int regionId : regionIds) {
+            RegionCounts counts = countsByRegionId.computeIfAbsent(regionId, _ -> new RegionCounts());
+            if (nowMs >= counts.nextRequestMs) {
+                counts.nextRequestMs = nowMs + REQUEST_INTERVAL_MS;
+                subscriptions.sendRequest(new StreamRequest.Summarize(regionId));
+            }
+        }
+    }
+
+    void onDensity(StreamReply.Density density) {
+        RegionCounts counts = countsByRegionId.get(density.regionId());
+        if (counts != null) {
+            counts.cells = density.cells();
+        }
+    }
+
+    void writeSummary(ByteWriter writer, int x, int y, long nowMs) {
+        if (nowMs >= nextMergeMs) {
+            nextMergeMs = nowMs + MERGE_INTERVAL_MS;
+            mergeCounts();
+        }
+        int column = x / CELL_SIZE;
+        int row = y / CELL_SIZE;
+        byte[] command = commandsByCell.computeIfAbsent(
+                createKey(column, row), _ -> encodeCommand(column - RADIUS_IN_CELLS, row - RADIUS_IN_CELLS));
+        writer.writeRaw(command, 0, command.length);
+    }
+
+    private void mergeCounts() {
+        countsByCell.clear();
+        commandsByCell.clear();
+        for (RegionCounts counts : countsByRegionId.values()) {
+            for (StreamReply.Cell cell : counts.cells) {
+                int key = createKey(cell.column(), cell.row());
+                countsByCell.put(key, countsByCell.get(key) + cell.avatarCount());
+            }
+        }
+    }
+
+    private byte[] encodeCommand(int minColumn, int minRow) {
+        var pairs = new ByteWriter();
+        int pairCount = 0;
+        int skipCount = 0;
+        for (int index = 0; index < COLUMN_COUNT * COLUMN_COUNT; index++) {
+            int count = countsByCell.get(createKey(minColumn + index % COLUMN_COUNT, minRow + index / COLUMN_COUNT));
+            if (count == 0) {
+                skipCount++;
+            } else {
+                pairs.writeVarint(skipCount);
+                pairs.writeVarint(count);
+                pairCount++;
+                skipCount = 0;
+            }
+        }
+        var command = new ByteWriter();
+        command.writeByte(ViewFormat.CROWD);
+        command.writeSigned((long) minColumn * CELL_SIZE);
+        command.writeSigned((long) minRow * CELL_SIZE);
+        command.writeVarint(CELL_SIZE);
+        command.writeVarint(COLUMN_COUNT);
+        command.writeVarint(pairCount);
+        command.writeRaw(pairs.array(), 0, pairs.size());
+        return command.toByteArray();
+    }
+
+    /** Cells outside the world have keys that no region reports. */
+    private static int createKey(int column, int row) {
+        return (row << 16) + column;
+    }
+}

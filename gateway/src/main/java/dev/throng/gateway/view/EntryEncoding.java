@@ -1,0 +1,72 @@
+package dev.throng.gateway.view;
+
+import dev.throng.gateway.stream.EntityRecord;
+import dev.throng.protocol.client.ViewFormat;
+import dev.throng.protocol.codec.ByteWriter;
+
+/** Encodes one entity's part of a view frame, as {@code docs/view-protocol.md} specifies. */
+final class EntryEncoding {
+    /** The result of {@link #packStep} for a version that needs a full state. */
+    static final int NO_STEP = 0;
+    /** This many steps move an entity by less than the 2,048 cm that a sample can express. */
+    static final int MAX_SAMPLE_GAP = 16;
+
+    private EntryEncoding() {}
+
+    /** Returns the bytes of the step between two consecutive versions, first byte lowest, or {@link #NO_STEP}. */
+    static int packStep(EntityRecord previous, EntityRecord next) {
+        int dx = next.x - previous.x;
+        int dy = next.y - previous.y;
+        int dz = next.z - previous.z;
+        if (next.version != previous.version + 1
+                || next.regionId != previous.regionId
+                || next.ownerNodeId != previous.ownerNodeId
+                || next.groupId != previous.groupId
+                || next.performer != previous.performer
+                || next.arrivalShardId != EntityRecord.NO_SHARD
+                || Math.abs(dx) > Byte.MAX_VALUE
+                || Math.abs(dy) > Byte.MAX_VALUE
+                || dz != ViewFormat.extendSign(dz, 6)) {
+            return NO_STEP;
+        }
+        if (dz == 0 && dx == ViewFormat.extendSign(dx, 7)) {
+            return ViewFormat.SHORT_STEP | (dx & 0x7F) | (dy & 0xFF) << 8 | next.heading << 16;
+        }
+        return ViewFormat.LONG_STEP | (dz & 0x3F) | (dx & 0xFF) << 8 | (dy & 0xFF) << 16 | next.heading << 24;
+    }
+
+    static void writeStep(ByteWriter writer, int step) {
+        writer.writePacked(step, 4 - (step >> 7 & 1));
+    }
+
+    /** Returns the bytes of a sample in the low 56 bits. */
+    static long packSample(EntityRecord state, boolean withZ) {
+        int positionMask = (1 << ViewFormat.SAMPLE_POSITION_BITS) - 1;
+        long position = (state.x & positionMask) | (state.y & positionMask) << ViewFormat.SAMPLE_POSITION_BITS;
+        long header = (withZ ? ViewFormat.SAMPLE_WITH_Z : ViewFormat.SAMPLE)
+                | (state.version & ((1 << ViewFormat.SAMPLE_VERSION_BITS) - 1));
+        return header | position << 8 | (long) state.heading << 32 | (long) state.z << 40;
+    }
+
+    static void writeSample(ByteWriter writer, long sample) {
+        writer.writePacked(sample, 5 + ((int) sample >> 5 & 2));
+    }
+
+    static void writeState(ByteWriter writer, EntityRecord state) {
+        writer.writeVarint(state.x);
+        writer.writeVarint(state.y);
+        writer.writeVarint(state.z);
+        writer.writeByte(state.heading);
+        writer.writeVarint(state.regionId);
+        writer.writeVarint(state.ownerNodeId);
+        writer.writeVarint(state.groupId);
+        writer.writeByte(state.performer ? 1 : 0);
+    }
+
+    static void writeSnapshot(ByteWriter writer, EntityRecord state) {
+        writer.writeVarint(state.version);
+        writeState(writer, state);
+        writer.writeVarint(state.itemId);
+        writer.writeBytes(state.customState);
+    }
+}

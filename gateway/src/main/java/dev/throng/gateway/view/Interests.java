@@ -1,0 +1,138 @@
+package dev.throng.gateway.view;
+
+import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.game.Trade;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The entities that one view needs wherever they are: its avatar, group, trade partners, pins and performers. */
+final class Interests implements VersionHistory.Reader {
+    static final int MAX_PIN_COUNT = 64;
+
+    private final Mirror mirror;
+    private final long avatarId;
+    /** The version as of which the initial roster and trades are current. */
+    private final long attachedVersion;
+
+    private final List<Trade> openTrades;
+    private final Set<Long> pinnedIds = new LinkedHashSet<>();
+    private List<Long> performerIds = List.of();
+    private Roster roster;
+    private List<MirrorEntity> entities = List.of();
+    /** The group's members in order of identifier. */
+    private List<MirrorEntity> members = List.of();
+
+    private boolean changed = true;
+
+    Interests(Mirror mirror, AvatarState state) {
+        this.mirror = mirror;
+        this.avatarId = state.avatarId();
+        this.attachedVersion = state.version();
+        this.roster = state.roster();
+        this.openTrades = new ArrayList<>(state.openTrades());
+    }
+
+    @Override
+    public long getGroupId() {
+        return roster.groupId();
+    }
+
+    @Override
+    public void onOwnEvent(long version, EntityEvent event) {
+        if (version <= attachedVersion) {
+            return;
+        }
+        switch (event) {
+            case EntityEvent.GroupChanged groupChanged -> {
+                roster = groupChanged.roster();
+                changed = true;
+            }
+            case EntityEvent.TradeOpened opened -> changed |= openTrades.add(opened.trade());
+            case EntityEvent.TradeClosed closed ->
+                changed |= openTrades.removeIf(trade ->
+                        trade.offererId() == closed.offererId() && trade.offerSequence() == closed.offerSequence());
+            default -> {}
+        }
+    }
+
+    Roster getRoster() {
+        return roster;
+    }
+
+    List<MirrorEntity> getEntities() {
+        return entities;
+    }
+
+    boolean isChanged() {
+        return changed;
+    }
+
+    void setPinned(long pinnedId, boolean pinned) {
+        if (!pinned) {
+            changed |= pinnedIds.remove(pinnedId);
+        } else if (pinnedIds.size() < MAX_PIN_COUNT && Ids.isAvatar(pinnedId)) {
+            changed |= pinnedIds.add(pinnedId);
+        }
+    }
+
+    void setPerformerIds(List<Long> newPerformerIds) {
+        if (!performerIds.equals(newPerformerIds)) {
+            performerIds = newPerformerIds;
+            changed = true;
+        }
+    }
+
+    /** Makes {@link #getEntities} reflect the changes, which starts the search for entities that are not mirrored. */
+    void applyChanges(long nowMs) {
+        if (!changed) {
+            return;
+        }
+        changed = false;
+        var entityIds = new LinkedHashSet<>(List.of(avatarId));
+        entityIds.addAll(roster.memberIds());
+        openTrades.forEach(trade -> entityIds.add(trade.offererId() == avatarId ? trade.receiverId() : trade.offererId()));
+        entityIds.addAll(pinnedIds);
+        entityIds.addAll(performerIds);
+        List<MirrorEntity> added = entityIds.stream()
+                .map(entityId -> mirror.getOrCreateEntity(entityId, nowMs))
+                .toList();
+        added.forEach(mirror::addInterest);
+        releaseEntities();
+        entities = added;
+        members = roster.memberIds().stream()
+                .sorted()
+                .map(memberId -> mirror.getOrCreateEntity(memberId, nowMs))
+                .toList();
+    }
+
+    void releaseEntities() {
+        entities.forEach(mirror::removeInterest);
+        entities = List.of();
+        members = List.of();
+    }
+
+    /** Returns the online member with the lowest identifier, or null. */
+    @Nullable
+    MirrorEntity findGroupAnchor() {
+        for (MirrorEntity member : members) {
+            if (member.isVisible()) {
+                return member;
+            }
+        }
+        return null;
+    }
+
+    boolean isNearGroupMember(int x, int y, int distance) {
+        return members.stream()
+                .anyMatch(member -> member.getId() != avatarId
+                        && member.isVisible()
+                        && Position.isWithin(member.head.x - x, member.head.y - y, distance));
+    }
+}

@@ -1,0 +1,272 @@
+package dev.throng.gateway.view;
+
+import dev.throng.gateway.stream.EntityRecord;
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.node.ShardIds;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateway's read-only copy of entities. The greatest version wins, whichever region sent it, and older ones fill
+ * the entity's history. What a frame needs for each entity on every tick is in flat arrays indexed by slot.
+ */
+final class Mirror {
+    private static final int SAMPLE_GAP_SHIFT = 56;
+
+    private final Long2ObjectHashMap<MirrorEntity> entitiesById = new Long2ObjectHashMap<>();
+    private final IntArrayList freeSlots = new IntArrayList();
+    private final Source unknownSource = new Source(0, Source.NEVER_MS, false);
+    private final SendScheduler scheduler;
+    /** Referenced entities that stopped being tracked, for the {@link EntityResolver}. */
+    private final List<MirrorEntity> untracked = new ArrayList<>();
+
+    private @Nullable MirrorEntity[] entities = new MirrorEntity[0];
+    private Source[] sources = new Source[0];
+    /** Two values per slot: the low 32 bits of the version above its step; then the longest valid gap above a sample. */
+    private long[] encodings = new long[0];
+
+    private int slotCount;
+
+    Mirror(SendScheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    int getVersionBits(int slot) {
+        return (int) (encodings[2 * slot] >> Integer.SIZE);
+    }
+
+    /** Returns the step to the latest version, or {@link EntryEncoding#NO_STEP} if that version has more to it. */
+    int getStep(int slot) {
+        return (int) encodings[2 * slot];
+    }
+
+    long getSample(int slot) {
+        return encodings[2 * slot + 1];
+    }
+
+    /** Returns how many versions a client may be behind for {@code sample} to bring it up to date. */
+    static int getMaxGap(long sample) {
+        return (int) (sample >>> SAMPLE_GAP_SHIFT);
+    }
+
+    Source getSource(int slot) {
+        return sources[slot];
+    }
+
+    MirrorEntity getEntity(int slot) {
+        return Objects.requireNonNull(entities[slot]);
+    }
+
+    int getSlotCount() {
+        return slotCount;
+    }
+
+    int getEntityCount() {
+        return entitiesById.size();
+    }
+
+    @Nullable
+    MirrorEntity findEntity(long entityId) {
+        return entitiesById.get(entityId);
+    }
+
+    /** Visits every entity. {@code visitor} may evict it. */
+    void forEachEntity(Consumer<MirrorEntity> visitor) {
+        for (int slot = 0; slot < slotCount; slot++) {
+            MirrorEntity entity = entities[slot];
+            if (entity != null) {
+                visitor.accept(entity);
+            }
+        }
+    }
+
+    MirrorEntity getOrCreateEntity(long entityId, long nowMs) {
+        MirrorEntity entity = entitiesById.get(entityId);
+        if (entity == null) {
+            int slot = freeSlots.isEmpty() ? addSlot() : freeSlots.removeAt(freeSlots.size() - 1);
+            entity = new MirrorEntity(entityId, slot, unknownSource, nowMs);
+            entitiesById.put(entityId, entity);
+            entities[slot] = entity;
+            sources[slot] = unknownSource;
+            encodings[2 * slot] = 0;
+        }
+        return entity;
+    }
+
+    private int addSlot() {
+        if (slotCount == entities.length) {
+            int capacity = Math.max(64, slotCount * 2);
+            entities = Arrays.copyOf(entities, capacity);
+            sources = Arrays.copyOf(sources, capacity);
+            encodings = Arrays.copyOf(encodings, 2 * capacity);
+        }
+        return slotCount++;
+    }
+
+    /** Removes an entity that no view refers to and that is not in the spatial index. */
+    void evictEntity(MirrorEntity entity) {
+        entitiesById.remove(entity.getId());
+        entities[entity.slot] = null;
+        freeSlots.addInt(entity.slot);
+    }
+
+    void retainEntity(MirrorEntity entity) {
+        if (entity.referenceCount++ == 0 && !entity.isTracked()) {
+            untracked.add(entity);
+        }
+    }
+
+    void releaseEntity(MirrorEntity entity) {
+        entity.referenceCount--;
+    }
+
+    /** Retains the entity, and keeps searching for it even while it is offline. */
+    void addInterest(MirrorEntity entity) {
+        entity.referenceCount++;
+        if (entity.interestCount++ == 0 && !entity.isTracked()) {
+            untracked.add(entity);
+        }
+    }
+
+    void removeInterest(MirrorEntity entity) {
+        entity.interestCount--;
+        releaseEntity(entity);
+    }
+
+    /** Notes that {@code regionId} owned {@code version}, which matters if the mirror knows nothing as recent. */
+    void suggestRegion(MirrorEntity entity, int regionId, long version) {
+        if (!entity.isTracked() && version > entity.head.version && regionId != entity.shardId) {
+            entity.shardId = regionId;
+            setSource(entity, entity.source.createInactiveCopy());
+            untracked.add(entity);
+        }
+    }
+
+    /** Gives the entity an inactive source. */
+    void untrackEntity(MirrorEntity entity, Source inactiveSource, long nowMs) {
+        setSource(entity, inactiveSource);
+        entity.untrackedSinceMs = nowMs;
+        if (entity.referenceCount > 0) {
+            untracked.add(entity);
+        }
+    }
+
+    boolean hasUntrackedEntities() {
+        return !untracked.isEmpty();
+    }
+
+    void drainUntrackedEntities(Consumer<MirrorEntity> consumer) {
+        untracked.forEach(consumer);
+        untracked.clear();
+    }
+
+    /**
+     * Applies a record of a subscription.
+     *
+     * @param inFrame whether the record is part of the region's latest frame, rather than an answer
+     * @return false if the record depends on a version that the mirror lacks, so the subscription must start again
+     */
+    boolean applyRecord(EntityRecord record, Source source, boolean inFrame, long nowMs) {
+        MirrorEntity entity = getOrCreateEntity(record.id, nowMs);
+        boolean departs = record.departureShardId != EntityRecord.NO_SHARD;
+        if (record.version <= entity.head.version) {
+            storeOlderVersion(entity, record, EntryEncoding.NO_STEP);
+            if (record.version == entity.head.version && !departs) {
+                trackEntity(entity, record.regionId, source);
+            }
+            return true;
+        }
+        if (record.omitsCustomState && record.version != entity.head.version + 1) {
+            return false;
+        }
+        advanceHead(entity, record);
+        if (departs) {
+            entity.shardId = record.departureShardId;
+            boolean gone = ShardIds.isHome(entity.shardId);
+            long regionBit = gone ? 0 : scheduler.findRegionBit(entity.shardId);
+            untrackEntity(entity, new Source(regionBit, (inFrame ? source : entity.source).freshMs, gone), nowMs);
+        } else {
+            trackEntity(entity, record.regionId, source);
+        }
+        List<ClientView> ownViews = entity.ownViews;
+        for (int index = 0; index < ownViews.size(); index++) {
+            ownViews.get(index).onOwnVersion();
+        }
+        return true;
+    }
+
+    /** Applies the records of {@link StreamReply.History}. */
+    void applyHistory(int regionId, byte[] records) {
+        var previousById = new Long2ObjectHashMap<EntityRecord>();
+        var record = new EntityRecord();
+        for (var reader = new ByteReader(records); reader.hasRemaining(); ) {
+            record.read(reader, regionId);
+            MirrorEntity entity = entitiesById.get(record.id);
+            if (entity != null && record.version <= entity.head.version) {
+                EntityRecord previous = previousById.computeIfAbsent(record.id, _ -> new EntityRecord());
+                storeOlderVersion(entity, record, EntryEncoding.packStep(previous, record));
+                previous.copyStateFrom(record);
+                entity.nextReplayMs = 0;
+            }
+        }
+    }
+
+    private void storeOlderVersion(MirrorEntity entity, EntityRecord record, int step) {
+        VersionHistory history = entity.history;
+        if (history != null
+                && !record.keyframe
+                && entity.head.version - record.version < VersionHistory.CAPACITY
+                && !history.hasVersion(record.version)) {
+            history.storeVersion(record, step);
+            scheduler.onRepair();
+        }
+    }
+
+    private void advanceHead(MirrorEntity entity, EntityRecord record) {
+        EntityRecord head = entity.head;
+        int step = EntryEncoding.packStep(head, record);
+        VersionHistory history = entity.history;
+        if (history != null) {
+            history.advance(head.version, record.version);
+            if (record.keyframe) {
+                history.storeKeyframe(record);
+            } else {
+                history.storeVersion(record, step);
+            }
+        }
+        boolean keepsCustomState = record.omitsCustomState || Arrays.equals(head.customState, record.customState);
+        entity.stepCount = countRun(entity.stepCount, step != EntryEncoding.NO_STEP && keepsCustomState);
+        entity.constantZCount = countRun(entity.constantZCount, record.z == head.z);
+        head.copyStateFrom(record);
+
+        int plainStep = record.keyframe || record.events.length > 0 ? EntryEncoding.NO_STEP : step;
+        encodings[2 * entity.slot] = record.version << Integer.SIZE | Integer.toUnsignedLong(plainStep);
+        encodings[2 * entity.slot + 1] = (long) entity.stepCount << SAMPLE_GAP_SHIFT
+                | EntryEncoding.packSample(head, entity.constantZCount < entity.stepCount);
+    }
+
+    private static int countRun(int count, boolean continues) {
+        return continues ? Math.min(count + 1, EntryEncoding.MAX_SAMPLE_GAP) : 0;
+    }
+
+    private void trackEntity(MirrorEntity entity, int regionId, Source source) {
+        if (entity.source != source) {
+            if (entity.referenceCount > 0) {
+                scheduler.onRepair();
+            }
+            entity.shardId = regionId;
+            setSource(entity, source);
+        }
+    }
+
+    private void setSource(MirrorEntity entity, Source source) {
+        entity.source = source;
+        sources[entity.slot] = source;
+    }
+}

@@ -1,0 +1,29 @@
+package dev.throng.gateway.view;
+
+
+/**
+ * How current the entities that share this object are. A subscription's source is active and advances with its frames.
+ * An entity between subscriptions has an inactive one, which keeps the time at which it was last known to be current.
+ */
+final class Source {
+    /** A time before every other, far enough from overflow to subtract. */
+    static final long NEVER_MS = Long.MIN_VALUE / 4;
+
+    /** The {@link SendScheduler} bit of the region whose next frame should bring the entity's next version. */
+    final long regionBit;
+    /** Whether the entity has left the world. */
+    final boolean gone;
+
+    boolean active;
+    long freshMs;
+
+    Source(long regionBit, long freshMs, boolean gone) {
+        this.regionBit = regionBit;
+        this.freshMs = freshMs;
+        this.gone = gone;
+    }
+
+    Source createInactiveCopy() {
+        return new Source(regionBit, freshMs, false);
+    }
+}

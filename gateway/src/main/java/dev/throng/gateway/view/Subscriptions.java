@@ -1,0 +1,232 @@
+package dev.throng.gateway.view;
+
+import dev.throng.gateway.stream.EntityRecord;
+import dev.throng.gateway.stream.StreamReply;
+import dev.throng.gateway.stream.StreamRequest;
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.Service;
+import dev.throng.protocol.node.ShardIds;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Feeds the {@link Mirror} from regions. After a lost message or a leader change a subscription starts again under a
+ * new identifier: keyframes restore the latest versions, and views ask for the ones between if they need them.
+ */
+final class Subscriptions {
+    private static final long RENEWAL_INTERVAL_MS = 400;
+    private static final long OPEN_RETRY_MS = 40;
+    private static final long SWEEP_INTERVAL_MS = 500;
+    /** How long an unused subscription stays open, and an unused entity that is not tracked stays in the mirror. */
+    private static final long IDLE_TIMEOUT_MS = 1_500;
+
+    private final NodeEnvironment environment;
+    private final Directory directory;
+    private final Mirror mirror;
+    private final SendScheduler scheduler;
+    private final SpatialIndex index;
+    private final ViewCounters counters;
+    private final Map<Integer, Subscription> byRegionId = new LinkedHashMap<>();
+    private final EntityRecord record = new EntityRecord();
+    private long nextRequestMs;
+    private long nextSweepMs;
+
+    Subscriptions(
+            NodeEnvironment environment,
+            Directory directory,
+            Mirror mirror,
+            SendScheduler scheduler,
+            SpatialIndex index,
+            ViewCounters counters) {
+        this.environment = environment;
+        this.directory = directory;
+        this.mirror = mirror;
+        this.scheduler = scheduler;
+        this.index = index;
+        this.counters = counters;
+    }
+
+    int getCount() {
+        return byRegionId.size();
+    }
+
+    /** Replaces the area of every subscription. */
+    void setAreas(Map<Integer, Rectangle> areasByRegionId, long nowMs) {
+        areasByRegionId.keySet().forEach(regionId -> useSubscription(regionId, nowMs));
+        for (Subscription subscription : byRegionId.values()) {
+            Rectangle area = areasByRegionId.getOrDefault(subscription.regionId, Subscription.NO_AREA);
+            if (!area.equals(subscription.area)) {
+                subscription.area = area;
+                scheduleRequest(subscription);
+            }
+        }
+    }
+
+    /** Asks a region for the entity's state and its later versions. */
+    void trackEntity(int regionId, long entityId, long nowMs) {
+        if (!ShardIds.isHome(regionId) && directory.findLeaderNodeId(regionId) != 0) {
+            Subscription subscription = useSubscription(regionId, nowMs);
+            subscription.trackedIds.add(entityId);
+            scheduleRequest(subscription);
+        }
+    }
+
+    /** Sends {@code request} to its region's leader, if one is known. */
+    void sendRequest(StreamRequest request) {
+        int leaderNodeId = directory.findLeaderNodeId(request.regionId());
+        if (leaderNodeId != 0) {
+            environment.transport().send(leaderNodeId, Service.STREAM, StreamRequest.CODEC.encode(request));
+        }
+    }
+
+    void onAdvertisement(int shardId, long nowMs) {
+        Subscription subscription = byRegionId.get(shardId);
+        if (subscription != null && subscription.leaderNodeId != directory.findLeaderNodeId(shardId)) {
+            counters.leaderChanges++;
+            restartSubscription(subscription, nowMs);
+        }
+    }
+
+    void onUpdate(StreamReply.Update update, long nowMs) {
+        Subscription subscription = byRegionId.get(update.regionId());
+        if (subscription == null || subscription.subscriptionId != update.subscriptionId()) {
+            return;
+        }
+        if (update.sequence() != subscription.nextSequence++ || !applyUpdate(subscription, update, nowMs)) {
+            counters.streamGaps++;
+            restartSubscription(subscription, nowMs);
+        }
+    }
+
+    private boolean applyUpdate(Subscription subscription, StreamReply.Update update, long nowMs) {
+        Source source = subscription.source;
+        long sendTimeNs =
+                subscription.leaderClock.convertToLocalNs(update.sendTimeMs(), TimeUnit.MILLISECONDS.toNanos(nowMs));
+        source.freshMs = TimeUnit.NANOSECONDS.toMillis(sendTimeNs) - update.frameAgeMs();
+        
+        Source releasedSource = source.createInactiveCopy();
+        for (long entityId : update.releasedIds()) {
+            MirrorEntity entity = mirror.findEntity(entityId);
+            if (entity != null && entity.source == source) {
+                mirror.untrackEntity(entity, releasedSource, nowMs);
+            }
+        }
+        for (var reader = new ByteReader(update.records()); reader.hasRemaining(); ) {
+            record.read(reader, subscription.regionId);
+            if (!mirror.applyRecord(record, source, update.tick(), nowMs)) {
+                return false;
+            }
+        }
+        counters.streamBytes += update.records().length;
+        if (update.tick()) {
+            scheduler.onRegionFrame(source.regionBit, nowMs);
+        } else if (update.records().length > 0) {
+            index.expedite();
+        }
+        return true;
+    }
+
+    /** Sends the requests that are due, and returns when to call again. */
+    long poll(long nowMs) {
+        if (nowMs >= nextSweepMs) {
+            sweepEntities(nowMs);
+            nextSweepMs = nowMs + SWEEP_INTERVAL_MS;
+        }
+        if (nowMs >= nextRequestMs) {
+            nextRequestMs = nextSweepMs;
+            for (Subscription subscription : byRegionId.values()) {
+                if (nowMs >= subscription.nextRequestMs) {
+                    sendSubscribe(subscription, nowMs);
+                }
+                nextRequestMs = Math.min(nextRequestMs, subscription.nextRequestMs);
+            }
+        }
+        return Math.min(nextRequestMs, nextSweepMs);
+    }
+
+    private void sendSubscribe(Subscription subscription, long nowMs) {
+        sendRequest(new StreamRequest.Subscribe(
+                subscription.regionId,
+                subscription.subscriptionId,
+                subscription.area,
+                subscription.trackedIds,
+                subscription.releasedIds));
+        subscription.trackedIds.clear();
+        subscription.releasedIds.clear();
+        subscription.nextRequestMs = nowMs + (subscription.nextSequence == 0 ? OPEN_RETRY_MS : RENEWAL_INTERVAL_MS);
+    }
+
+    /** Releases and evicts the entities that no view needs, and closes the subscriptions that none does. */
+    private void sweepEntities(long nowMs) {
+        mirror.forEachEntity(entity -> {
+            if (entity.isTracked()) {
+                Subscription subscription = Objects.requireNonNull(byRegionId.get(entity.shardId));
+                if (entity.referenceCount > 0) {
+                    subscription.usedMs = nowMs;
+                } else if (!subscription.area.contains(entity.head.x, entity.head.y)) {
+                    subscription.releasedIds.add(entity.getId());
+                    scheduleRequest(subscription);
+                }
+            } else if (entity.referenceCount == 0 && nowMs - entity.untrackedSinceMs > IDLE_TIMEOUT_MS) {
+                if (entity.indexed) {
+                    index.invalidate();
+                }
+                mirror.evictEntity(entity);
+            }
+        });
+        for (Subscription subscription : List.copyOf(byRegionId.values())) {
+            if (nowMs - subscription.usedMs > IDLE_TIMEOUT_MS && subscription.area.equals(Subscription.NO_AREA)) {
+                byRegionId.remove(subscription.regionId);
+                untrackEntities(subscription, nowMs);
+                scheduler.releaseRegionBit(subscription.regionId);
+                sendRequest(new StreamRequest.Unsubscribe(subscription.regionId));
+            }
+        }
+    }
+
+    private Subscription useSubscription(int regionId, long nowMs) {
+        Subscription subscription = byRegionId.get(regionId);
+        if (subscription == null) {
+            subscription = new Subscription(regionId, nowMs);
+            byRegionId.put(regionId, subscription);
+            startAttempt(subscription);
+        }
+        subscription.usedMs = nowMs;
+        return subscription;
+    }
+
+    private void restartSubscription(Subscription subscription, long nowMs) {
+        untrackEntities(subscription, nowMs);
+        startAttempt(subscription);
+    }
+
+    private void startAttempt(Subscription subscription) {
+        subscription.startAttempt(
+                environment.random().nextLong(),
+                directory.findLeaderNodeId(subscription.regionId),
+                scheduler.getRegionBit(subscription.regionId));
+        scheduleRequest(subscription);
+    }
+
+    private void untrackEntities(Subscription subscription, long nowMs) {
+        Source source = subscription.source;
+        source.active = false;
+        mirror.forEachEntity(entity -> {
+            if (entity.source == source || (!entity.isTracked() && entity.shardId == subscription.regionId)) {
+                long sinceMs = entity.source == source ? nowMs : entity.untrackedSinceMs;
+                mirror.untrackEntity(entity, entity.source, sinceMs);
+            }
+        });
+    }
+
+    private void scheduleRequest(Subscription subscription) {
+        subscription.nextRequestMs = 0;
+        nextRequestMs = 0;
+    }
+}

@@ -1,0 +1,147 @@
+package dev.throng.gateway.view;
+
+import dev.throng.gateway.stream.EntityRecord;
+import dev.throng.protocol.client.ViewFormat;
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.node.ShardIds;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An entity's recent versions, already encoded for the first tier. They can arrive in any order and have gaps. Every
+ * {@code version} argument must be at most the entity's latest and less than {@link #CAPACITY} behind it.
+ */
+final class VersionHistory {
+    static final int CAPACITY = 256;
+
+    // An entry holds the step in its low 32 bits, then the low bits of the input sequence, then the owner node.
+    private static final int SEQUENCE_SHIFT = 32;
+    private static final long SEQUENCE_MASK = (1L << 19) - 1;
+    private static final int NODE_SHIFT = 51;
+    private static final long PRESENT = 1L << 63;
+
+    /** What a version has besides a step. {@code state} is empty if there is a step. */
+    private record Extension(byte[] state, byte[] events, int previousShardId) {}
+
+    /** Missing versions, of which {@code shardId} has at least the newest, {@code maxVersion}. */
+    record Gap(int shardId, long maxVersion) {}
+
+    /** Who reads a version, which decides the events that it includes. */
+    interface Reader {
+        long getGroupId();
+
+        /** Receives each private event of the own avatar as it is written. */
+        void onOwnEvent(long version, EntityEvent event);
+    }
+
+    private final long[] entries = new long[CAPACITY];
+    private @Nullable Extension @Nullable [] extensions;
+
+    /** Notes the owner of a version of which only the state is known. */
+    void storeKeyframe(EntityRecord state) {
+        entries[indexOf(state.version)] = (long) state.ownerNodeId << NODE_SHIFT;
+    }
+
+    /** Clears the entries that the versions after {@code oldVersion}, up to {@code newVersion}, reuse. */
+    void advance(long oldVersion, long newVersion) {
+        for (long version = Math.max(oldVersion, newVersion - CAPACITY) + 1; version <= newVersion; version++) {
+            entries[indexOf(version)] = 0;
+            if (extensions != null) {
+                extensions[indexOf(version)] = null;
+            }
+        }
+    }
+
+    void storeVersion(EntityRecord record, int step) {
+        int index = indexOf(record.version);
+        entries[index] = PRESENT
+                | (long) record.ownerNodeId << NODE_SHIFT
+                | (record.lastInputSequence & SEQUENCE_MASK) << SEQUENCE_SHIFT
+                | Integer.toUnsignedLong(step);
+        if (step != EntryEncoding.NO_STEP && record.events.length == 0) {
+            return;
+        }
+        byte[] state = EntityRecord.NO_BYTES;
+        if (step == EntryEncoding.NO_STEP) {
+            var writer = new ByteWriter();
+            writer.writeByte(ViewFormat.STATE);
+            EntryEncoding.writeState(writer, record);
+            state = writer.toByteArray();
+        }
+        if (extensions == null) {
+            extensions = new Extension[CAPACITY];
+        }
+        boolean arrives = record.arrivalShardId != EntityRecord.NO_SHARD;
+        extensions[index] = new Extension(state, record.events, arrives ? record.arrivalShardId : record.regionId);
+    }
+
+    boolean hasVersion(long version) {
+        return (entries[indexOf(version)] & PRESENT) != 0;
+    }
+
+    /** Returns the node that owned {@code version}, or 0 if that is unknown. */
+    int findOwnerNodeId(long version) {
+        return (int) (entries[indexOf(version)] >> NODE_SHIFT) & ShardIds.MAX_NODE_ID;
+    }
+
+    /** Follows the handoffs back from {@code head} to the newest gap. Some version since {@code minVersion} is missing. */
+    Gap findNewestGap(EntityRecord head, long minVersion) {
+        int shardId = head.regionId;
+        long version = head.version;
+        for (; version > minVersion && hasVersion(version); version--) {
+            Extension extension = findExtension(version);
+            if (extension != null) {
+                shardId = extension.previousShardId;
+            }
+        }
+        return new Gap(shardId, version);
+    }
+
+    int getEventBytes(long version) {
+        Extension extension = findExtension(version);
+        return extension == null ? 0 : extension.events.length;
+    }
+
+    long getLastInputSequence(long version, EntityRecord head) {
+        long lowBits = entries[indexOf(version)] >> SEQUENCE_SHIFT;
+        return head.lastInputSequence - ((head.lastInputSequence - lowBits) & SEQUENCE_MASK);
+    }
+
+    /** Writes the events that {@code reader} may see, then the step or state. */
+    void writeVersion(ByteWriter writer, long version, Reader reader, boolean own) {
+        Extension extension = findExtension(version);
+        if (extension != null) {
+            writeEvents(writer, extension.events, version, reader, own);
+            writer.writeRaw(extension.state, 0, extension.state.length);
+        }
+        int step = (int) entries[indexOf(version)];
+        if (step != EntryEncoding.NO_STEP) {
+            EntryEncoding.writeStep(writer, step);
+        }
+    }
+
+    private static void writeEvents(ByteWriter writer, byte[] events, long version, Reader reader, boolean own) {
+        for (var input = new ByteReader(events); input.hasRemaining(); ) {
+            long audience = input.readSigned();
+            int length = input.readLength();
+            if (own || audience == EntityRecord.AUDIENCE_ALL || audience == reader.getGroupId()) {
+                writer.writeByte(ViewFormat.EVENT);
+                writer.writeRaw(events, input.position(), length);
+            }
+            if (own && audience == EntityRecord.AUDIENCE_OWN_CLIENT) {
+                reader.onOwnEvent(version, EntityEvent.CODEC.read(input));
+            } else {
+                input.skip(length);
+            }
+        }
+    }
+
+    private @Nullable Extension findExtension(long version) {
+        return extensions == null ? null : extensions[indexOf(version)];
+    }
+
+    private static int indexOf(long version) {
+        return (int) version & (CAPACITY - 1);
+    }
+}

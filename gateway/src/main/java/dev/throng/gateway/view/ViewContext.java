@@ -1,0 +1,22 @@
+package dev.throng.gateway.view;
+
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.NodeEnvironment;
+
+/**
+ * What all views of a gateway share.
+ *
+ * @param writer the frame under construction; views send one at a time
+ */
+record ViewContext(
+        NodeEnvironment environment,
+        Directory directory,
+        Mirror mirror,
+        EntityResolver resolver,
+        SpatialIndex index, NearestSelector selector,
+        SendScheduler scheduler,
+        AreaPlanner planner,
+        CrowdDensity crowd,
+        ViewCounters counters,
+        ByteWriter writer) {}
