@@ -172,6 +172,19 @@ public final class EntityRecord {
         events = (flags & HAS_EVENTS) != 0 ? reader.readBytes() : NO_BYTES;
     }
 
+    public boolean hasTeleport() {
+        if (events.length == 0) {
+            return false;
+        }
+        for (var reader = new ByteReader(events); reader.hasRemaining(); ) {
+            reader.readSigned();
+            if (EntityEvent.CODEC.decode(reader.readBytes()) instanceof EntityEvent.Teleported) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Takes the state of {@code source}, but neither its events nor its handoff. */
     public void copyStateFrom(EntityRecord source) {
         id = source.id;
@@ -186,7 +199,7 @@ public final class EntityRecord {
         groupId = source.groupId;
         itemId = source.itemId;
         performer = source.performer;
-        if (!source.omitsCustomState && customState != source.customState) {
+        if (!source.omitsCustomState) {
             customState = source.customState;
         }
     }

@@ -119,7 +119,7 @@ final class RegionStream implements RegionStreams.Stream {
                 new StreamReply.Update(
                         regionId,
                         subscriber.subscriptionId,
-                        subscriber.nextSequence++,
+                        subscriber.nextSequence++, subscriber.requestTimeMs,
                         TimeUnit.NANOSECONDS.toMillis(nowNs),
                         TimeUnit.NANOSECONDS.toMillis(nowNs - frameTimeNs),
                         tick,

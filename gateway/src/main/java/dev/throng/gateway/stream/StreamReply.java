@@ -12,6 +12,7 @@ public sealed interface StreamReply {
      * The next message of a subscription.
      *
      * @param sequence counts from 0 within the subscription, so that the gateway detects a loss
+     * @param requestTimeMs that of the latest request
      * @param sendTimeMs the publisher's clock
      * @param frameAgeMs how long ago the region's latest frame was published
      * @param tick whether this is a frame, rather than the answer to a request
@@ -21,8 +22,7 @@ public sealed interface StreamReply {
     record Update(
             int regionId,
             long subscriptionId,
-            long sequence,
-            long sendTimeMs,
+            long sequence, long requestTimeMs, long sendTimeMs,
             long frameAgeMs,
             boolean tick,
             List<Long> releasedIds,

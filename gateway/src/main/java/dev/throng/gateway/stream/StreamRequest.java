@@ -18,11 +18,12 @@ public sealed interface StreamRequest {
      * The answer is a {@link StreamReply.Update}. An entity joins a subscription when it is in {@code area} or named
      * in {@code trackedIds}, and stays until it departs or is named in {@code releasedIds}.
      *
+     * @param requestTimeMs the gateway's clock, which the answer echoes
      * @param trackedIds each gets a keyframe if the region owns it; otherwise its retained departure, if any, and its
      *     arrival if that comes within the lease
      */
     @Tag(1)
-    record Subscribe(int regionId, long subscriptionId, Rectangle area, List<Long> trackedIds, List<Long> releasedIds)
+    record Subscribe(int regionId, long subscriptionId, long requestTimeMs, Rectangle area, List<Long> trackedIds, List<Long> releasedIds)
             implements StreamRequest {}
 
     @Tag(2)

@@ -103,7 +103,8 @@ final class AreaPlanner {
         Set<Integer> crowdRegionIds = new LinkedHashSet<>();
         performers.clear();
         for (Advertisement.Shard shard : viewAreas.isEmpty() ? List.<Advertisement.Shard>of() : directory.getShards()) {
-            shard.performers().forEach(performer -> performers.add(new AdvertisedPerformer(shard.shardId(), performer)));
+            shard.performers()
+                    .forEach(performer -> performers.add(new AdvertisedPerformer(shard.shardId(), performer)));
             // A region's own leaves count too, since an arrival there precedes the coverage that shows it.
             for (Leaf leaf : shard.leaves()) {
                 if (leaf.regionId() == shard.shardId()) {
@@ -126,7 +127,7 @@ final class AreaPlanner {
         scheduler.forEachView(view -> {
             Rectangle area = view.findArea(nowMs);
             if (area != null) {
-                int tile = ((area.minY() + area.maxY()) / 2 / TILE_SIZE << 16)
+                int tile = (((area.minY() + area.maxY()) / 2 / TILE_SIZE) << 16)
                         + (area.minX() + area.maxX()) / 2 / TILE_SIZE;
                 Rectangle merged = areasByTile.get(tile);
                 areasByTile.put(tile, merged == null ? area : merged.union(area));

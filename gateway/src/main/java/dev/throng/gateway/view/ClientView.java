@@ -1,5 +1,6 @@
 package dev.throng.gateway.view;
 
+import dev.throng.gateway.stream.EntityRecord;
 import dev.throng.protocol.client.ViewCursor;
 import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.ByteWriter;
@@ -123,7 +124,15 @@ final class ClientView implements Views.View {
         return nowMs < areaStartMs ? null : new Rectangle(selectedX, selectedY, selectedX, selectedY).expand(radius);
     }
 
-    void onOwnVersion() {
+    /** Receives each record that becomes the own avatar's latest version. */
+    void onOwnRecord(EntityRecord record) {
+        reportOwnVersion();
+        if (!closed && record.version > attached.state().version() && record.hasTeleport()) {
+            owner.onTeleported();
+        }
+    }
+
+    private void reportOwnVersion() {
         if (!closed && hasCurrentOwnState() && !own.source.gone) {
             owner.onOwnVersion(own.head.lastInputSequence, own.shardId);
         }
@@ -150,7 +159,7 @@ final class ClientView implements Views.View {
         owner.sendFrame(writer.array(), 0, frameBytes);
         if (!wasStarted) {
             // The mirror may have had a later version than the attachment before this view was opened.
-            onOwnVersion();
+            reportOwnVersion();
         }
         if (!closed && !interests.getRoster().equals(previousRoster)) {
             owner.onRosterChange(interests.getRoster());
@@ -272,6 +281,7 @@ final class ClientView implements Views.View {
     }
 
     private boolean isLedLocally(int regionId) {
-        return context.directory().findLeaderNodeId(regionId) == context.environment().nodeId();
+        return context.directory().findLeaderNodeId(regionId)
+                == context.environment().nodeId();
     }
 }

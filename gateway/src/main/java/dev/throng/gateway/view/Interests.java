@@ -97,7 +97,8 @@ final class Interests implements VersionHistory.Reader {
         changed = false;
         var entityIds = new LinkedHashSet<>(List.of(avatarId));
         entityIds.addAll(roster.memberIds());
-        openTrades.forEach(trade -> entityIds.add(trade.offererId() == avatarId ? trade.receiverId() : trade.offererId()));
+        openTrades.forEach(
+                trade -> entityIds.add(trade.offererId() == avatarId ? trade.receiverId() : trade.offererId()));
         entityIds.addAll(pinnedIds);
         entityIds.addAll(performerIds);
         List<MirrorEntity> added = entityIds.stream()

@@ -196,7 +196,7 @@ final class Mirror {
         }
         List<ClientView> ownViews = entity.ownViews;
         for (int index = 0; index < ownViews.size(); index++) {
-            ownViews.get(index).onOwnVersion();
+            ownViews.get(index).onOwnRecord(record);
         }
         return true;
     }

@@ -75,7 +75,8 @@ final class NearestSelector {
         long enterAny = Math.max(keepFirst, enterSecond);
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             long key = keys[keyIndex];
-            long band = ENTER_FIRST + ((enterFirst - key) >>> 63) + ((keepFirst - key) >>> 63) + ((enterAny - key) >>> 63);
+            long band =
+                    ENTER_FIRST + ((enterFirst - key) >>> 63) + ((keepFirst - key) >>> 63) + ((enterAny - key) >>> 63);
             bandsBySlot[PointRows.getSlot(key)] = (byte) (band & ~((keepSecond - key) >> 63));
         }
         rankObjects(x, y, enterFirst, keepFirst);

@@ -66,8 +66,8 @@ final class PointRows {
             long endKey = createKey(row, x + halfChord + 1);
             for (; index < size && keys[index] < endKey; index++) {
                 long key = keys[index];
-                long dx = ((int) (key >> SLOT_BITS) & ((1 << X_BITS) - 1)) - x;
-                long dy = ys[index] - y;
+                long dx = (key >> SLOT_BITS & ((1 << X_BITS) - 1)) - x;
+                long dy = (long) ys[index] - y;
                 long squaredDistance = dx * dx + dy * dy;
                 distanceKeys[count] = squaredDistance << SLOT_BITS | getSlot(key);
                 count += (int) ((squaredDistance - squaredRadius - 1) >>> 63);

@@ -1,6 +1,5 @@
 package dev.throng.gateway.view;
 
-
 /**
  * How current the entities that share this object are. A subscription's source is active and advances with its frames.
  * An entity between subscriptions has an inactive one, which keeps the time at which it was last known to be current.

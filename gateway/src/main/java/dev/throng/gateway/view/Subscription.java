@@ -1,6 +1,6 @@
 package dev.throng.gateway.view;
 
-import dev.throng.protocol.client.SenderClock;
+import dev.throng.gateway.stream.StreamReply;
 import dev.throng.protocol.node.Rectangle;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +9,10 @@ import java.util.List;
 final class Subscription {
     static final Rectangle NO_AREA = new Rectangle(0, 0, 0, 0);
 
-    final int regionId;
+    /** Allows the two clocks to drift apart by 2%. */
+ private static final long DRIFT_PER_TICK_MS = 1;
+
+ final int regionId;
     final List<Long> trackedIds = new ArrayList<>();
     final List<Long> releasedIds = new ArrayList<>();
 
@@ -24,7 +27,8 @@ final class Subscription {
     int leaderNodeId;
     long nextSequence;
     Source source = new Source(0, Source.NEVER_MS, false);
-    SenderClock leaderClock = new SenderClock();
+    /** A lower bound of the gateway's clock minus the leader's. */
+ private long clockOffsetMs;
 
     Subscription(int regionId, long nowMs) {
         this.regionId = regionId;
@@ -38,6 +42,16 @@ final class Subscription {
         nextRequestMs = 0;
         source = new Source(regionBit, Source.NEVER_MS, false);
         source.active = true;
-        leaderClock = new SenderClock();
+        clockOffsetMs = Source.NEVER_MS;
+    }
+
+    /**
+     * Returns the earliest local time at which {@code update} can have been sent. It was sent after the request that it
+     * echoes, and the fastest request so far gives the tightest bound; so time in queues counts toward staleness.
+     */
+    long boundSendTimeMs(StreamReply.Update update, long nowMs) {
+        long loosenedMs = clockOffsetMs - (update.tick() ? DRIFT_PER_TICK_MS : 0);
+        clockOffsetMs = Math.min(nowMs - update.sendTimeMs(), Math.max(loosenedMs, update.requestTimeMs() - update.sendTimeMs()));
+        return update.sendTimeMs() + clockOffsetMs;
     }
 }

@@ -106,10 +106,8 @@ final class Subscriptions {
 
     private boolean applyUpdate(Subscription subscription, StreamReply.Update update, long nowMs) {
         Source source = subscription.source;
-        long sendTimeNs =
-                subscription.leaderClock.convertToLocalNs(update.sendTimeMs(), TimeUnit.MILLISECONDS.toNanos(nowMs));
-        source.freshMs = TimeUnit.NANOSECONDS.toMillis(sendTimeNs) - update.frameAgeMs();
-        
+        source.freshMs = subscription.boundSendTimeMs(update, nowMs) - update.frameAgeMs();
+
         Source releasedSource = source.createInactiveCopy();
         for (long entityId : update.releasedIds()) {
             MirrorEntity entity = mirror.findEntity(entityId);
@@ -153,8 +151,7 @@ final class Subscriptions {
     private void sendSubscribe(Subscription subscription, long nowMs) {
         sendRequest(new StreamRequest.Subscribe(
                 subscription.regionId,
-                subscription.subscriptionId,
-                subscription.area,
+                subscription.subscriptionId, nowMs, subscription.area,
                 subscription.trackedIds,
                 subscription.releasedIds));
         subscription.trackedIds.clear();

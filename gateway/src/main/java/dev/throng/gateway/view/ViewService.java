@@ -56,7 +56,8 @@ public final class ViewService implements Views {
             entries = ViewCursor.CODEC.decode(cursor).entries();
             if (entries.getFirst().entityId() != attached.state().avatarId()) {
                 throw new MalformedMessageException("cursor starts with entityId=%d, not with avatarId=%d"
-                        .formatted(entries.getFirst().entityId(), attached.state().avatarId()));
+                        .formatted(
+                                entries.getFirst().entityId(), attached.state().avatarId()));
             }
             context.counters().resumes++;
         }

@@ -105,11 +105,12 @@ public final class ViewDecoder {
         switch (command) {
             case ViewFormat.START -> decodeStart();
             case ViewFormat.ENTER -> decodeEnter(nowNs);
-            case ViewFormat.LEAVE -> dropEntity(removeEntry(readList()).getVisible());
+            case ViewFormat.LEAVE ->
+                dropEntity(removeEntry(lists.get(readListIndex())).getVisible());
             case ViewFormat.PROMOTE -> decodePromote();
             case ViewFormat.DEMOTE -> decodeDemote();
             case ViewFormat.MARK_STALE, ViewFormat.MARK_FRESH -> decodeMark(command == ViewFormat.MARK_STALE);
-            case ViewFormat.UPDATE -> decodeUpdate(readList());
+            case ViewFormat.UPDATE -> decodeUpdate(readListIndex());
             case ViewFormat.CROWD -> decodeCrowd();
             case ViewFormat.END_RESUME ->
                 entities.values().stream()
@@ -139,7 +140,7 @@ public final class ViewDecoder {
     }
 
     private void decodeEnter(long nowNs) {
-        int listIndex = reader.readBounded(ViewFormat.SECOND_TIER_LIST_COUNT);
+        int listIndex = readListIndex();
         boolean isFirstTier = listIndex == ViewFormat.FIRST_TIER_LIST;
         List<DecodedEntity> list = lists.get(listIndex);
         long entityId = reader.readVarint();
@@ -203,8 +204,9 @@ public final class ViewDecoder {
         updateStale(visible);
     }
 
-    private void decodeUpdate(List<DecodedEntity> list) {
-        boolean isFirstTier = list == firstTier;
+    private void decodeUpdate(int listIndex) {
+        List<DecodedEntity> list = lists.get(listIndex);
+        boolean isFirstTier = listIndex == ViewFormat.FIRST_TIER_LIST;
         for (int index = 0, size = list.size(); index < size; index++) {
             int header = reader.readUnsignedByte();
             if (header == ViewFormat.UNCHANGED) {
@@ -279,16 +281,16 @@ public final class ViewDecoder {
         listener.onCrowdSummary(new CrowdSummary(minX, minY, cellSize, columnCount, counts));
     }
 
-    private List<DecodedEntity> readList() {
-        return lists.get(reader.readBounded(ViewFormat.SECOND_TIER_LIST_COUNT));
+    private int readListIndex() {
+        return reader.readBounded(ViewFormat.SECOND_TIER_LIST_COUNT);
     }
 
     private List<DecodedEntity> readSecondTierList() {
-        List<DecodedEntity> list = readList();
-        if (list == firstTier || firstTier.isEmpty()) {
+        int listIndex = readListIndex();
+        if (listIndex == ViewFormat.FIRST_TIER_LIST || firstTier.isEmpty()) {
             throw new MalformedMessageException("a tier change needs the own avatar and a second-tier list");
         }
-        return list;
+        return lists.get(listIndex);
     }
 
     private int readIndex(List<DecodedEntity> list) {

@@ -1,0 +1,267 @@
+package dev.throng.gateway.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.throng.gateway.view.fixture.CheckedClient;
+import dev.throng.gateway.view.fixture.FakeEntity;
+import dev.throng.gateway.view.fixture.FakeRegion;
+import dev.throng.gateway.view.fixture.FakeWorld;
+import dev.throng.protocol.client.EntityView;
+import dev.throng.protocol.codec.MalformedMessageException;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.WorldNotice;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Views under faults. {@link CheckedClient} fails on any gap, repeat, wrong value or missing stale mark. */
+class ViewFaultsTest {
+    private static final int CENTRE = 100_000;
+    private static final int NODE_COUNT = 4;
+
+    private FakeWorld world;
+    private List<FakeEntity> crowd;
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("viewSeedCount", 12));
+    }
+
+    /** Creates four regions that meet in the middle of a crowd, whose members do everything that a version can carry. */
+    private void createWorld(long seed, int avatarCount) {
+        world = new FakeWorld(seed, NODE_COUNT);
+        world.addRegion(new Rectangle(0, 0, CENTRE, CENTRE), 1);
+        world.addRegion(new Rectangle(0, 0, CENTRE, Limits.WORLD_SIZE), 2);
+        world.addRegion(new Rectangle(0, 0, Limits.WORLD_SIZE, CENTRE), 3);
+        world.addRegion(Rectangle.WORLD, 4);
+        crowd = world.addCrowd(avatarCount, new Rectangle(CENTRE, CENTRE, CENTRE, CENTRE).expand(800));
+        var roster = new Roster(7, 1, List.of(1L, 2L, 3L, 4L));
+        crowd.subList(0, 4).forEach(member -> member.roster = roster);
+        world.behaviour = this::changeAtRandom;
+    }
+
+    private void changeAtRandom(FakeEntity entity) {
+        int choice = world.random.nextInt(200);
+        world.moveAtRandom(entity, choice < 2 ? 300 : choice < 10 ? 127 : 20);
+        switch (choice) {
+            case 20, 21 -> entity.z = world.random.nextInt(70);
+            case 22 -> entity.addEvent(new EntityEvent.Chatted(entity.version(), entity.groupId(), "é".repeat(128)));
+            case 23 -> entity.addEvent(new EntityEvent.ActionResult(entity.version(), ActionStatus.OK));
+            case 24 -> entity.addEvent(new EntityEvent.CustomStateChanged(new byte[] {(byte) entity.version()}));
+            case 25, 26 -> entity.forcedShardId = pickRegion().regionId;
+            default -> {}
+        }
+    }
+
+    private FakeRegion pickRegion() {
+        return world.regions.get(world.random.nextInt(world.regions.size()));
+    }
+
+    private int pickNodeId() {
+        return 1 + world.random.nextInt(NODE_COUNT);
+    }
+
+    private CheckedClient connectAndSettle(int nodeId) {
+        CheckedClient client = world.connectClient(crowd.getFirst(), nodeId);
+        world.runFor(1_000);
+        return client;
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsEveryVersionThroughLossReorderingLeaderChangesAndResumes(long seed) {
+        createWorld(seed, 220);
+        world.regions.forEach(region -> region.phaseMs = world.random.nextInt(seed % 2 == 0 ? 5 : 50));
+        List<CheckedClient> clients = crowd.subList(0, 6).stream()
+                .map(avatar -> world.connectClient(avatar, pickNodeId()))
+                .toList();
+        world.runFor(1_000);
+        world.network.lossProbability = 0.03;
+        world.network.maxDelayMs = seed % 3 == 0 ? 90 : 5;
+        for (int step = 0; step < 40; step++) {
+            injectFault(clients.get(world.random.nextInt(clients.size())));
+            world.runFor(world.random.nextInt(300));
+        }
+        world.network.lossProbability = 0;
+        world.network.maxDelayMs = 2;
+        world.runFor(1_000);
+        for (CheckedClient client : clients) {
+            assertThat(client.resetCount).isZero();
+            client.assertNearestVisible();
+        }
+        for (CheckedClient member : clients.subList(0, 4)) {
+            assertThat(member.leftIds).doesNotContain(1L, 2L, 3L, 4L);
+        }
+        assertThat(IntStream.rangeClosed(1, NODE_COUNT)
+                        .mapToLong(nodeId -> world.getNode(nodeId).getCounter("streamReplayedRanges"))
+                        .sum())
+                .isPositive();
+    }
+
+    private void injectFault(CheckedClient client) {
+        FakeRegion region = pickRegion();
+        switch (world.random.nextInt(7)) {
+            case 0 -> region.changeLeader(pickNodeId());
+            case 1 -> client.connect(pickNodeId());
+            case 2 -> {
+                client.disconnect();
+                world.runFor(world.random.nextInt(1_000));
+                client.connect(pickNodeId());
+            }
+            case 3 -> {
+                client.writable = false;
+                world.runFor(world.random.nextInt(1_000));
+                client.writable = true;
+            }
+            case 4 -> {
+                region.stalled = true;
+                world.runFor(world.random.nextInt(400));
+                region.stalled = false;
+            }
+            case 5 -> {
+                int nodeId = pickNodeId();
+                region.installSnapshot(nodeId);
+                region.changeLeader(nodeId);
+            }
+            default -> {
+                int nodeId = pickNodeId();
+                world.network.blocked = (_, receiverId) -> receiverId == nodeId;
+                world.runFor(world.random.nextInt(400));
+                world.network.blocked = (_, _) -> false;
+            }
+        }
+    }
+
+    @Test
+    void resumesAfterFiveSecondsOnGatewayWithoutSubscriptions() {
+        createWorld(1, 300);
+        CheckedClient client = connectAndSettle(1);
+        client.disconnect();
+        world.runFor(5_000);
+        client.connect(2);
+        world.runFor(500);
+        assertThat(client.getLag(client.avatar)).isLessThanOrEqualTo(2);
+        client.assertNearestVisible();
+        assertThat(client.resetCount).isZero();
+        assertThat(client.leftIds).isEmpty();
+    }
+
+    @Test
+    void migratesWithoutStaleMarkOrLeave() {
+        createWorld(1, 300);
+        CheckedClient client = connectAndSettle(1);
+        client.connect(2);
+        client.assertNearestVisible();
+        assertThat(client.staleMarkCount).isZero();
+        assertThat(client.leftIds).isEmpty();
+    }
+
+    @Test
+    void dropsEntitiesThatLeftTheWorldWhileClientWasAway() {
+        createWorld(1, 300);
+        world.behaviour = entity -> world.moveAtRandom(entity, 2);
+        CheckedClient client = connectAndSettle(1);
+        List<FakeEntity> nearest = client.listNearestAvatars(299);
+        FakeEntity returning = nearest.get(1);
+        client.disconnect();
+        List.of(nearest.getFirst(), returning, nearest.getLast())
+                .forEach(entity -> entity.forcedShardId = world.getHomeId());
+        world.runFor(500);
+        world.logIn(returning);
+        world.runFor(500);
+        client.connect(2);
+        world.runFor(1_500);
+        assertThat(client.leftIds)
+                .contains(nearest.getFirst().id(), nearest.getLast().id());
+        assertThat(client.getLag(returning)).isLessThanOrEqualTo(1);
+        assertThat(client.resetCount).isZero();
+    }
+
+    @Test
+    void requiresResetAfterRetentionTime() {
+        createWorld(1, 20);
+        CheckedClient client = connectAndSettle(1);
+        client.disconnect();
+        world.runFor(11_000);
+        client.connect(2);
+        world.runFor(200);
+        assertThat(client.resetCount).isEqualTo(1);
+        client.connect(2);
+        client.assertNearestVisible();
+    }
+
+    @Test
+    void resetsReaderThatIsTooSlowWithoutDelayingOthers() {
+        createWorld(1, 50);
+        CheckedClient slow = connectAndSettle(1);
+        CheckedClient other = world.connectClient(crowd.getLast(), 1);
+        slow.writable = false;
+        world.runFor(8_000);
+        slow.writable = true;
+        slow.assertNearestVisible();
+        assertThat(slow.resetCount).isZero();
+        slow.writable = false;
+        world.runFor(14_000);
+        slow.writable = true;
+        world.runFor(100);
+        assertThat(slow.resetCount).isEqualTo(1);
+        assertThat(other.staleMarkCount).isZero();
+        assertThat(other.maxFrameGapMs).isLessThan(100);
+    }
+
+    @Test
+    void marksOnlyEntitiesOfStalledRegionAndDoesNotWaitForIt() {
+        createWorld(1, 60);
+        world.behaviour = _ -> {};
+        CheckedClient client = connectAndSettle(1);
+        FakeRegion stalled = world.regions.stream()
+                .filter(region -> region.regionId != client.avatar.getRegionId())
+                .findFirst()
+                .orElseThrow();
+        world.runFor(50 - world.network.getNowMs() % 50 + 5);
+        stalled.stalled = true;
+        world.runFor(200);
+        assertThat(client.getLag(client.avatar)).as("lag 5 ms after a tick").isZero();
+        assertThat(client.decoder.getEntities())
+                .anyMatch(EntityView::stale)
+                .allMatch(entity -> entity.stale() == (entity.regionId() == stalled.regionId));
+        stalled.stalled = false;
+        world.runFor(50);
+        assertThat(client.decoder.getEntities()).noneMatch(EntityView::stale);
+    }
+
+    @Test
+    void sendsHeartbeatsWhileEveryRegionIsStalled() {
+        createWorld(1, 10);
+        CheckedClient client = connectAndSettle(1);
+        world.regions.forEach(region -> region.stalled = true);
+        int frameCount = client.frameCount;
+        world.runFor(2_000);
+        assertThat(client.frameCount - frameCount).isGreaterThanOrEqualTo(20);
+        assertThat(client.maxFrameGapMs).isLessThan(100);
+        assertThat(client.decoder.getEntities()).allMatch(EntityView::stale);
+    }
+
+    @Test
+    void refusesCursorOfAnotherAvatarAndTruncatedCursor() {
+        createWorld(1, 10);
+        byte[] cursor = connectAndSettle(1).decoder.exportCursor();
+        CheckedClient other = world.connectClient(crowd.getLast(), 1);
+        ViewService views = world.getNode(2).views;
+        WorldNotice.Attached attached = world.attachAvatar(other.avatar);
+        assertThatThrownBy(() -> views.openView(attached, cursor, other))
+                .isInstanceOf(MalformedMessageException.class)
+                .hasMessageContaining("avatarId=10");
+        assertThatThrownBy(() -> views.openView(attached, Arrays.copyOf(cursor, cursor.length - 1), other))
+                .isInstanceOf(MalformedMessageException.class);
+        assertThat(views.getCounters()).containsEntry("views", 0L).containsEntry("mirrorEntities", 0L);
+    }
+}

@@ -1,0 +1,243 @@
+package dev.throng.gateway.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.gateway.view.fixture.CheckedClient;
+import dev.throng.gateway.view.fixture.FakeEntity;
+import dev.throng.gateway.view.fixture.FakeRegion;
+import dev.throng.gateway.view.fixture.FakeWorld;
+import dev.throng.protocol.client.CrowdSummary;
+import dev.throng.protocol.client.EntityView;
+import dev.throng.protocol.client.Tier;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.game.Trade;
+import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.protocol.node.Rectangle;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a view contains without faults. {@link CheckedClient} also checks the order and value of every version. */
+class ViewTiersTest {
+    private static final int BORDER_X = 100_000;
+    private static final int FAR_X = 3_000_000;
+    private static final int Y = 100_000;
+
+    private final FakeWorld world = new FakeWorld(1, 3);
+    private final FakeRegion west = world.addRegion(new Rectangle(0, 0, BORDER_X, Limits.WORLD_SIZE), 1);
+    private final FakeRegion east = world.addRegion(new Rectangle(BORDER_X, 0, 150_000, Limits.WORLD_SIZE), 2);
+    private final FakeRegion far = world.addRegion(Rectangle.WORLD, 3);
+
+    private List<FakeEntity> addDenseField(int centreX) {
+        return world.addCrowd(2_400, new Rectangle(centreX - 3_000, Y - 3_000, centreX + 3_000, Y + 3_000));
+    }
+
+    private static Roster formGroup(long groupId, FakeEntity... members) {
+        var roster = new Roster(
+                groupId, 1, Arrays.stream(members).map(FakeEntity::id).toList());
+        Arrays.stream(members).forEach(member -> member.addEvent(new EntityEvent.GroupChanged(roster)));
+        return roster;
+    }
+
+    @Test
+    void sendsAllTiersOfDenseFieldAcrossBorderWithinBudget() {
+        addDenseField(BORDER_X);
+        CheckedClient client = world.connectClient(world.addEntity(9_000, BORDER_X - 100, Y), 1);
+        client.assertNearestVisible();
+        client.byteCount = 0;
+        client.frameCount = 0;
+        client.maxSecondTierGapMs = 0;
+        for (int second = 0; second < 3; second++) {
+            client.assertNearestVisible();
+        }
+        assertThat(client.countEntities(Tier.FIRST)).isBetween(101L, 135L);
+        assertThat(client.byteCount * 8 / 3).as("bits per second").isLessThan(200_000);
+        assertThat(client.frameCount).as("frames in 60 ticks").isBetween(59, 62);
+        assertThat(client.maxSecondTierGapMs).isBetween(400L, 500L);
+        assertThat(client.staleMarkCount).isZero();
+        assertThat(Arrays.stream(client.summary.counts()).sum()).isBetween(2_350, 2_401);
+    }
+
+    @Test
+    void followsCrowdWhileRunningThroughIt() {
+        world.addCrowd(3_000, new Rectangle(BORDER_X - 10_000, Y - 2_000, BORDER_X + 10_000, Y + 2_000));
+        FakeEntity runner = world.addEntity(9_000, BORDER_X - 4_000, Y);
+        world.behaviour = entity -> entity.x += entity.id() == runner.id() ? 25 : 0;
+        CheckedClient client = world.connectClient(runner, 1);
+        for (int second = 0; second < 12; second++) {
+            client.assertNearestVisible();
+        }
+        assertThat(client.reportedRegionIds).containsExactly(west.regionId, east.regionId);
+    }
+
+    @Test
+    void boundsTiersWhenEveryoneStandsOnOnePoint() {
+        world.behaviour = _ -> {};
+        CheckedClient client = world.connectClient(
+                world.addCrowd(2_000, new Rectangle(0, 0, 1, 1)).getLast(), 1);
+        world.runFor(1_500);
+        assertThat(client.countEntities(Tier.FIRST)).isBetween(101L, 135L);
+        assertThat(client.decoder.getEntities().size()).isBetween(1_001, 1_110);
+    }
+
+    @Test
+    void showsNobodyBeyondRangeButCountsThemInSummary() {
+        FakeEntity near = world.addEntity(2, BORDER_X + 4_900, Y);
+        FakeEntity beyond = world.addEntity(3, BORDER_X + 40_000, Y);
+        world.behaviour = _ -> {};
+        CheckedClient client = world.connectClient(world.addEntity(1, BORDER_X - 5_000, Y), 1);
+        world.runFor(1_500);
+        assertThat(client.findTier(near)).isEqualTo(Tier.FIRST);
+        assertThat(client.findTier(beyond)).isNull();
+        CrowdSummary summary = client.summary;
+        int column = (beyond.x - summary.minX()) / summary.cellSize();
+        int row = (beyond.y - summary.minY()) / summary.cellSize();
+        assertThat(summary.counts()[row * summary.columnCount() + column]).isEqualTo(1);
+    }
+
+    @Test
+    void followsDistantFriendWithoutMirroringItsCrowd() {
+        FakeEntity friend = addDenseField(FAR_X).getFirst();
+        FakeEntity stranger = world.addEntity(9_001, 1_100, Y);
+        FakeEntity own = world.addEntity(9_000, 1_000, Y);
+        CheckedClient client = world.connectClient(own, 1);
+        CheckedClient strangerClient = world.connectClient(stranger, 1);
+        Roster roster = formGroup(7, own, friend);
+        world.runFor(500);
+        var friendChat = new EntityEvent.Chatted(1, 7, "from afar");
+        var nearbyChat = new EntityEvent.Chatted(2, 0, "to all");
+        friend.addEvent(friendChat);
+        own.addEvent(new EntityEvent.Chatted(1, 7, "to the group"));
+        own.addEvent(nearbyChat);
+        world.runFor(200);
+        assertThat(client.reportedRoster).isEqualTo(roster);
+        assertThat(client.events).contains(friendChat);
+        assertThat(strangerClient.events).containsExactly(nearbyChat);
+        assertThat(client.view.isNearGroupMember(friend.x, friend.y, 500)).isTrue();
+        assertThat(client.view.isNearGroupMember(own.x, own.y, 500)).isFalse();
+        assertThat(world.getNode(1).getCounter("mirrorEntities")).isEqualTo(3);
+        assertThat(world.getNode(1).views.findRegionId(friend.id())).isEqualTo(far.regionId);
+    }
+
+    @Test
+    void showsFriendAgainAfterLogoutAndLoginElsewhere() {
+        FakeEntity own = world.addEntity(1, 1_000, Y);
+        FakeEntity friend = world.addEntity(2, 1_200, Y);
+        formGroup(7, own, friend);
+        CheckedClient client = world.connectClient(own, 1);
+        world.runFor(500);
+        var lastWords = new EntityEvent.Chatted(1, 0, "bye");
+        friend.addEvent(lastWords);
+        friend.forcedShardId = world.getHomeId();
+        world.runFor(100);
+        assertThat(client.events).contains(lastWords);
+        assertThat(client.leftIds).containsExactly(friend.id());
+        world.runFor(3_000);
+        friend.x = FAR_X;
+        world.logIn(friend);
+        world.runFor(1_000);
+        assertThat(client.getLag(friend)).isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void reportsLogoutAfterLastVersionIsSent() {
+        FakeEntity own = world.addEntity(1, 1_000, Y);
+        CheckedClient client = world.connectClient(own, 1);
+        world.runFor(200);
+        client.writable = false;
+        own.forcedShardId = world.getHomeId();
+        world.runFor(200);
+        assertThat(client.reportedRegionIds).containsExactly(west.regionId);
+        client.writable = true;
+        world.runFor(100);
+        assertThat(client.getLag(own)).isZero();
+        assertThat(client.reportedRegionIds).containsExactly(west.regionId, world.getHomeId());
+    }
+
+    @Test
+    void keepsPinsTradePartnersAndPerformersInFirstTierWhileRequired() {
+        FakeEntity own = world.addEntity(1, 50_000, Y);
+        FakeEntity pinned = world.addEntity(2, FAR_X, Y);
+        FakeEntity partner = world.addEntity(3, 70_000, Y);
+        FakeEntity performer = world.addEntity(4, 149_000, Y);
+        FakeEntity distantPerformer = world.addEntity(5, 170_000, Y);
+        performer.performer = true;
+        distantPerformer.performer = true;
+        CheckedClient client = world.connectClient(own, 1);
+        client.view.setPinned(pinned.id(), true);
+        own.addEvent(new EntityEvent.TradeOpened(new Trade(own.id(), 5, partner.id(), 16, 0)));
+        world.runFor(1_000);
+        assertThat(client.decoder.getEntities().stream().map(EntityView::id)).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
+        assertThat(client.countEntities(Tier.FIRST)).isEqualTo(4);
+
+        client.view.setPinned(pinned.id(), false);
+        own.addEvent(new EntityEvent.TradeClosed(own.id(), 5, ActionStatus.OK));
+        world.runFor(1_000);
+        assertThat(client.leftIds).containsExactlyInAnyOrder(pinned.id(), partner.id());
+    }
+
+    @Test
+    void showsUnchangedObjectWithItsOriginalOwnerUntilPickup() {
+        FakeEntity object = world.addEntity(Ids.MIN_ALLOCATED_ID, 1_200, Y);
+        object.itemId = 99;
+        object.idle = true;
+        world.runFor(12_000);
+        west.changeLeader(2);
+        CheckedClient client = world.connectClient(world.addEntity(1, 1_000, Y), 2);
+        world.runFor(2_000);
+        assertThat(client.decoder.findEntity(object.id()).ownerNodeId()).isEqualTo(1);
+        assertThat(client.staleMarkCount).isZero();
+        object.forcedShardId = 0;
+        world.runFor(100);
+        assertThat(client.leftIds).containsExactly(object.id());
+    }
+
+    @Test
+    void asksToGatherAtRegionOfLowestMember() {
+        FakeEntity anchor = world.addEntity(1, BORDER_X - 500, Y);
+        FakeEntity member = world.addEntity(2, BORDER_X + 500, Y);
+        formGroup(7, member, anchor);
+        world.connectClient(anchor, 1);
+        world.connectClient(member, 2);
+        world.runFor(1_000);
+        assertThat(world.getNode(1).gathers).isEmpty();
+        assertThat(world.getNode(2).gathers)
+                .hasSizeBetween(4, 6)
+                .containsOnly(new GatewayRequest.Gather(east.regionId, member.id(), west.regionId));
+    }
+
+    @Test
+    void subscribesToDistantCrowdOnlyIfSessionStaysAfterTeleport() {
+        addDenseField(FAR_X);
+        FakeEntity own = world.addEntity(9_000, 1_000, Y);
+        CheckedClient client = world.connectClient(own, 1);
+        world.runFor(1_000);
+        own.addEvent(new EntityEvent.Teleported(own.id(), 1, FAR_X - own.x, 0, 0));
+        world.runFor(250);
+        assertThat(client.teleportCount).isEqualTo(1);
+        assertThat(client.reportedRegionIds).containsExactly(west.regionId, far.regionId);
+        assertThat(client.getLag(own)).isLessThanOrEqualTo(1);
+        assertThat(world.getNode(1).getCounter("mirrorEntities")).isEqualTo(1);
+        world.runFor(700);
+        assertThat(client.countEntities(Tier.FIRST)).isGreaterThan(100);
+        assertThat(client.decoder.getEntities().size()).isGreaterThan(1_000);
+        client.assertNearestVisible();
+    }
+
+    @Test
+    void releasesEverythingAfterLastViewCloses() {
+        CheckedClient client = world.connectClient(addDenseField(BORDER_X).getFirst(), 1);
+        client.view.setPinned(123_456, true);
+        world.runFor(1_000);
+        client.disconnect();
+        world.runFor(5_000);
+        assertThat(world.getNode(1).views.getCounters())
+                .containsEntry("views", 0L)
+                .containsEntry("mirrorEntities", 0L)
+                .containsEntry("streamSubscriptions", 0L);
+    }
+}
