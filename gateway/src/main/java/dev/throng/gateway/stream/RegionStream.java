@@ -119,7 +119,8 @@ final class RegionStream implements RegionStreams.Stream {
                 new StreamReply.Update(
                         regionId,
                         subscriber.subscriptionId,
-                        subscriber.nextSequence++, subscriber.requestTimeMs,
+                        subscriber.nextSequence++,
+                        subscriber.requestTimeMs,
                         TimeUnit.NANOSECONDS.toMillis(nowNs),
                         TimeUnit.NANOSECONDS.toMillis(nowNs - frameTimeNs),
                         tick,

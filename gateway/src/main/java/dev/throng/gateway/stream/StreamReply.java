@@ -22,7 +22,9 @@ public sealed interface StreamReply {
     record Update(
             int regionId,
             long subscriptionId,
-            long sequence, long requestTimeMs, long sendTimeMs,
+            long sequence,
+            long requestTimeMs,
+            long sendTimeMs,
             long frameAgeMs,
             boolean tick,
             List<Long> releasedIds,

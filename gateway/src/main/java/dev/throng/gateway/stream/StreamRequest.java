@@ -23,7 +23,13 @@ public sealed interface StreamRequest {
      *     arrival if that comes within the lease
      */
     @Tag(1)
-    record Subscribe(int regionId, long subscriptionId, long requestTimeMs, Rectangle area, List<Long> trackedIds, List<Long> releasedIds)
+    record Subscribe(
+            int regionId,
+            long subscriptionId,
+            long requestTimeMs,
+            Rectangle area,
+            List<Long> trackedIds,
+            List<Long> releasedIds)
             implements StreamRequest {}
 
     @Tag(2)

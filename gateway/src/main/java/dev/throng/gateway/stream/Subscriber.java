@@ -16,7 +16,7 @@ final class Subscriber {
     final int nodeId;
     final long subscriptionId;
     long nextSequence;
- long requestTimeMs;
+    long requestTimeMs;
 
     /** The entities whose current state the gateway has been sent, and whose every version it will be sent. */
     private final LongHashSet memberIds = new LongHashSet();
@@ -43,7 +43,7 @@ final class Subscriber {
             long nowNs,
             ByteWriter writer) {
         renewedNs = nowNs;
- requestTimeMs = request.requestTimeMs();
+        requestTimeMs = request.requestTimeMs();
         expectedSinceNs.entrySet().removeIf(expected -> nowNs - expected.getValue() > LEASE_NS);
         if (area.equals(request.area())
                 && request.trackedIds().isEmpty()

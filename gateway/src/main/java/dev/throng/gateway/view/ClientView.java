@@ -194,7 +194,8 @@ final class ClientView implements Views.View {
                 radius = INITIAL_RADIUS;
                 startArea(isLedLocally(own.shardId), nowMs);
             }
-            if (nowMs + HALF_TICK_MS >= nextSelectionMs || interests.isChanged()) {
+            if ((nowMs + HALF_TICK_MS >= nextSelectionMs || interests.isChanged())
+                    && !firstTier.isInResumeGrace(nowMs)) {
                 selectEntities(nowMs);
             }
             if (nowMs + HALF_TICK_MS >= nextSummaryMs) {

@@ -168,14 +168,37 @@ final class FirstTierSender {
         return resolver.requestVersions(entity, version, nowMs);
     }
 
+    /**
+     * Returns whether the age of an unmarked entry is still unknown after a resume. The client then times the first
+     * tier from its previous gateway's last frame, so no entity may enter it or lose its mark.
+     */
+    boolean isInResumeGrace(long nowMs) {
+        if (nowMs - openedMs >= RESUME_GRACE_MS) {
+            return false;
+        }
+        for (int index = 0; index < list.size; index++) {
+            int slot = list.slots[index];
+            boolean known = isCurrent(index) && mirror.getSource(slot).freshMs != Source.NEVER_MS;
+            if (!known && !list.marks[index] && list.freshTimesMs[index] == Source.NEVER_MS) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isCurrent(int index) {
+        return mirror.getVersionBits(list.slots[index]) - list.sentVersions[index] <= 0;
+    }
+
     /** Removes the entities that have left the world, updates the stale marks, and returns the frame's age. */
     int writeMarks(long nowMs) {
+        boolean resumeGrace = isInResumeGrace(nowMs);
         long mask = 0;
         long oldestFreshMs = nowMs;
         for (int index = list.size - 1; index >= 0; index--) {
             int slot = list.slots[index];
             Source source = mirror.getSource(slot);
-            boolean current = mirror.getVersionBits(slot) - list.sentVersions[index] <= 0;
+            boolean current = isCurrent(index);
             if (source.gone && current && index != 0) {
                 lists.leaveList(ViewFormat.FIRST_TIER_LIST, index);
                 continue;
@@ -184,8 +207,8 @@ final class FirstTierSender {
             list.freshTimesMs[index] = freshMs;
             mask |= source.regionBit | (current && source.regionBit != 0 ? 0 : SendScheduler.REPAIR_BIT);
             boolean stale = nowMs - freshMs >= STALENESS_TIMEOUT_MS;
-            if (stale && freshMs == Source.NEVER_MS && nowMs - openedMs < RESUME_GRACE_MS) {
-                stale = list.marks[index];
+            if (resumeGrace) {
+                stale = list.marks[index] || (stale && freshMs != Source.NEVER_MS);
             }
             if (stale != list.marks[index]) {
                 list.marks[index] = stale;

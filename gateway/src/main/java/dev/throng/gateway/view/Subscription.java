@@ -10,9 +10,9 @@ final class Subscription {
     static final Rectangle NO_AREA = new Rectangle(0, 0, 0, 0);
 
     /** Allows the two clocks to drift apart by 2%. */
- private static final long DRIFT_PER_TICK_MS = 1;
+    private static final long DRIFT_PER_TICK_MS = 1;
 
- final int regionId;
+    final int regionId;
     final List<Long> trackedIds = new ArrayList<>();
     final List<Long> releasedIds = new ArrayList<>();
 
@@ -28,7 +28,7 @@ final class Subscription {
     long nextSequence;
     Source source = new Source(0, Source.NEVER_MS, false);
     /** A lower bound of the gateway's clock minus the leader's. */
- private long clockOffsetMs;
+    private long clockOffsetMs;
 
     Subscription(int regionId, long nowMs) {
         this.regionId = regionId;
@@ -51,7 +51,8 @@ final class Subscription {
      */
     long boundSendTimeMs(StreamReply.Update update, long nowMs) {
         long loosenedMs = clockOffsetMs - (update.tick() ? DRIFT_PER_TICK_MS : 0);
-        clockOffsetMs = Math.min(nowMs - update.sendTimeMs(), Math.max(loosenedMs, update.requestTimeMs() - update.sendTimeMs()));
+        clockOffsetMs = Math.min(
+                nowMs - update.sendTimeMs(), Math.max(loosenedMs, update.requestTimeMs() - update.sendTimeMs()));
         return update.sendTimeMs() + clockOffsetMs;
     }
 }

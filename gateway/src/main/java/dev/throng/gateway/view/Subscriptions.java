@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Feeds the {@link Mirror} from regions. After a lost message or a leader change a subscription starts again under a
@@ -151,7 +150,9 @@ final class Subscriptions {
     private void sendSubscribe(Subscription subscription, long nowMs) {
         sendRequest(new StreamRequest.Subscribe(
                 subscription.regionId,
-                subscription.subscriptionId, nowMs, subscription.area,
+                subscription.subscriptionId,
+                nowMs,
+                subscription.area,
                 subscription.trackedIds,
                 subscription.releasedIds));
         subscription.trackedIds.clear();
