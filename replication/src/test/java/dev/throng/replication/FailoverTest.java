@@ -34,6 +34,29 @@ class FailoverTest {
     }
 
     @Test
+    void replacesLeaderWhenOneFollowerLacksLastEntry() {
+        long maxMs = measureFailover("lagging follower", true, (cluster, leader) -> {
+            cluster.setLinkBlocked(leader.nodeId, cluster.random.nextInt(2, 6), true);
+            leader.machines.values().forEach(machine -> machine.proposeEntry(0, 2));
+            leader.pollHost();
+            leader.killProcess();
+        });
+        assertThat(maxMs).isLessThanOrEqualTo(200);
+    }
+
+    @Test
+    void replacesTwoDeadNodesUnderJitter() {
+        long maxMs = measureFailover("two dead, jitter", true, (cluster, leader) -> {
+            cluster.maxDelayNs = 15 * MS;
+            cluster.nodes.forEach(node -> node.disk.setLatency(MS, 15 * MS));
+            cluster.runFor(200);
+            leader.killProcess();
+            cluster.getNode(cluster.random.nextInt(2, 6)).killProcess();
+        });
+        assertThat(maxMs).isLessThanOrEqualTo(500);
+    }
+
+    @Test
     void replacesDeafLeader() {
         long maxMs = measureFailover(
                 "deaf",

@@ -24,6 +24,14 @@ class MembershipTest {
     }
 
     @Test
+    void replacesResponsiveVoterWhoseDiskHangs() {
+        long hangNs = 3_600_000 * SimulatedCluster.MS;
+        cluster.getNode(3).disk.setLatency(hangNs, hangNs);
+        cluster.runFor(22_000);
+        assertThat(listVoterIds()).containsExactlyInAnyOrder(1, 2, 8, 4, 5);
+    }
+
+    @Test
     void deletesReplicaThatMissedItsRemoval() {
         SimulatedNode node = cluster.getNode(3);
         node.killProcess();

@@ -131,6 +131,10 @@ final class Election {
                     senderNodeId, createResponse(request.round(), decidePreVote(senderNodeId, upToDate)));
         } else if (request.term() > store.getTerm()) {
             replica.raiseTerm(request.term());
+            if (upToDate) {
+                // Protects the candidate from the leader that it deposes, which campaigns at once.
+                leaderContactExpiryNs = context.getNowNs() + Timing.LEADER_CONTACT_TIMEOUT_NS;
+            }
             replica.runWhenDurable(
                     () -> context.outbox.sendMessage(senderNodeId, createResponse(request.round(), upToDate)));
         } else {
@@ -158,15 +162,17 @@ final class Election {
             scheduleCampaign(Timing.RANK_DELAY_NS);
             rankDelayPending = true;
         }
-        if (replica.isLeader() || context.getNowNs() < leaderContactExpiryNs) {
+        if (!upToDate || replica.isLeader() || phase == Phase.VOTE || context.getNowNs() < leaderContactExpiryNs) {
             return false;
         }
-        if (!yielded) {
+        // Of two replicas in PRE_VOTE, the one with the lower node identifier continues.
+        if (!yielded && (phase == Phase.WAITING || senderNodeId < context.nodeId)) {
             // Once per failover, so that a candidate that hears no responses cannot postpone the others for ever.
             yielded = true;
-            scheduleCampaign(upToDate ? Math.max(deadlineNs - context.getNowNs(), 0) + drawRetryDelay() / 2 : 0);
+            phase = Phase.WAITING;
+            deadlineNs = Math.max(deadlineNs, context.getNowNs()) + Timing.HEARTBEAT_INTERVAL_NS;
         }
-        return upToDate;
+        return true;
     }
 
     private Ballot recordRecentResponse(int senderNodeId, Message.VoteResponse response) {

@@ -27,6 +27,7 @@ final class FollowerStream {
     private int stream;
     private boolean responded;
     private long lastResponseNs;
+    private long lastProgressNs;
     private boolean snapshotNeeded;
     private @Nullable SnapshotSender snapshotSender;
 
@@ -38,6 +39,7 @@ final class FollowerStream {
         this.sentIndex = store.getLog().getLastIndex();
         this.rewindIndex = sentIndex;
         this.lastResponseNs = context.getNowNs();
+        this.lastProgressNs = lastResponseNs;
     }
 
     long getNonce() {
@@ -52,7 +54,12 @@ final class FollowerStream {
         return counted ? durableIndex : 0;
     }
 
-    long getSilenceNs() {
+    /** Returns the time since the follower last stored something or reported a complete log. */
+    long getStallNs() {
+        return context.getNowNs() - lastProgressNs;
+    }
+
+    private long getSilenceNs() {
         return context.getNowNs() - lastResponseNs;
     }
 
@@ -83,6 +90,10 @@ final class FollowerStream {
     void onAccepted(Message.Accepted accepted) {
         recordResponse(accepted.nonce());
         counted = accepted.counted();
+        if (accepted.durableIndex() > durableIndex
+                || accepted.durableIndex() == store.getLog().getLastIndex()) {
+            lastProgressNs = lastResponseNs;
+        }
         durableIndex = Math.max(durableIndex, accepted.durableIndex());
         sentIndex = Math.max(sentIndex, durableIndex);
         if (snapshotSender != null && durableIndex >= Math.max(1, snapshotSender.getSnapshotIndex())) {
@@ -104,6 +115,7 @@ final class FollowerStream {
     void onSnapshotProgress(Message.SnapshotProgress progress) {
         if (snapshotSender != null && snapshotSender.recordProgress(progress)) {
             lastResponseNs = context.getNowNs();
+            lastProgressNs = lastResponseNs;
         }
     }
 

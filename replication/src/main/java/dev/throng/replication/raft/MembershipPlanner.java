@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Rejoin: name the current incarnation of each restarted or new replica.
  *   <li>With six voters, remove the replaced one.
- *   <li>Promote a healthy learner, or remove a silent one.
- *   <li>Add a learner in place of a silent voter, or for the preferred leader.
+ *   <li>Promote a healthy learner, or remove a stalled one.
+ *   <li>Add a learner in place of a stalled voter, or for the preferred leader.
  * </ol>
  */
 final class MembershipPlanner {
@@ -51,7 +51,7 @@ final class MembershipPlanner {
             }
         } else if (membership.members().size() > Membership.VOTER_COUNT) {
             advanceLearner(membership);
-        } else if (!replaceSilentVoter(membership)) {
+        } else if (!replaceStalledVoter(membership)) {
             addPreferredLeader(membership);
         }
     }
@@ -71,15 +71,15 @@ final class MembershipPlanner {
             List<Member> members = new ArrayList<>(membership.members());
             members.set(members.size() - 1, new Member(learner.nodeId(), learner.nonce(), true));
             appendChange(Counter.LEARNERS_PROMOTED, members, membership.replacedNodeId());
-        } else if (getSilenceNs(learner.nodeId()) >= Timing.LEARNER_TIMEOUT_NS) {
+        } else if (getStallNs(learner.nodeId()) >= Timing.LEARNER_TIMEOUT_NS) {
             failedLearnerId = learner.nodeId();
             removeMember(membership, learner.nodeId());
         }
     }
 
-    private boolean replaceSilentVoter(Membership membership) {
+    private boolean replaceStalledVoter(Membership membership) {
         for (Member member : membership.members()) {
-            if (getSilenceNs(member.nodeId()) >= Timing.REPLACEMENT_TIMEOUT_NS) {
+            if (getStallNs(member.nodeId()) >= Timing.REPLACEMENT_TIMEOUT_NS) {
                 int nodeId = chooseReplacement(membership, member.nodeId());
                 if (nodeId != 0) {
                     addLearner(membership, nodeId, member.nodeId());
@@ -135,7 +135,7 @@ final class MembershipPlanner {
                         .allMatch(member -> {
                             Advertisement.Node node = context.directory.findNode(member.nodeId());
                             return node == null
-                                    ? getSilenceNs(member.nodeId()) >= Timing.REPLACEMENT_TIMEOUT_NS
+                                    ? getStallNs(member.nodeId()) >= Timing.REPLACEMENT_TIMEOUT_NS
                                     : !node.descriptor().failureDomain().equals(candidate.failureDomain());
                         });
     }
@@ -159,8 +159,8 @@ final class MembershipPlanner {
         leader.appendMembership(members, replacedNodeId, false);
     }
 
-    private long getSilenceNs(int nodeId) {
+    private long getStallNs(int nodeId) {
         FollowerStream stream = leader.findStream(nodeId);
-        return stream == null ? 0 : stream.getSilenceNs();
+        return stream == null ? 0 : stream.getStallNs();
     }
 }
