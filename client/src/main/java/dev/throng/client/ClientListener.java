@@ -36,6 +36,9 @@ public interface ClientListener extends ViewListener {
     /** Reports the gateway that serves the session from now on: after login, a migration, a failover or a reconnect. */
     default void onGatewayChange(int nodeId) {}
 
+    /** Reports a connection that failed or that a gateway closed, for diagnosis. The client tries others by itself. */
+    default void onConnectionFailure(String address, String detail) {}
+
     /** Reports the size of each WebSocket message from a gateway. */
     default void onBytesReceived(int byteCount) {}
 

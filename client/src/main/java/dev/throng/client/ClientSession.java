@@ -196,6 +196,11 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     }
 
     @Override
+    public void onConnectionFailure(String address, String reason) {
+        listener.onConnectionFailure(address, reason);
+    }
+
+    @Override
     public void onEnded(int closeCode, String reason) {
         end(
                 switch (closeCode) {

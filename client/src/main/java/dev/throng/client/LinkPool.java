@@ -124,7 +124,7 @@ final class LinkPool {
     void closeUnresponsiveLinks(@Nullable GatewayLink active, long nowNs) {
         for (GatewayLink link : listLinks()) {
             if (link != active && nowNs - ANSWER_TIMEOUT_NS >= link.getAwaitedSinceNs()) {
-                link.close();
+                link.onClosed(Connector.Listener.ABNORMAL_CLOSURE, "gateway has not answered within 5 s");
             }
         }
     }

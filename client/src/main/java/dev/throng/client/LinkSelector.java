@@ -26,6 +26,8 @@ final class LinkSelector implements GatewayLink.Owner {
 
         void onSessionMessage(GatewayLink link, GatewayMessage message);
 
+        void onConnectionFailure(String address, String reason);
+
         void onEnded(int closeCode, String reason);
 
         /** Asks for a call to {@link #poll} at {@code timeNs} or sooner. */
@@ -143,6 +145,7 @@ final class LinkSelector implements GatewayLink.Owner {
             pool.onAttemptFailed();
         }
         owner.requestPoll(clock.nanoTime());
+        owner.onConnectionFailure(link.getAddress(), reason);
     }
 
     private void dispatch(GatewayLink link, GatewayMessage message) {

@@ -1,7 +1,6 @@
 package dev.throng.gateway;
 
 import dev.throng.gateway.SessionCounters.Counter;
-import dev.throng.gateway.view.ViewService;
 import dev.throng.gateway.view.Views;
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.SessionLimits;
@@ -16,7 +15,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.agrona.collections.IntHashSet;
 
 /**
@@ -39,17 +37,8 @@ public final class Gateway implements Component {
 
     public Gateway(
             NodeEnvironment environment, ClusterDefinition cluster, TokenVerifier verifier, GatewayOptions options) {
-        this(environment, cluster, verifier, options, directory -> new ViewService(environment, directory));
-    }
-
-    Gateway(
-            NodeEnvironment environment,
-            ClusterDefinition cluster,
-            TokenVerifier verifier,
-            GatewayOptions options,
-            Function<Directory, Views> viewsFactory) {
         this.verifier = verifier;
-        context = GatewayContext.create(environment, cluster, options, viewsFactory);
+        context = GatewayContext.create(environment, cluster, options);
         rendezvous = new GroupRendezvous(context.link());
     }
 

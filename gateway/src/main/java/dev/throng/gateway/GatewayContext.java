@@ -1,11 +1,11 @@
 package dev.throng.gateway;
 
+import dev.throng.gateway.view.ViewService;
 import dev.throng.gateway.view.Views;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeEnvironment;
 import java.util.ArrayDeque;
-import java.util.function.Function;
 
 /**
  * The parts of a gateway that its connections and sessions share.
@@ -26,11 +26,7 @@ record GatewayContext(
         SessionCounters counters,
         ArrayDeque<Runnable> deferredTasks) {
 
-    static GatewayContext create(
-            NodeEnvironment environment,
-            ClusterDefinition cluster,
-            GatewayOptions options,
-            Function<Directory, Views> viewsFactory) {
+    static GatewayContext create(NodeEnvironment environment, ClusterDefinition cluster, GatewayOptions options) {
         var directory = new Directory(cluster, environment.clock());
         var link = new ClusterLink(environment.transport(), directory);
         var counters = new SessionCounters();
@@ -38,7 +34,7 @@ record GatewayContext(
         return new GatewayContext(
                 environment,
                 directory,
-                viewsFactory.apply(directory),
+                new ViewService(environment, directory),
                 link,
                 new InputBatcher(environment.clock(), link, counters),
                 new VoiceRelay(environment, directory, link),

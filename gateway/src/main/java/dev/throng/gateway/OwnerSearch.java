@@ -27,8 +27,11 @@ final class OwnerSearch {
 
     private static final int MAX_ARRIVAL_RETRY_COUNT = 8;
 
-    /** A deposed leader of the home shard can report an online avatar as offline, until its successor is known. */
-    private static final long OFFLINE_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(1000);
+    /**
+     * A deposed leader of the home shard can report an online avatar as offline, until its successor is known. This is
+     * longer than an election, and shorter than the time after which a client tries another gateway.
+     */
+    private static final long OFFLINE_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private final GatewayContext context;
     private final Identity identity;
@@ -37,6 +40,7 @@ final class OwnerSearch {
     private final int homeId;
     private int regionId;
     private long ownershipEpoch = -1;
+    private int denyingRegionId;
     private int arrivalRetryCount;
     private long offlineSinceNs = Long.MAX_VALUE;
     private boolean offline;
@@ -57,9 +61,9 @@ final class OwnerSearch {
         return regionId;
     }
 
-    /** Returns whether the home shard has confirmed that the avatar of a resumed session is offline. */
+    /** Returns whether the home shard keeps reporting the avatar offline, and its last region does not have it. */
     boolean isOffline() {
-        return offline;
+        return offline && (regionId == 0 || regionId == denyingRegionId);
     }
 
     void sendRequest() {
@@ -85,6 +89,7 @@ final class OwnerSearch {
         if (isRegion(located.regionId())) {
             if (fromHome) {
                 offlineSinceNs = Long.MAX_VALUE;
+                offline = false;
             }
             if (located.ownershipEpoch() > ownershipEpoch) {
                 boolean changed = located.regionId() != regionId;
@@ -95,9 +100,12 @@ final class OwnerSearch {
         } else if (fromHome) {
             onOffline();
         }
-        if (located.senderShardId() == regionId && arrivalRetryCount < MAX_ARRIVAL_RETRY_COUNT) {
-            arrivalRetryCount++;
-            retryDueNs = Math.min(retryDueNs, context.nanoTime() + ARRIVAL_RETRY_INTERVAL_NS);
+        if (located.senderShardId() == regionId && located.regionId() != regionId) {
+            denyingRegionId = regionId;
+            if (arrivalRetryCount < MAX_ARRIVAL_RETRY_COUNT) {
+                arrivalRetryCount++;
+                retryDueNs = Math.min(retryDueNs, context.nanoTime() + ARRIVAL_RETRY_INTERVAL_NS);
+            }
         }
         return false;
     }

@@ -63,7 +63,7 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
         try {
             connect(bootstrap, parseAddress(address), sslContext);
         } catch (IllegalArgumentException e) {
-            fail(e);
+            fail(e.toString());
         }
     }
 
@@ -121,12 +121,12 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        reportClosed(Connector.Listener.ABNORMAL_CLOSURE, "connection closed");
+        fail("connection closed");
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        fail(cause);
+        fail(cause.toString());
     }
 
     private void connect(Bootstrap bootstrap, URI uri, Supplier<SslContext> sslContext) {
@@ -163,7 +163,7 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
         channel = connecting.channel().isRegistered() ? connecting.channel() : null;
         connecting.addListener(result -> {
             if (!result.isSuccess()) {
-                fail(result.cause());
+                fail(result.cause().toString());
             }
         });
     }
@@ -181,8 +181,8 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
     }
 
     /** Reports later, since a failure can arise within a call from the listener, or on another thread. */
-    private void fail(Throwable cause) {
-        loop.schedule(loop.nanoTime(), () -> reportClosed(Connector.Listener.ABNORMAL_CLOSURE, String.valueOf(cause)));
+    private void fail(String reason) {
+        loop.schedule(loop.nanoTime(), () -> reportClosed(Connector.Listener.ABNORMAL_CLOSURE, reason));
     }
 
     private void reportClosed(int code, String reason) {

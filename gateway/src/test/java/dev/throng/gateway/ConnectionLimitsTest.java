@@ -1,0 +1,175 @@
+package dev.throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.client.Connector;
+import dev.throng.protocol.client.ClientMessage;
+import dev.throng.protocol.client.CloseCode;
+import dev.throng.protocol.client.InputQueue;
+import dev.throng.protocol.client.SessionLimits;
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.Input;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Position;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Clients that break the protocol are closed with a reason, and a correct client beside them notices nothing. */
+class ConnectionLimitsTest {
+    private static final Position SPAWN = new Position(FakeWorld.BORDER_X - 500, FakeWorld.Y, 0);
+
+    private FakeCluster cluster = new FakeCluster(1);
+
+    private final class RawClient implements Connector.Listener {
+        final FakeSocket socket = cluster.connect("1", this);
+        int closeCode;
+        String closeReason;
+
+        RawClient send(ClientMessage message) {
+            return send(ClientMessage.CODEC.encode(message));
+        }
+
+        RawClient send(byte[] bytes) {
+            socket.send(bytes, 0, bytes.length);
+            return this;
+        }
+
+        RawClient sendHello(long avatarId) {
+            return send(new ClientMessage.Hello(SessionLimits.PROTOCOL_VERSION, avatarId + ":0"));
+        }
+
+        RawClient login(long avatarId) {
+            sendHello(avatarId).send(new ClientMessage.Login(1, SPAWN, FakeWorld.WEST_ID + 1));
+            cluster.runFor(200);
+            return this;
+        }
+
+        void assertClosed(int expectedCode, String expectedReason) {
+            cluster.runFor(10);
+            assertThat(closeReason).contains(expectedReason);
+            assertThat(closeCode).isEqualTo(expectedCode);
+        }
+
+        @Override
+        public void onOpen() {}
+
+        @Override
+        public void onMessage(byte[] bytes, int offset, int length) {}
+
+        @Override
+        public void onClosed(int code, String reason) {
+            closeCode = code;
+            closeReason = reason;
+        }
+    }
+
+    @Test
+    void unsupportedVersionIsNamedWhateverFollowsIt() {
+        new RawClient().send(new byte[] {2, 4, -1, -1}).assertClosed(CloseCode.UNSUPPORTED_VERSION, "version=2");
+    }
+
+    @Test
+    void messagesOutOfOrderAreProtocolErrors() {
+        new RawClient().send(new ClientMessage.Ping()).assertClosed(CloseCode.PROTOCOL_ERROR, "must be Hello");
+        new RawClient().sendHello(1).sendHello(2).assertClosed(CloseCode.PROTOCOL_ERROR, "only once");
+        new RawClient().sendHello(1).send(new byte[] {1, 1}).assertClosed(CloseCode.PROTOCOL_ERROR, "Login or Resume");
+        new RawClient().login(1).send(new byte[] {1, 5}).assertClosed(CloseCode.PROTOCOL_ERROR, "firstSequence=5");
+        new RawClient().send(new byte[0]).assertClosed(CloseCode.PROTOCOL_ERROR, "messageBytes=0");
+    }
+
+    @Test
+    void silentConnectionsTimeOut() {
+        var unauthenticated = new RawClient();
+        var idle = new RawClient().sendHello(1);
+        var oldStandby = new RawClient().sendHello(2);
+        cluster.runFor(6100);
+        unauthenticated.assertClosed(CloseCode.UNAVAILABLE, "helloTimeoutMs=5000");
+
+        cluster.runFor(30_000);
+        oldStandby.send(new ClientMessage.Login(1, SPAWN, 0)).assertClosed(CloseCode.UNAVAILABLE, "new connection");
+        assertThat(idle.closeReason).isNull();
+
+        cluster.runFor(60_000);
+        idle.assertClosed(CloseCode.UNAVAILABLE, "idleTimeoutSeconds=90");
+    }
+
+    @Test
+    void connectionsAreLimitedPerGatewayAndPerAvatar() {
+        cluster = new FakeCluster(1, new GatewayOptions(6, 5000));
+        List<RawClient> clients = IntStream.range(0, 5)
+                .mapToObj(_ -> new RawClient().sendHello(1))
+                .toList();
+        clients.getFirst().assertClosed(CloseCode.UNAVAILABLE, "maxConnections=4");
+
+        new RawClient().sendHello(2);
+        new RawClient().sendHello(3);
+        new RawClient().assertClosed(CloseCode.UNAVAILABLE, "maxConnectionCount=6");
+        assertThat(cluster.getNode(1).gateway.getConnectionCount()).isEqualTo(6);
+    }
+
+    @Test
+    void floodIsClosed() {
+        RawClient client = new RawClient().login(1);
+        IntStream.range(0, 3000).forEach(_ -> client.send(new ClientMessage.Ping()));
+        client.assertClosed(CloseCode.RATE_LIMITED, "messagesPerSecond=200");
+    }
+
+    @Test
+    void tooManyPinsAreAProtocolError() {
+        RawClient client = new RawClient().login(1);
+        LongStream.rangeClosed(1, 65).forEach(avatarId -> client.send(new ClientMessage.Pin(avatarId, true)));
+        client.assertClosed(CloseCode.PROTOCOL_ERROR, "maxPinCount=64");
+    }
+
+    @Test
+    void stalledClientCatchesUpAFullBurstWithinFiveTicks() {
+        RawClient client = new RawClient().login(1);
+        var inputs = new InputQueue();
+        for (int count = 0; count < Limits.MAX_INPUT_BURST; count++) {
+            var writer = new ByteWriter();
+            inputs.writeMessage(writer, inputs.add(new Input(0, 1, 0, 0, null)));
+            client.send(writer.toByteArray());
+        }
+        cluster.runFor(250);
+
+        assertThat(cluster.world.avatars.get(1L).lastInputSequence).isEqualTo(Limits.MAX_INPUT_BURST);
+    }
+
+    @Test
+    void mutatedMessagesHarmNoOtherClient() {
+        List<Player> players = Player.loginMany(cluster, 2, SPAWN.x());
+        var random = cluster.random;
+        for (int avatarId = 100; avatarId < 700; avatarId++) {
+            RawClient client = new RawClient().sendHello(avatarId);
+            byte[] cursor = new byte[random.nextInt(30)];
+            random.nextBytes(cursor);
+            List<byte[]> messages = List.of(
+                    ClientMessage.CODEC.encode(new ClientMessage.Login(1, SPAWN, 0)),
+                    new byte[] {1, 1, 1, 1, 0, 0, 1, 1, 6},
+                    ClientMessage.CODEC.encode(new ClientMessage.Voice(1, new byte[3])),
+                    ClientMessage.CODEC.encode(new ClientMessage.Pin(1, true)),
+                    ClientMessage.CODEC.encode(new ClientMessage.Release()),
+                    ClientMessage.CODEC.encode(
+                            new ClientMessage.Resume(1, 1, FakeWorld.WEST_ID, 0, 0, List.of(2L), cursor)));
+            long startNs = cluster.nanoTime();
+            for (int index = 0; index < messages.size(); index++) {
+                byte[] bytes = messages.get(index);
+                if (random.nextInt(3) == 0) {
+                    bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(random.nextBoolean() ? 10 : 256);
+                }
+                cluster.schedule(startNs + index * 120 * FakeCluster.MS, () -> client.send(bytes));
+            }
+            cluster.schedule(startNs + 1000 * FakeCluster.MS, client.socket::close);
+            cluster.runFor(10);
+        }
+
+        Player.assertConverged(cluster, players);
+        assertThat(cluster.sumCounter("protocolErrors")).isGreaterThan(200);
+        assertThat(cluster.sumCounter("resumes")).isGreaterThan(50);
+        assertThat(players)
+                .allSatisfy(player -> assertThat(player.maxInputDelayMs).isLessThan(100));
+        assertThat(cluster.getNode(1).gateway.getSessionCount()).isEqualTo(2);
+    }
+}

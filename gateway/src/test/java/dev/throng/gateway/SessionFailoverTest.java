@@ -1,0 +1,150 @@
+package dev.throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.gateway.FakeCluster.Health;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.Position;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SessionFailoverTest {
+    private static final int WEST_X = FakeWorld.BORDER_X - 500;
+
+    @ParameterizedTest
+    @EnumSource(names = {"KILLED", "PAUSED", "PARTITIONED"})
+    void clientsRecoverWithin300MsFromTheLossOfTheirLeaderAndAStandby(Health fault) {
+        for (long seed = 0; seed < 5; seed++) {
+            var cluster = new FakeCluster(seed);
+            List<Player> players = Player.loginMany(cluster, 30, WEST_X);
+            cluster.runFor(cluster.random.nextInt(50));
+
+            cluster.getNode(1).setHealth(fault);
+            cluster.getNode(3 + (int) seed).setHealth(fault);
+            cluster.runFor(4000);
+
+            for (Player player : players) {
+                assertThat(player.maxInputDelayMs)
+                        .as("maxInputDelayMs for seed=%d", seed)
+                        .isLessThanOrEqualTo(300);
+                assertThat(player.resetCount).isZero();
+                assertThat(player.gatewayIds)
+                        .hasSizeBetween(2, 3)
+                        .endsWith(cluster.world.getLeaderId(FakeWorld.WEST_ID));
+            }
+            Player.assertConverged(cluster, players);
+        }
+    }
+
+    @Test
+    void regionFailoverAloneCausesNoSwitch() {
+        var cluster = new FakeCluster(1);
+        List<Player> players = Player.loginMany(cluster, 30, WEST_X);
+
+        cluster.world.deposeLeader(FakeWorld.WEST_ID);
+        cluster.runFor(900);
+
+        assertThat(cluster.sumCounter("leaderChangeResends")).isEqualTo(30);
+        assertThat(players).allSatisfy(player -> {
+            assertThat(player.gatewayIds).containsExactly(1);
+            assertThat(player.maxInputDelayMs).isBetween(100L, 250L);
+        });
+        Player.assertConverged(cluster, players);
+    }
+
+    @Test
+    void clientsConnectElsewhereWhenEveryStandbyIsPausedToo() {
+        var cluster = new FakeCluster(1);
+        List<Player> players = Player.loginMany(cluster, 30, WEST_X);
+
+        IntStream.of(1, 3, 5, 6).forEach(nodeId -> cluster.getNode(nodeId).setHealth(Health.PAUSED));
+        cluster.runFor(2000);
+
+        assertThat(players)
+                .allSatisfy(player -> assertThat(player.maxInputDelayMs).isLessThan(700));
+        Player.assertConverged(cluster, players);
+    }
+
+    @Test
+    void shortAbsenceResumesWithoutAGapAndALongOneResets() {
+        var cluster = new FakeCluster(1);
+        List<Player> players = Player.loginMany(cluster, 2, WEST_X);
+
+        players.get(0).client.reconnect(4500);
+        players.get(1).client.reconnect(20_000);
+        cluster.runFor(22_000);
+
+        assertThat(players).extracting(player -> player.resetCount).containsExactly(0, 1);
+        Player.assertConverged(cluster, players);
+    }
+
+    @Test
+    void slowReaderIsResetAndLearnsEachResultOnce() {
+        var cluster = new FakeCluster(1);
+        List<Player> players = Player.loginMany(cluster, 2, WEST_X);
+        Player slow = players.getFirst();
+        slow.dx = 2;
+
+        slow.client.setReading(false);
+        cluster.runFor(30_000);
+        assertThat(cluster.world.avatars.get(1L).x)
+                .as("inputs are applied meanwhile")
+                .isGreaterThan(FakeWorld.BORDER_X);
+        slow.client.setReading(true);
+        cluster.runFor(1000);
+
+        assertThat(slow.resetCount).isEqualTo(1);
+        assertThat(players.getLast().maxInputDelayMs).isLessThan(100);
+        Player.assertConverged(cluster, players);
+    }
+
+    @Test
+    void everyInputTakesEffectOnceUnderRandomFaults() {
+        for (long seed = 0; seed < Long.getLong("seedCount", 25); seed++) {
+            var cluster = new FakeCluster(seed);
+            cluster.requestLossPercent = 5;
+            List<Player> players = Player.loginMany(cluster, 8, FakeWorld.BORDER_X);
+            for (int round = 0; round < 60; round++) {
+                injectRandomEvent(cluster, players.get(cluster.random.nextInt(players.size())));
+                cluster.runFor(cluster.random.nextInt(400));
+            }
+            cluster.nodes.forEach(node -> node.setHealth(Health.UP));
+            players.forEach(player -> player.client.setReading(true));
+            cluster.runFor(3000);
+            try {
+                Player.assertConverged(cluster, players);
+            } catch (AssertionError e) {
+                throw new AssertionError("seed=" + seed, e);
+            }
+        }
+    }
+
+    private static void injectRandomEvent(FakeCluster cluster, Player player) {
+        var random = cluster.random;
+        FakeCluster.Node node = cluster.getNode(player.gatewayIds.getLast());
+        long failedCount = cluster.nodes.stream()
+                .filter(other -> other.health != Health.UP)
+                .count();
+        switch (random.nextInt(7)) {
+            case 0 -> player.client.reconnect(random.nextInt(500));
+            case 1 -> player.client.setReading(random.nextBoolean());
+            case 2 -> player.dx = random.nextInt(-20, 21);
+            case 3 -> {
+                int x = FakeWorld.BORDER_X + random.nextInt(-30_000, 30_000);
+                player.queuedActions.add(new Action.Teleport(new Position(x, FakeWorld.Y, 0), false));
+            }
+            case 4 -> cluster.world.deposeLeader(random.nextBoolean() ? FakeWorld.WEST_ID : FakeWorld.EAST_ID);
+            default -> {
+                if (failedCount < 2 && node.health == Health.UP) {
+                    node.setHealth(random.nextBoolean() ? Health.PAUSED : Health.PARTITIONED);
+                    cluster.schedule(
+                            cluster.nanoTime() + random.nextLong(4000 * FakeCluster.MS),
+                            () -> node.setHealth(Health.UP));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package dev.throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.Position;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SessionMigrationTest {
+    private static final int WEST_X = FakeWorld.BORDER_X - 100;
+    private static final Position FAR_EAST = new Position(FakeWorld.BORDER_X + 500_000, FakeWorld.Y, 0);
+
+    private final FakeCluster cluster = new FakeCluster(2);
+
+    @Test
+    void sessionFollowsAWalkLazilyWithoutDelayingInputs() {
+        List<Player> players = Player.loginMany(cluster, 30, WEST_X);
+        players.forEach(player -> player.dx = 20);
+        cluster.runFor(1100);
+        assertThat(players).allSatisfy(player -> assertThat(player.gatewayIds).containsExactly(1));
+
+        cluster.runFor(1500);
+
+        assertThat(players).allSatisfy(player -> {
+            assertThat(player.gatewayIds).containsExactly(1, 2);
+            assertThat(player.maxInputDelayMs).isLessThan(100);
+            assertThat(player.resetCount).isZero();
+        });
+        assertThat(cluster.sumCounter("stallResends")).isZero();
+        Player.assertConverged(cluster, players);
+    }
+
+    @Test
+    void swayingOverTheBorderMovesNoSession() {
+        List<Player> players = Player.loginMany(cluster, 10, WEST_X);
+        for (int swing = 0; swing < 10; swing++) {
+            int dx = swing % 2 == 0 ? 20 : -20;
+            players.forEach(player -> player.dx = dx);
+            cluster.runFor(500);
+        }
+        players.forEach(player -> player.dx = 0);
+
+        assertThat(cluster.world.avatars.get(1L).ownershipEpoch).isEqualTo(11);
+        assertThat(players).allSatisfy(player -> assertThat(player.gatewayIds).containsExactly(1));
+        Player.assertConverged(cluster, players);
+    }
+
+    @Test
+    void massTeleportMigratesPromptlyAtABoundedRate() {
+        List<Player> players = Player.loginMany(cluster, 200, WEST_X);
+        players.forEach(player -> player.queuedActions.add(new Action.Teleport(FAR_EAST, false)));
+        cluster.runFor(200);
+        assertThat(cluster.getNode(2).gateway.getSessionCount()).isBetween(25, 125);
+
+        cluster.runFor(500);
+
+        assertThat(cluster.getNode(2).gateway.getSessionCount()).isEqualTo(200);
+        assertThat(players)
+                .allSatisfy(player -> assertThat(player.pendingResultSequences).hasSize(1));
+        Player.assertConverged(cluster, players);
+    }
+
+    @Test
+    void drainingMovesEverySessionAndStandbyWithoutAReset() {
+        List<Player> players = Player.loginMany(cluster, 30, WEST_X);
+        cluster.getNode(1).execute(() -> cluster.getNode(1).gateway.setDraining(true));
+        cluster.runFor(5000);
+
+        assertThat(cluster.getNode(1).gateway.getConnectionCount()).isZero();
+        assertThat(players).allSatisfy(player -> {
+            assertThat(player.gatewayIds).hasSize(2);
+            assertThat(player.maxInputDelayMs).isLessThan(120);
+            assertThat(player.resetCount).isZero();
+        });
+        Player.assertConverged(cluster, players);
+    }
+
+    @Test
+    void voiceReachesEveryMemberOnceThroughMigrationsAndNobodyElse() {
+        List<Player> members = LongStream.range(10, 16)
+                .mapToObj(avatarId -> new Player(cluster, avatarId, 10, WEST_X))
+                .toList();
+        var stranger = new Player(cluster, 20, 20, WEST_X);
+        cluster.runFor(2000);
+        members.forEach(member -> member.speaking = true);
+        for (int round = 0; round < 40; round++) {
+            Position destination = cluster.random.nextBoolean() ? FAR_EAST : new Position(WEST_X, FakeWorld.Y, 0);
+            members.get(cluster.random.nextInt(6)).queuedActions.add(new Action.Teleport(destination, false));
+            cluster.runFor(cluster.random.nextInt(600));
+        }
+        members.forEach(member -> member.speaking = false);
+        cluster.runFor(100);
+
+        assertThat(cluster.sumCounter("resumes")).isGreaterThan(10);
+        assertThat(stranger.voiceBySpeaker).isEmpty();
+        for (Player listener : members) {
+            for (Player speaker : members) {
+                List<Integer> spoken =
+                        IntStream.range(0, speaker.voiceFrameCount).boxed().toList();
+                assertThat(listener.voiceBySpeaker.get(speaker.avatarId))
+                        .isEqualTo(speaker == listener ? null : spoken);
+            }
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package dev.throng.gateway.token;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
+import com.nimbusds.jose.crypto.MACSigner;
+import dev.throng.gateway.TokenVerifier.InvalidTokenException;
+import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Roster;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class JwtTokensTest {
+    private static final byte[] SECRET = "s".repeat(32).getBytes(StandardCharsets.UTF_8);
+    private static final Identity IDENTITY = new Identity(7, true, new Roster(3, 0, List.of(7L, Ids.MAX_STUDIO_ID)));
+
+    private Instant now = Instant.ofEpochSecond(1000);
+    private final JwtTokens tokens = new JwtTokens(SECRET, () -> now);
+    private final String token = tokens.issueToken(IDENTITY, Duration.ofSeconds(60));
+
+    @Test
+    void tokenCarriesTheIdentityUntilItExpires() throws InvalidTokenException {
+        now = now.plusSeconds(59);
+        assertThat(tokens.verifyToken(token)).isEqualTo(IDENTITY);
+
+        now = now.plusSeconds(1);
+        assertRefused(token, "expired");
+    }
+
+    @Test
+    void refusesAnotherSecretAndAnUnsignedToken() {
+        assertRefused(new JwtTokens(new byte[32], () -> now).issueToken(IDENTITY, Duration.ofSeconds(60)), "signature");
+
+        String header = Base64.getUrlEncoder()
+                .withoutPadding()
+                .encodeToString("{\"alg\":\"none\"}".getBytes(StandardCharsets.UTF_8));
+        assertRefused(header + token.substring(token.indexOf('.'), token.lastIndexOf('.') + 1), "not a signed JWT");
+    }
+
+    @Test
+    void checksTheDocumentedClaims() throws JOSEException, InvalidTokenException {
+        assertThat(tokens.verifyToken(sign("'sub':'7','aud':'throng','exp':2000")))
+                .isEqualTo(new Identity(7, false, Roster.NONE));
+        assertRefused(sign("'sub':'7','aud':'throng'"), "exp");
+        assertRefused(sign("'sub':'7','aud':'throng','exp':2000,'nbf':1500"), "nbf");
+        assertRefused(sign("'sub':'7','aud':'shop','exp':2000"), "aud=throng");
+        assertRefused(sign("'aud':'throng','exp':2000"), "invalid claim");
+        assertRefused(sign("'sub':'0','aud':'throng','exp':2000"), "avatarId=0");
+        assertRefused(sign("'sub':'7','aud':'throng','exp':2000,'party':3,'members':[8]"), "does not list avatarId=7");
+        assertRefused(sign("'sub':'7','aud':'throng','exp':2000,'party':3,'members':[7,7]"), "distinct");
+    }
+
+    @Test
+    void refusesEveryMutationOfTheSignedPart() {
+        var random = new SplittableRandom(1);
+        for (int round = 0; round < 2000; round++) {
+            char[] characters = token.toCharArray();
+            characters[random.nextInt(token.lastIndexOf('.'))] ^= (char) random.nextInt(1, 128);
+            assertRefused(new String(characters), "token");
+        }
+    }
+
+    private void assertRefused(String refusedToken, String expectedMessage) {
+        assertThatThrownBy(() -> tokens.verifyToken(refusedToken))
+                .isInstanceOf(InvalidTokenException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    private static String sign(String claims) throws JOSEException {
+        var signed =
+                new JWSObject(new JWSHeader(JWSAlgorithm.HS256), new Payload("{" + claims.replace('\'', '"') + "}"));
+        signed.sign(new MACSigner(SECRET));
+        return signed.serialize();
+    }
+}
