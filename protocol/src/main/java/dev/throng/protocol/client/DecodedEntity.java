@@ -2,6 +2,7 @@ package dev.throng.protocol.client;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.MalformedMessageException;
+import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,9 @@ final class DecodedEntity implements EntityView {
 
     /** Reads what follows the version in a snapshot. */
     void readSnapshot(long snapshotVersion, ByteReader reader) {
+        if (snapshotVersion < 1 || snapshotVersion > Ids.MAX_ID) {
+            throw new MalformedMessageException("version=%d must be in 1..%d".formatted(snapshotVersion, Ids.MAX_ID));
+        }
         version = snapshotVersion;
         readState(reader);
         itemId = reader.readVarint();

@@ -3,6 +3,7 @@ package dev.throng.protocol.client;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -146,7 +147,11 @@ public final class ViewDecoder {
         long entityId = reader.readVarint();
         DecodedEntity known = entities.get(entityId);
         boolean own = entityId == ownAvatarId;
-        if ((known != null && !known.detached) || own != firstTier.isEmpty() || (own && !isFirstTier)) {
+        if (entityId < 1
+                || entityId > Ids.MAX_ID
+                || (known != null && !known.detached)
+                || own != firstTier.isEmpty()
+                || (own && !isFirstTier)) {
             throw new MalformedMessageException("entityId=%d cannot enter list=%d".formatted(entityId, listIndex));
         }
         if (known != null) {

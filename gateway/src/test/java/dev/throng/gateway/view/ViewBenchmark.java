@@ -1,0 +1,181 @@
+package dev.throng.gateway.view;
+
+import dev.throng.gateway.view.fixture.FakeEntity;
+import dev.throng.gateway.view.fixture.FakeNode;
+import dev.throng.gateway.view.fixture.FakeWorld;
+import dev.throng.protocol.client.EntityView;
+import dev.throng.protocol.client.ViewDecoder;
+import dev.throng.protocol.client.ViewListener;
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.WorldNotice;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Measures one gateway in the middle of a dense field, without sockets: nine regions of 2,400 avatars at 0.67 per m²,
+ * all changing on every tick, and a view for each avatar of the middle region. The optional argument is a speed in
+ * centimetres per tick at which everyone walks; without it they dance in place. {@code docs/views.md} has the command.
+ */
+public final class ViewBenchmark {
+    private static final int REGION_SIZE = 6_000;
+    private static final int AVATARS_PER_REGION = 2_400;
+    private static final int FIELD_SIZE = 3 * REGION_SIZE;
+    private static final int ROUND_TICKS = 200;
+    private static final int GATEWAY_NODE_ID = 5;
+    private static final int STANDBY_NODE_ID = 10;
+
+    /** Keeps a tick's frames, so that decoding is timed apart from encoding. */
+    private static final class Client implements Views.Owner, ViewListener {
+        final FakeEntity avatar;
+        final ViewDecoder decoder;
+        final ByteWriter frames = new ByteWriter(2_048);
+        Views.View view;
+        long byteCount;
+        long frameCount;
+        long updateCount;
+
+        Client(FakeEntity avatar) {
+            this.avatar = avatar;
+            this.decoder = new ViewDecoder(avatar.id(), this);
+        }
+
+        void decodeFrames(long nowNs) {
+            for (var reader = new ByteReader(frames.array(), 0, frames.size()); reader.hasRemaining(); ) {
+                int length = reader.readLength();
+                decoder.decodeFrame(reader.array(), reader.position(), length, nowNs);
+                reader.skip(length);
+                byteCount += length;
+                frameCount++;
+            }
+            frames.clear();
+        }
+
+        @Override
+        public void onUpdate(EntityView entity, List<EntityEvent> events) {
+            updateCount++;
+        }
+
+        @Override
+        public boolean isWritable() {
+            return true;
+        }
+
+        @Override
+        public void sendFrame(byte[] bytes, int offset, int length) {
+            frames.writeVarint(length);
+            frames.writeRaw(bytes, offset, length);
+        }
+
+        @Override
+        public void onOwnVersion(long lastInputSequence, int regionId) {}
+
+        @Override
+        public void onRosterChange(Roster roster) {}
+
+        @Override
+        public void onResetRequired() {
+            throw new IllegalStateException("view of avatarId=%d was reset".formatted(avatar.id()));
+        }
+    }
+
+    private final FakeWorld world = new FakeWorld(1, STANDBY_NODE_ID);
+    private final List<Client> clients = new ArrayList<>();
+
+    private ViewBenchmark(int speed) {
+        world.recordsVersions = false;
+        world.behaviour = entity -> moveAvatar(entity, speed);
+        for (int index = 0; index < 9; index++) {
+            int minX = index % 3 * REGION_SIZE;
+            int minY = index / 3 * REGION_SIZE;
+            var bounds = new Rectangle(minX, minY, minX + REGION_SIZE, minY + REGION_SIZE);
+            world.addRegion(bounds, index + 1, List.of(world.getNode(index + 1)));
+            for (FakeEntity avatar : world.addCrowd(AVATARS_PER_REGION, bounds)) {
+                if (index + 1 == GATEWAY_NODE_ID) {
+                    clients.add(new Client(avatar));
+                }
+            }
+        }
+    }
+
+    public static void main(String[] arguments) {
+        var benchmark = new ViewBenchmark(arguments.length == 0 ? 0 : Integer.parseInt(arguments[0]));
+        benchmark.world.runFor(1_000);
+        benchmark.openViews(GATEWAY_NODE_ID);
+        benchmark.measureRound("warm-up", GATEWAY_NODE_ID, ROUND_TICKS);
+        for (int round = 1; round <= 3; round++) {
+            benchmark.measureRound("steady " + round, GATEWAY_NODE_ID, ROUND_TICKS);
+        }
+        benchmark.clients.forEach(client -> client.view.close());
+        benchmark.world.runFor(300);
+        benchmark.openViews(STANDBY_NODE_ID);
+        benchmark.measureRound("first second after all resume on an idle gateway", STANDBY_NODE_ID, 20);
+    }
+
+    /** Walkers circle with a radius of 10 m, each in its own phase. A quarter of the avatars act each second. */
+    private void moveAvatar(FakeEntity avatar, int speed) {
+        double angle = (double) avatar.id() + avatar.version() * speed / 1_000.0;
+        world.moveAtRandom(avatar, 8);
+        avatar.x = Math.clamp(avatar.x + Math.round(speed * Math.cos(angle)), 0, FIELD_SIZE - 1);
+        avatar.y = Math.clamp(avatar.y + Math.round(speed * Math.sin(angle)), 0, FIELD_SIZE - 1);
+        if (world.random.nextInt(80) == 0) {
+            avatar.addEvent(
+                    world.random.nextInt(3) == 0
+                            ? new EntityEvent.Chatted(avatar.lastInputSequence(), 0, "what a show, play it again")
+                            : new EntityEvent.Emoted(3));
+            avatar.addEvent(new EntityEvent.ActionResult(avatar.lastInputSequence(), ActionStatus.OK));
+        }
+    }
+
+    private void openViews(int nodeId) {
+        FakeNode node = world.getNode(nodeId);
+        for (Client client : clients) {
+            WorldNotice.Attached attached = world.attachAvatar(client.avatar);
+            byte[] cursor = client.decoder.exportCursor();
+            long startNs = System.nanoTime();
+            client.view = node.views.openView(attached, cursor, client);
+            node.pollNs += System.nanoTime() - startNs;
+        }
+        node.pollViews();
+    }
+
+    private void measureRound(String name, int nodeId, int tickCount) {
+        long decodeNs = 0;
+        for (int tick = 0; tick < tickCount; tick++) {
+            world.runFor(Limits.TICK_MS);
+            long startNs = System.nanoTime();
+            clients.forEach(client -> client.decodeFrames(world.network.nanoTime()));
+            decodeNs += System.nanoTime() - startNs;
+        }
+        FakeNode node = world.getNode(nodeId);
+        double clientTicks = (double) clients.size() * tickCount;
+        System.gc();
+        System.out.printf(
+                "%s: per client-tick ingest %.2f us, send %.2f us, decode %.2f us, %.2f frames, %.0f updates; %.0f kbit/s;"
+                        + " publish %.0f ns per avatar-tick; %d mirrored; heap with clients %d MB%n",
+                name,
+                node.ingestNs / clientTicks / 1e3,
+                node.pollNs / clientTicks / 1e3,
+                decodeNs / clientTicks / 1e3,
+                clients.stream().mapToLong(client -> client.frameCount).sum() / clientTicks,
+                clients.stream().mapToLong(client -> client.updateCount).sum() / clientTicks,
+                clients.stream().mapToLong(client -> client.byteCount).sum() / clientTicks * 8 / Limits.TICK_MS,
+                world.publishNs / (9.0 * AVATARS_PER_REGION * tickCount),
+                node.getCounter("mirrorEntities"),
+                ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
+        node.ingestNs = 0;
+        node.pollNs = 0;
+        world.publishNs = 0;
+        for (Client client : clients) {
+            client.byteCount = 0;
+            client.frameCount = 0;
+            client.updateCount = 0;
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package dev.throng.protocol.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.throng.protocol.codec.MalformedMessageException;
+import dev.throng.protocol.game.EntityEvent;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+
+class ViewDecoderTest {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final HexFormat HEX = HexFormat.of();
+
+    /** Records callbacks in the form of the test vectors. */
+    private static final class Recorder implements ViewListener {
+        final ArrayNode calls = JSON.createArrayNode();
+
+        @Override
+        public void onEnter(EntityView entity) {
+            addCall("onEnter", entity);
+        }
+
+        @Override
+        public void onUpdate(EntityView entity, List<EntityEvent> events) {
+            ArrayNode encoded = addCall("onUpdate", entity).putArray("events");
+            events.forEach(event -> encoded.add(HEX.formatHex(EntityEvent.CODEC.encode(event))));
+        }
+
+        @Override
+        public void onAcknowledged(EntityView ownAvatar, long lastInputSequence) {
+            calls.addObject().put("callback", "onAcknowledged").put("lastInputSequence", lastInputSequence);
+        }
+
+        @Override
+        public void onTierChange(EntityView entity) {
+            addCall("onTierChange", entity);
+        }
+
+        @Override
+        public void onStaleChange(EntityView entity) {
+            addCall("onStaleChange", entity);
+        }
+
+        @Override
+        public void onLeave(EntityView entity) {
+            addCall("onLeave", entity);
+        }
+
+        @Override
+        public void onCrowdSummary(CrowdSummary summary) {
+            calls.addObject().put("callback", "onCrowdSummary").setAll(JSON.<ObjectNode>valueToTree(summary));
+        }
+
+        private ObjectNode addCall(String callback, EntityView entity) {
+            return calls.addObject()
+                    .put("callback", callback)
+                    .put("id", entity.id())
+                    .put("version", entity.version())
+                    .put("x", entity.x())
+                    .put("y", entity.y())
+                    .put("z", entity.z())
+                    .put("heading", entity.heading())
+                    .put("tier", entity.tier().name())
+                    .put("regionId", entity.regionId())
+                    .put("ownerNodeId", entity.ownerNodeId())
+                    .put("groupId", entity.groupId())
+                    .put("performer", entity.performer())
+                    .put("itemId", entity.itemId())
+                    .put("customState", HEX.formatHex(entity.customState()))
+                    .put("stale", entity.stale());
+        }
+    }
+
+    private final JsonNode vectors;
+
+    ViewDecoderTest() throws IOException {
+        vectors = JSON.readTree(ViewDecoderTest.class.getResourceAsStream("/view-vectors.json"));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> passesSharedVectors() {
+        return vectors.get("cases")
+                .valueStream()
+                .map(vector ->
+                        DynamicTest.dynamicTest(vector.get("name").asText(), () -> runSteps(vector.get("steps"))));
+    }
+
+    @Test
+    void documentsTheBytesOfTheFirstVector() throws IOException {
+        String document = Files.readString(Path.of("../docs/view-protocol.md"));
+        List<String> sections =
+                List.of(document.substring(document.indexOf("## Example")).split("```", -1));
+        assertThat(Stream.of(1, 3, 5).map(index -> sections.get(index).replaceAll("#.*|\\s", "")))
+                .containsExactlyElementsOf(vectors.at("/cases/0/steps")
+                        .valueStream()
+                        .map(step ->
+                                step.get(step.has("frame") ? "frame" : "cursor").asText())
+                        .toList());
+    }
+
+    @Test
+    void throwsOnlyMalformedMessageExceptionOnCorruptFrames() {
+        var random = new SplittableRandom(1);
+        int rejectedCount = 0;
+        for (int iteration = 0; iteration < 30_000; iteration++) {
+            JsonNode steps = vectors.get("cases").get(random.nextInt(6)).get("steps");
+            var decoder = new ViewDecoder(vectors.get("ownAvatarId").asLong(), new ViewListener() {});
+            try {
+                for (String hex : steps.findValuesAsText("frame")) {
+                    byte[] frame = HEX.parseHex(hex);
+                    if (random.nextBoolean()) {
+                        frame[random.nextInt(frame.length)] = (byte) random.nextInt(random.nextBoolean() ? 11 : 256);
+                    }
+                    decoder.decodeFrame(frame, 0, frame.length, 0);
+                    decoder.exportCursor();
+                }
+            } catch (MalformedMessageException _) {
+                rejectedCount++;
+            }
+        }
+        assertThat(rejectedCount).isBetween(1_000, 29_000);
+    }
+
+    private void runSteps(JsonNode steps) {
+        var recorder = new Recorder();
+        var decoder = new ViewDecoder(vectors.get("ownAvatarId").asLong(), recorder);
+        for (JsonNode step : steps) {
+            recorder.calls.removeAll();
+            if (step.has("cursor")) {
+                assertThat(HEX.formatHex(decoder.exportCursor()))
+                        .isEqualTo(step.get("cursor").asText());
+            } else if (step.has("malformed")) {
+                assertThatThrownBy(() -> runStep(decoder, step)).isInstanceOf(MalformedMessageException.class);
+            } else {
+                runStep(decoder, step);
+                assertThat(recorder.calls.toString())
+                        .isEqualTo(step.get("expected").toString());
+            }
+        }
+    }
+
+    private static void runStep(ViewDecoder decoder, JsonNode step) {
+        long nowNs = TimeUnit.MILLISECONDS.toNanos(step.get("nowMs").asLong());
+        if (step.has("frame")) {
+            byte[] frame = HEX.parseHex(step.get("frame").asText());
+            decoder.decodeFrame(frame, 0, frame.length, nowNs);
+        } else {
+            decoder.checkStaleness(nowNs);
+        }
+    }
+}
