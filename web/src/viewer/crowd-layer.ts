@@ -62,7 +62,7 @@ export class CrowdLayer {
         const y = cellY + THREE.MathUtils.seededRandom() * cellSize;
         if (Math.hypot(x - own.x, y - own.y) < (knownRadius || 10_000) * 0.9) continue;
         this.positions.setXYZ(pointCount, (x - minX) / 100, 0.85, (minY - y) / 100);
-        color.setHSL(getHue(Math.abs(seed)) / 360, 0.5, 0.5, THREE.SRGBColorSpace);
+        color.setHSL(0.6 + getHue(Math.abs(seed)) / 1200, 0.3, 0.28 + (Math.abs(seed) % 5) / 25, THREE.SRGBColorSpace);
         this.colors.setXYZ(pointCount++, color.r, color.g, color.b);
       }
     });

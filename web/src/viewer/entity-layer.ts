@@ -57,8 +57,9 @@ export class EntityLayer {
       limb: createBatch(solid, new THREE.CapsuleGeometry(0.06, 0.56, 1, 6).translate(0, -0.32, 0)),
       plainBody: createBatch(
         solid,
-        new THREE.CylinderGeometry(0.23, 0.11, 1.36, 6).translate(0, 0.68, 0),
-        new THREE.SphereGeometry(0.17, 6, 4).translate(0, 1.58, 0),
+        new THREE.CapsuleGeometry(0.19, 0.4, 2, 6).scale(0.8, 1, 1.25).translate(0, 1.02, 0),
+        ...[-0.1, 0.1].map((z) => new THREE.CylinderGeometry(0.07, 0.06, 0.76, 4, 1, true).translate(0, 0.38, z)),
+        new THREE.SphereGeometry(0.17, 7, 5).translate(0, 1.58, 0),
       ),
       object: createBatch(solid, new THREE.BoxGeometry(0.3, 0.3, 0.3).rotateX(0.6).rotateZ(0.6).translate(0, 0.35, 0)),
       shadow: createBatch(createOverlay(0.3), new THREE.CircleGeometry(0.36, 12).rotateX(-Math.PI / 2)),
@@ -106,7 +107,7 @@ export class EntityLayer {
     if (!colorByOwner && entity === ownAvatar) return WHITE;
     if (!colorByOwner && (entity.performer || entity.itemId !== 0)) return GOLD;
     const hue = getHue(colorByOwner ? entity.ownerNodeId : entity.groupId || entity.id);
-    return this.color.setHSL(hue / 360, 0.72, entity.tier === "FIRST" ? 0.62 : 0.5, THREE.SRGBColorSpace);
+    return this.color.setHSL(hue / 360, entity.tier === "FIRST" ? 0.75 : 0.5, 0.62, THREE.SRGBColorSpace);
   }
 
   private updateAnimation(entity: EntityView, pose: Pose, elapsedSeconds: number): Animation {
