@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class LinkPool {
     private static final int STANDBY_COUNT = 2;
     private static final int MAX_PARALLEL_ATTEMPTS = 4;
+    private static final int FIRST_ROUND_SIZE = 8;
+
+    /** Small rounds keep the attempts of a whole crowd cheap while the cluster is down. */
+    private static final int LATER_ROUND_SIZE = 3;
+
     private static final long ATTEMPT_STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(150);
     private static final long ANSWER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long KEEPALIVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
@@ -165,7 +170,11 @@ final class LinkPool {
         Set<String> addresses = new LinkedHashSet<>();
         shuffle(nearbyNodes).forEach(node -> addresses.add(node.address()));
         addresses.addAll(shuffle(seedAddresses));
-        untriedAddresses.addAll(addresses);
+        if (backoffNs == 0) {
+            addresses.stream().limit(FIRST_ROUND_SIZE).forEach(untriedAddresses::add);
+        } else {
+            shuffle(List.copyOf(addresses)).stream().limit(LATER_ROUND_SIZE).forEach(untriedAddresses::add);
+        }
         backoffNs = Math.clamp(backoffNs * 2, MIN_BACKOFF_NS, MAX_BACKOFF_NS);
     }
 

@@ -95,7 +95,13 @@ final class Session implements Views.Owner {
 
     void login(ClientMessage.Login login) {
         mayRedirectLogin = login.regionId() == 0;
-        startSearch(login.spawn(), login.regionId());
+        search = new OwnerSearch(context, identity, sessionId, login.spawn(), login.regionId());
+        // After a pause, the release of an abandoned login is in the same batch, and the login must have no effect.
+        context.deferredTasks().add(() -> {
+            if (search != null) {
+                search.sendRequest();
+            }
+        });
     }
 
     void resume(ClientMessage.Resume resume) {
@@ -105,7 +111,7 @@ final class Session implements Views.Owner {
         cursor = resume.cursor();
         pinnedIds.addAll(resume.pinnedIds());
         relay.acknowledge(resume.acknowledgedSequence());
-        startSearch(null, resume.regionId());
+        startSearch(resume.regionId());
     }
 
     void onInputMessage(ByteReader reader) {
@@ -201,7 +207,7 @@ final class Session implements Views.Owner {
             relay.checkTimeout(nowNs);
             placement.update(relay.getRegionId(), nowNs);
             if (search == null && relay.getStallNs(nowNs) >= SEARCH_STALL_NS) {
-                startSearch(null, relay.getRegionId());
+                startSearch(relay.getRegionId());
             }
         } else if (nowNs - startNs >= ATTACH_TIMEOUT_NS) {
             channel.closeTimedOut("the avatar's owner has not answered");
@@ -273,8 +279,8 @@ final class Session implements Views.Owner {
         }
     }
 
-    private void startSearch(@Nullable Position spawn, int regionHint) {
-        search = new OwnerSearch(context, identity, sessionId, spawn, regionHint);
+    private void startSearch(int regionHint) {
+        search = new OwnerSearch(context, identity, sessionId, null, regionHint);
         search.sendRequest();
     }
 

@@ -110,6 +110,20 @@ class ConnectionLimitsTest {
     }
 
     @Test
+    void loginThatWasReleasedWhileTheGatewayWasPausedHasNoEffect() {
+        RawClient client = new RawClient().sendHello(1);
+        cluster.runFor(10);
+        cluster.getNode(1).setHealth(FakeCluster.Health.PAUSED);
+        client.send(new ClientMessage.Login(1, SPAWN, 0)).send(new ClientMessage.Release());
+        cluster.runFor(100);
+        cluster.getNode(1).setHealth(FakeCluster.Health.UP);
+        cluster.runFor(500);
+
+        assertThat(client.closeReason).isNull();
+        assertThat(cluster.world.avatars).isEmpty();
+    }
+
+    @Test
     void floodIsClosed() {
         RawClient client = new RawClient().login(1);
         IntStream.range(0, 3000).forEach(_ -> client.send(new ClientMessage.Ping()));
@@ -159,7 +173,7 @@ class ConnectionLimitsTest {
                 if (random.nextInt(3) == 0) {
                     bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(random.nextBoolean() ? 10 : 256);
                 }
-                cluster.schedule(startNs + index * 120 * FakeCluster.MS, () -> client.send(bytes));
+                cluster.schedule(startNs + index * 120L * FakeCluster.MS, () -> client.send(bytes));
             }
             cluster.schedule(startNs + 1000 * FakeCluster.MS, client.socket::close);
             cluster.runFor(10);

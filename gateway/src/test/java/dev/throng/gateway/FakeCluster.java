@@ -91,7 +91,7 @@ final class FakeCluster implements ClientLoop, Connector {
             if (health == Health.KILLED) {
                 sockets.stream().filter(socket -> socket.nodeId == nodeId).forEach(FakeSocket::reset);
             } else if (health == Health.UP) {
-                List.copyOf(pausedTasks).forEach(this::execute);
+                execute(() -> pausedTasks.forEach(Runnable::run));
                 pausedTasks.clear();
             }
         }

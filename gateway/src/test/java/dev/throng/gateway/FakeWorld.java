@@ -270,6 +270,9 @@ final class FakeWorld {
     }
 
     private void electLeader(Shard shard) {
+        if (cluster.nodes.stream().noneMatch(node -> node.health == FakeCluster.Health.UP)) {
+            return;
+        }
         do {
             shard.leaderId = (shard.leaderId + 2) % FakeCluster.NODE_COUNT + 1;
         } while (cluster.getNode(shard.leaderId).health != FakeCluster.Health.UP);

@@ -100,6 +100,17 @@ class SessionLifecycleTest {
     }
 
     @Test
+    void clientBacksOffWhileEveryGatewayIsDown() {
+        Player.loginMany(cluster, 1, WEST_X);
+        cluster.nodes.forEach(node -> node.setHealth(FakeCluster.Health.KILLED));
+        cluster.runFor(3000);
+        int attemptCount = cluster.sockets.size();
+        cluster.runFor(10_000);
+
+        assertThat(cluster.sockets.size() - attemptCount).isBetween(25, 60);
+    }
+
+    @Test
     void secondLoginFencesTheFirstBeforeItSeesForeignAcknowledgements() {
         Player first = Player.loginMany(cluster, 1, WEST_X).getFirst();
         first.sending = false;
