@@ -13,6 +13,9 @@ final class FailureDetector {
     /** Longer than a region's failover. It covers a gateway that reaches the cluster, but not the avatar's owner. */
     private static final long PROGRESS_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(600);
 
+    /** A gateway that has just reached the owner may take 3 s to find that the cursor is too old for a resume. */
+    private static final long CATCH_UP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
+
     /** A login has no frames to miss, and may be pending for 5 s. */
     private static final int LOGIN_TIMEOUT_FACTOR = 5;
 
@@ -24,6 +27,7 @@ final class FailureDetector {
     private static final int MAX_BACKOFF_SHIFT = 3;
 
     private boolean loggedIn;
+    private boolean catchingUp;
     private long frameNs;
     private long acknowledgementAwaitedSinceNs = GatewayLink.NEVER;
     private long probeDueNs = Long.MIN_VALUE;
@@ -33,6 +37,7 @@ final class FailureDetector {
     /** Restarts the timers, for a new active connection or after a time in which the client did not read. */
     void restart(long nowNs) {
         frameNs = nowNs;
+        catchingUp = false;
         if (acknowledgementAwaitedSinceNs != GatewayLink.NEVER) {
             acknowledgementAwaitedSinceNs = nowNs;
         }
@@ -42,6 +47,7 @@ final class FailureDetector {
     void onAttached(long nowNs) {
         loggedIn = true;
         restart(nowNs);
+        catchingUp = true;
     }
 
     void onFrame(long nowNs) {
@@ -53,6 +59,7 @@ final class FailureDetector {
     }
 
     void onAcknowledged(boolean inputsOutstanding, long nowNs) {
+        catchingUp = false;
         acknowledgementAwaitedSinceNs = inputsOutstanding ? nowNs : GatewayLink.NEVER;
     }
 
@@ -73,9 +80,11 @@ final class FailureDetector {
 
     /** Returns how long a suspicion may last although the active gateway answers. */
     long getSuspicionLimitNs(long nowNs) {
-        return loggedIn
-                ? (PROGRESS_TIMEOUT_NS << getBackoffShift(nowNs)) - SUSPICION_TIMEOUT_NS
-                : LOGIN_PROGRESS_TIMEOUT_NS;
+        if (!loggedIn) {
+            return LOGIN_PROGRESS_TIMEOUT_NS;
+        }
+        return (catchingUp ? CATCH_UP_TIMEOUT_NS : PROGRESS_TIMEOUT_NS << getBackoffShift(nowNs))
+                - SUSPICION_TIMEOUT_NS;
     }
 
     long getProbeDueNs() {

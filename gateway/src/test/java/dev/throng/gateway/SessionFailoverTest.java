@@ -82,6 +82,21 @@ class SessionFailoverTest {
     }
 
     @Test
+    void clientStaysOnOneGatewayUntilItLearnsThatFewButOldVersionsAreLost() {
+        var cluster = new FakeCluster(1);
+        Player player = Player.loginMany(cluster, 1, WEST_X).getFirst();
+        player.client.setReading(false);
+        cluster.runFor(2000);
+        player.client.reconnect(12_000);
+        player.client.setReading(true);
+        cluster.runFor(16_000);
+
+        assertThat(player.resetCount).isEqualTo(1);
+        assertThat(player.gatewayIds).containsOnly(1);
+        Player.assertConverged(cluster, List.of(player));
+    }
+
+    @Test
     void slowReaderIsResetAndLearnsEachResultOnce() {
         var cluster = new FakeCluster(1);
         List<Player> players = Player.loginMany(cluster, 2, WEST_X);
