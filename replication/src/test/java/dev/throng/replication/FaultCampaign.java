@@ -2,6 +2,7 @@ package dev.throng.replication;
 
 import dev.throng.replication.storage.MemoryStorage;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +71,7 @@ final class FaultCampaign {
     private void injectFault() {
         SimulatedNode node = random.nextBoolean() ? cluster.findLeader(chooseShard()) : null;
         SimulatedNode target = node == null ? chooseNode() : node;
-        switch (random.nextInt(16)) {
+        switch (random.nextInt(19)) {
             case 0, 1 -> restartNode(target, null);
             case 2 -> restartNode(target, random.nextBoolean() ? target.disk::wipe : target.disk::corruptCheckpoint);
             case 3, 4 -> {
@@ -110,11 +111,52 @@ final class FaultCampaign {
                     cluster.busyShardIds.add(shardId);
                 }
             }
+            case 15 -> {
+                long delayNs = MS << random.nextInt(9);
+                startFault(
+                        drawDurationMs() % 3000,
+                        () -> cluster.maxDelayNs += delayNs,
+                        () -> cluster.maxDelayNs -= delayNs);
+            }
+            case 16, 17 -> failHoldersOfMinimalCommit(chooseShard());
             default -> {
                 if (random.nextInt(3) == 0) {
                     cutAllPower();
                 }
             }
+        }
+    }
+
+    /** Aims at the restart rule: commits on only three voters, then fails the leader and damages another of them. */
+    private void failHoldersOfMinimalCommit(int shardId) {
+        if (!faultyNodeIds.isEmpty() || !damagedNodes.isEmpty() || !cluster.isHealthy(shardId)) {
+            return;
+        }
+        SimulatedNode leader = cluster.findLeader(shardId);
+        List<Integer> followerIds =
+                new ArrayList<>(cluster.getLeaderMachine(shardId).replica.getMemberNodeIds());
+        followerIds.remove(Integer.valueOf(leader.nodeId));
+        Collections.shuffle(followerIds, random);
+        List<Integer> laggingIds = followerIds.subList(0, 2);
+        SimulatedNode holder = cluster.getNode(followerIds.getLast());
+        MemoryStorage oldDisk = holder.disk.copy();
+        laggingIds.forEach(nodeId -> cluster.setLinkBlocked(leader.nodeId, nodeId, true));
+        cluster.runFor(random.nextInt(50, 200));
+        laggingIds.forEach(nodeId -> cluster.setLinkBlocked(leader.nodeId, nodeId, false));
+
+        failNode(
+                leader,
+                () -> cluster.setIsolated(leader.nodeId, true),
+                () -> cluster.setIsolated(leader.nodeId, false));
+        if (bounded) {
+            restartNode(holder, () -> holder.disk.restoreFrom(oldDisk));
+        } else {
+            SimulatedNode otherHolder = cluster.getNode(followerIds.get(2));
+            restartNode(holder, holder.disk::wipe);
+            restartNode(otherHolder, random.nextBoolean() ? otherHolder.disk::wipe : null);
+        }
+        if (random.nextBoolean()) {
+            cutAllPower();
         }
     }
 

@@ -77,8 +77,10 @@ final class Election {
 
     void onTermRaised() {
         leaderContactExpiryNs = 0;
-        postponeCampaign((Timing.ELECTION_TIMEOUT_NS << Math.min(failedTermCount, MAX_BACKOFF_SHIFT))
-                - Timing.ELECTION_TIMEOUT_NS);
+        yielded = false;
+        // The random part separates candidates whose round trips exceed the rank delay.
+        long backoffNs = Timing.ELECTION_TIMEOUT_NS * ((1L << Math.min(failedTermCount, MAX_BACKOFF_SHIFT)) - 1);
+        postponeCampaign(context.random.nextLong(backoffNs / 2, backoffNs + 1));
         failedTermCount++;
     }
 
@@ -167,7 +169,7 @@ final class Election {
         }
         // Of two replicas in PRE_VOTE, the one with the lower node identifier continues.
         if (!yielded && (phase == Phase.WAITING || senderNodeId < context.nodeId)) {
-            // Once per failover, so that a candidate that hears no responses cannot postpone the others for ever.
+            // Once per term, so that a candidate that hears no responses cannot postpone the others for ever.
             yielded = true;
             phase = Phase.WAITING;
             deadlineNs = Math.max(deadlineNs, context.getNowNs()) + Timing.HEARTBEAT_INTERVAL_NS;
