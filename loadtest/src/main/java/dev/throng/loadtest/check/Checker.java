@@ -34,6 +34,7 @@ public final class Checker {
                 new OwnershipCheck(run),
                 new ItemCheck(run, load::isComplete),
                 new ViewCheck(run, latency),
+                new CrowdCheck(run),
                 new DeadlineCheck(run),
                 new TransferCheck(run),
                 new GroupCheck(run),

@@ -1,14 +1,13 @@
 package dev.throng.loadtest.check;
 
 import dev.throng.loadtest.history.HistoryRecord;
-import dev.throng.loadtest.history.HistoryRecord.CrowdCells;
 import dev.throng.loadtest.history.HistoryRecord.ViewSample;
 import dev.throng.loadtest.history.Promise;
 import dev.throng.protocol.game.Ids;
-import dev.throng.protocol.node.Rectangle;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongHashSet;
 
@@ -21,17 +20,14 @@ final class ViewCheck implements Check {
     static final int VIEW_RADIUS = 10_000;
     static final int PERFORMER_RADIUS = 100_000;
     private static final int SECOND_TIER_COUNT = 1_000;
-    private static final int CROWD_RADIUS = 50_000;
 
     /** One second, and the latency goal for the frame that reports the change. */
     private static final long MAX_LAG_US = 1_100_000;
 
     /** Another avatar's own client may learn of its move this much later than the observer. */
-    private static final long MAX_LEAD_US = 250_000;
+    static final long MAX_LEAD_US = 250_000;
 
     private static final double MIN_MARGIN = 25;
-    private static final double CROWD_TOLERANCE = 0.1;
-    private static final int CROWD_TOLERANCE_COUNT = 10;
 
     private final Run run;
     private final LatencyCheck latency;
@@ -54,43 +50,6 @@ final class ViewCheck implements Check {
             run.countEvidence("viewSamples", 1);
             view.checkFirstTier();
             view.checkSecondTier();
-            sample.crowd().forEach(cells -> checkCrowd(view, cells, entry.toRunTimeUs(cells.receivedUs())));
-        }
-    }
-
-    /** The total may omit the avatars in the view, and may be up to 2 s old when it arrives. */
-    private void checkCrowd(SampledView view, CrowdCells cells, long receivedUs) {
-        long startUs = receivedUs - 2 * Run.SECOND_US;
-        List<Snapshot> snapshots = run.positions.getSnapshots(startUs, receivedUs + MAX_LEAD_US);
-        if (run.faults.isDuringFailover(startUs - Run.SECOND_US, receivedUs)
-                || !snapshots.stream().allMatch(snapshot -> snapshot.isCurrent(view.observer))) {
-            return;
-        }
-        int rowCount = Math.ceilDiv(cells.counts().size(), cells.columnCount());
-        var bounds = new Rectangle(
-                cells.minX(),
-                cells.minY(),
-                cells.minX() + cells.columnCount() * cells.cellSize(),
-                cells.minY() + rowCount * cells.cellSize());
-        int minCount = Integer.MAX_VALUE;
-        int maxCount = 0;
-        for (Snapshot snapshot : snapshots) {
-            minCount = Math.min(minCount, snapshot.countNeighbours(view.observer, CROWD_RADIUS));
-            maxCount = Math.max(maxCount, snapshot.countInside(bounds));
-        }
-        minCount -= view.firstTierIds.size() + view.sample.secondTierIds().size();
-        long total = cells.counts().stream().mapToLong(count -> count).sum();
-        run.countEvidence("crowdSummaries", 1);
-        if (total < minCount * (1 - CROWD_TOLERANCE) - CROWD_TOLERANCE_COUNT
-                || total > maxCount * (1 + CROWD_TOLERANCE) + CROWD_TOLERANCE_COUNT) {
-            run.findings.reportTiming(
-                    Promise.P3,
-                    receivedUs,
-                    "client %d got a crowd summary of %d avatars; their own positions give %d to %d",
-                    view.observer.id,
-                    total,
-                    Math.max(0, minCount),
-                    maxCount);
         }
     }
 
@@ -123,7 +82,7 @@ final class ViewCheck implements Check {
         }
 
         void checkFirstTier() {
-            double[] radii = findRadii(FIRST_TIER_COUNT);
+            IntToDoubleFunction radii = createRadii(FIRST_TIER_COUNT);
             var required = new LinkedHashMap<Avatar, String>();
             required.put(observer, "its own avatar");
             for (long relatedId : sample.relatedIds()) {
@@ -132,10 +91,8 @@ final class ViewCheck implements Check {
                     required.putIfAbsent(related, "a group member, trade partner or pin");
                 }
             }
-            double[] performerRadii =
-                    snapshots.stream().mapToDouble(_ -> PERFORMER_RADIUS).toArray();
             for (Avatar performer : run.avatars.getPerformers()) {
-                if (isAlwaysWithin(performer, performerRadii)) {
+                if (isAlwaysWithin(performer, _ -> PERFORMER_RADIUS)) {
                     required.putIfAbsent(performer, "a performer within 1 km");
                 }
             }
@@ -158,7 +115,7 @@ final class ViewCheck implements Check {
             var visibleIds = new LongHashSet(2 * SECOND_TIER_COUNT);
             visibleIds.addAll(firstTierIds);
             visibleIds.addAll(sample.secondTierIds());
-            double[] radii = findRadii(SECOND_TIER_COUNT);
+            IntToDoubleFunction radii = createRadii(SECOND_TIER_COUNT);
             forEachCandidate(radii, avatar -> {
                 if (!visibleIds.contains(avatar.id) && isAlwaysWithin(avatar, radii)) {
                     reportMissing("view", avatar, "among its nearest 1,000");
@@ -166,21 +123,24 @@ final class ViewCheck implements Check {
             });
         }
 
-        private void checkObjects(double[] radii) {
+        private void checkObjects(IntToDoubleFunction radii) {
             if (run.faults.isDuringFailover(startUs, timeUs) || run.avatars.hasForeignAvatar()) {
                 return;
             }
             Snapshot last = snapshots.getLast();
             double margin = MIN_MARGIN + findMaxStep(observer) / 2;
             run.objects.forEachUnclaimed(
-                    last.getX(observer), last.getY(observer), (int) radii[radii.length - 1], object -> {
+                    last.getX(observer),
+                    last.getY(observer),
+                    (int) radii.applyAsDouble(snapshots.size() - 1),
+                    object -> {
                         HistoryRecord.ObjectSeen seen = object.sighting;
                         if (object.seenUs < startUs
                                 && !firstTierIds.contains(seen.objectId())
-                                && IntStream.range(0, radii.length)
+                                && IntStream.range(0, snapshots.size())
                                         .allMatch(index ->
                                                 snapshots.get(index).getDistance(observer, seen.x(), seen.y()) + margin
-                                                        <= radii[index])) {
+                                                        <= radii.applyAsDouble(index))) {
                             run.findings.reportTiming(
                                     Promise.P3,
                                     timeUs,
@@ -191,27 +151,32 @@ final class ViewCheck implements Check {
                     });
         }
 
-        private double[] findRadii(int rank) {
-            return snapshots.stream()
-                    .mapToDouble(snapshot -> snapshot.findRankDistance(observer, rank, VIEW_RADIUS))
-                    .toArray();
+        private void forEachCandidate(IntToDoubleFunction radii, Consumer<Avatar> consumer) {
+            int lastIndex = snapshots.size() - 1;
+            for (int avatarIndex : snapshots.getLast().findWithin(observer, radii.applyAsDouble(lastIndex))) {
+                consumer.accept(run.avatars.getAll().get(avatarIndex));
+            }
         }
 
-        private void forEachCandidate(double[] radii, Consumer<Avatar> consumer) {
-            Snapshot first = snapshots.getFirst();
-            List<Avatar> avatars = run.avatars.getAll();
-            first.forEachWithin(
-                    first.getX(observer), first.getY(observer), radii[0], index -> consumer.accept(avatars.get(index)));
+        /** Returns the distance of the observer's {@code rank}-th neighbour by snapshot index, computed on demand. */
+        private IntToDoubleFunction createRadii(int rank) {
+            var radii = new double[snapshots.size()];
+            return index -> {
+                if (radii[index] == 0) {
+                    radii[index] = snapshots.get(index).findRankDistance(observer, rank, VIEW_RADIUS);
+                }
+                return radii[index];
+            };
         }
 
         /** The margin covers what two clients' samples can miss between slots, and by learning of a move at different times. */
-        private boolean isAlwaysWithin(Avatar avatar, double[] radii) {
+        private boolean isAlwaysWithin(Avatar avatar, IntToDoubleFunction radii) {
             if (!isKnown(avatar)) {
                 return false;
             }
             double margin = MIN_MARGIN + (findMaxStep(observer) + findMaxStep(avatar)) / 2;
-            for (int index = 0; index < radii.length; index++) {
-                if (snapshots.get(index).getDistance(observer, avatar) + margin > radii[index]) {
+            for (int index = 0; index < snapshots.size(); index++) {
+                if (snapshots.get(index).getDistance(observer, avatar) + margin > radii.applyAsDouble(index)) {
                     return false;
                 }
             }

@@ -16,7 +16,7 @@ final class ViewSampler {
     /** One second, and the time that a frame may take. A new view has as long to fill. */
     private static final long MAX_LAG_US = 1_250_000;
 
-    private static final int SAMPLES_PER_CROWD_SAMPLE = 8;
+    private static final int SAMPLES_PER_CROWD_SAMPLE = 10;
 
     private final Session session;
     private final Relations relations;

@@ -85,7 +85,7 @@ final class SyntheticRun {
             new PriorityQueue<>(Comparator.comparingLong(Task::timeMs).thenComparingInt(Task::order));
     private final Map<List<Integer>, Action> actions = new HashMap<>();
     private final Map<List<Integer>, List<EntityEvent>> events = new HashMap<>();
-    private final Map<List<Integer>, Long> lastDeliveryMs = new HashMap<>();
+    private final Map<Integer, Long> lastDeliveryMs = new HashMap<>();
     private final Map<Integer, Version> versions = new TreeMap<>();
     private int taskCount;
     private long nowMs;
@@ -266,7 +266,7 @@ final class SyntheticRun {
         Version doctored = doctor.apply(delivery, version.withEvents(visibleEvents));
         if (doctored != null) {
             long timeMs = lastDeliveryMs.merge(
-                    List.of(delivery.observerId, delivery.subjectId), nowMs + delayMs.apply(delivery), Math::max);
+                    delivery.observerId * avatarCount + delivery.subjectId, nowMs + delayMs.apply(delivery), Math::max);
             schedule(timeMs, delivery.observerId, client -> client.receive(doctored, deliveryTier));
         }
     }

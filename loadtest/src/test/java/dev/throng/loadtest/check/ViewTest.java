@@ -151,7 +151,16 @@ class ViewTest extends SyntheticRunTestBase {
     @Test
     void rejectsWrongCrowdSummary() {
         run.crowdTotalByTick = _ -> 50;
-        assertViolates(Promise.P3, "crowd summary of 50 avatars");
+        assertViolates(Promise.P3, "crowd summary with 46 avatars too many");
+    }
+
+    @Test
+    void rejectsCrowdSummaryThatOmitsDistantAvatars() {
+        run.avatarCount = 20;
+        run.spawnX = avatarId -> SyntheticRun.ORIGIN + (avatarId <= 2 ? 0 : 40_000);
+        run.tier = delivery -> (delivery.observerId() <= 2) == (delivery.subjectId() <= 2) ? Tier.FIRST : null;
+        run.crowdTotalByTick = _ -> 0;
+        assertViolates(Promise.P3, "20 too few");
     }
 
     @Test
@@ -232,7 +241,8 @@ class ViewTest extends SyntheticRunTestBase {
     /** 111 avatars stand 50 cm apart, and each has exactly its nearest 100 in the first tier. */
     private void createCrowd() {
         run.avatarCount = 111;
-        run.durationSeconds = 5;
+        run.durationSeconds = 4;
+        run.warmupSeconds = 0;
         run.spawnX = avatarId -> SyntheticRun.ORIGIN + 50 * avatarId;
         run.tier = delivery -> Math.abs(delivery.subjectId() - Math.clamp(delivery.observerId(), 51, 61)) <= 50
                 ? Tier.FIRST
