@@ -7,7 +7,6 @@ import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
-import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldNotice;
@@ -39,6 +38,7 @@ final class ClientView implements Views.View {
     private final ByteWriter writer;
     private final Views.Owner owner;
     private final WorldNotice.Attached attached;
+    private final long attachedVersion;
     private final MirrorEntity own;
     private final Interests interests;
     private final ViewLists lists;
@@ -72,6 +72,7 @@ final class ClientView implements Views.View {
         this.writer = context.writer();
         this.owner = owner;
         this.attached = attached;
+        this.attachedVersion = attached.state().version();
         this.openedMs = nowMs;
         this.resumed = !cursor.isEmpty();
         this.resuming = resumed;
@@ -127,7 +128,7 @@ final class ClientView implements Views.View {
     /** Receives each record that becomes the own avatar's latest version. */
     void onOwnRecord(EntityRecord record) {
         reportOwnVersion();
-        if (!closed && record.version > attached.state().version() && record.hasTeleport()) {
+        if (!closed && record.version > attachedVersion && record.hasTeleport()) {
             owner.onTeleported();
         }
     }
@@ -138,14 +139,45 @@ final class ClientView implements Views.View {
         }
     }
 
+    /** Reads the objects that the next frame starts from, and returns a sum of the values. */
+    long prefetchObjects() {
+        return own.head.version
+                + (interests.isChanged() ? 1 : 0)
+                + firstTier.getNeededMask()
+                + nextGatherMs
+                + lists.first.slots.length
+                + lists.first.sentVersions.length
+                + lists.getList(1 + nextListIndex).slots.length
+                + lists.getList(1 + nextListIndex).sentVersions.length;
+    }
+
+    /** Reads the lists that the next frame scans, and returns a sum of the values. */
+    long prefetchLists(long nowMs) {
+        long checksum = (long) lists.first.prefetchEntries()
+                + lists.getList(1 + nextListIndex).prefetchEntries();
+        if (nowMs + HALF_TICK_MS >= nextSelectionMs) {
+            for (int listIndex = 1; listIndex <= ViewFormat.SECOND_TIER_LIST_COUNT; listIndex++) {
+                checksum += lists.getList(listIndex).prefetchEntries();
+            }
+        }
+        return checksum;
+    }
+
     /** Sends what the client lacks, and returns the size of the frame. */
     int sendFrame(long nowMs) {
+        if (closed) {
+            return 0;
+        }
+        if (nowMs + HALF_TICK_MS >= nextGatherMs) {
+            nextGatherMs = nowMs + GATHER_INTERVAL_MS;
+            requestGather();
+        }
         if (!owner.isWritable()) {
             context.counters().unwritableFrames++;
             return 0;
         }
         boolean wasStarted = started;
-        Roster previousRoster = interests.getRoster();
+        int rosterChangeCount = interests.getRosterChangeCount();
         writeFrame(nowMs);
         if (firstTier.isResetRequired()) {
             context.counters().resets++;
@@ -161,7 +193,7 @@ final class ClientView implements Views.View {
             // The mirror may have had a later version than the attachment before this view was opened.
             reportOwnVersion();
         }
-        if (!closed && !interests.getRoster().equals(previousRoster)) {
+        if (!closed && interests.getRosterChangeCount() != rosterChangeCount) {
             owner.onRosterChange(interests.getRoster());
         }
         if (!closed && !logoutReported && isLogoutSent()) {
@@ -201,10 +233,6 @@ final class ClientView implements Views.View {
             if (nowMs + HALF_TICK_MS >= nextSummaryMs) {
                 nextSummaryMs = nowMs + SUMMARY_INTERVAL_MS;
                 context.crowd().writeSummary(writer, own.head.x, own.head.y, nowMs);
-            }
-            if (nowMs + HALF_TICK_MS >= nextGatherMs) {
-                nextGatherMs = nowMs + GATHER_INTERVAL_MS;
-                requestGather();
             }
         }
         int ageMs = firstTier.writeMarks(nowMs);
@@ -270,7 +298,7 @@ final class ClientView implements Views.View {
     }
 
     private boolean hasCurrentOwnState() {
-        return own.head.version >= attached.state().version();
+        return own.head.version >= attachedVersion;
     }
 
     private boolean isLogoutSent() {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 /** One of a client's lists: each entity's mirror slot, and the low 32 bits of the version that the client has. */
 sealed class EntryList permits FirstTierList {
     private static final int INITIAL_CAPACITY = 8;
+    private static final int ENTRIES_PER_CACHE_LINE = 16;
 
     int size;
     int[] slots = new int[INITIAL_CAPACITY];
@@ -23,6 +24,15 @@ sealed class EntryList permits FirstTierList {
         size--;
         slots[index] = slots[size];
         sentVersions[index] = sentVersions[size];
+    }
+
+    /** Reads one value of each cache line, and returns their sum. */
+    int prefetchEntries() {
+        int checksum = 0;
+        for (int index = 0; index < size; index += ENTRIES_PER_CACHE_LINE) {
+            checksum += slots[index] + sentVersions[index];
+        }
+        return checksum;
     }
 
     void grow(int capacity) {

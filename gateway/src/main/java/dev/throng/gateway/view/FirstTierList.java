@@ -9,8 +9,33 @@ final class FirstTierList extends EntryList {
 
     boolean[] marks = new boolean[slots.length];
 
+    int markCount;
+
+    /** A lower bound of every entry's time that is not yet stored in {@link #freshTimesMs}. */
+    private long commonFreshMs = Source.NEVER_MS;
+
+    void setCommonFreshMs(long freshMs) {
+        commonFreshMs = Math.max(commonFreshMs, freshMs);
+    }
+
+    /** Brings {@link #freshTimesMs} up to date. */
+    void applyCommonFreshMs() {
+        if (commonFreshMs != Source.NEVER_MS) {
+            for (int index = 0; index < size; index++) {
+                freshTimesMs[index] = Math.max(freshTimesMs[index], commonFreshMs);
+            }
+            commonFreshMs = Source.NEVER_MS;
+        }
+    }
+
+    void setMark(int index, boolean stale) {
+        markCount += Boolean.compare(stale, marks[index]);
+        marks[index] = stale;
+    }
+
     @Override
     void addEntry(int slot, int versionBits) {
+        applyCommonFreshMs();
         super.addEntry(slot, versionBits);
         freshTimesMs[size - 1] = Source.NEVER_MS;
         marks[size - 1] = false;
@@ -18,6 +43,7 @@ final class FirstTierList extends EntryList {
 
     @Override
     void removeEntry(int index) {
+        setMark(index, false);
         super.removeEntry(index);
         freshTimesMs[index] = freshTimesMs[size];
         marks[index] = marks[size];

@@ -37,6 +37,9 @@ final class FirstTierSender {
     private long awaitedVersion;
     private long awaitedSinceMs;
     private boolean awaitedInFrame;
+    /** Whether the last update brought every entry to the mirror's version. */
+    private boolean allCurrent;
+
     private boolean resetRequired;
     private long neededMask;
 
@@ -93,20 +96,24 @@ final class FirstTierSender {
         writer.writeByte(ViewFormat.UPDATE);
         writer.writeByte(ViewFormat.FIRST_TIER_LIST);
         awaitedInFrame = false;
-        writeVersions(0, nowMs);
+        allCurrent = true;
         int[] slots = list.slots;
         int[] sentVersions = list.sentVersions;
-        for (int index = 1, size = list.size; index < size; index++) {
+        for (int index = 0, size = list.size; index < size; index++) {
             int version = mirror.getVersionBits(slots[index]);
             int step = mirror.getStep(slots[index]);
             int gap = version - sentVersions[index];
             if (gap == 1 && step != EntryEncoding.NO_STEP) {
                 sentVersions[index] = version;
                 EntryEncoding.writeStep(writer, step);
+                if (index == 0) {
+                    writer.writeVarint(mirror.getEntity(slots[0]).head.lastInputSequence);
+                }
             } else if (gap == 0) {
                 writer.writeByte(ViewFormat.UNCHANGED);
             } else {
                 writeVersions(index, nowMs);
+                allCurrent &= isCurrent(index);
             }
         }
         if (!awaitedInFrame) {
@@ -176,6 +183,7 @@ final class FirstTierSender {
         if (nowMs - openedMs >= RESUME_GRACE_MS) {
             return false;
         }
+        list.applyCommonFreshMs();
         for (int index = 0; index < list.size; index++) {
             int slot = list.slots[index];
             boolean known = isCurrent(index) && mirror.getSource(slot).freshMs != Source.NEVER_MS;
@@ -192,6 +200,28 @@ final class FirstTierSender {
 
     /** Removes the entities that have left the world, updates the stale marks, and returns the frame's age. */
     int writeMarks(long nowMs) {
+        if (allCurrent && list.markCount == 0) {
+            // The usual case needs no per-entry state: the oldest source bounds every entry.
+            long mask = 0;
+            long oldestFreshMs = nowMs;
+            boolean allActive = true;
+            for (int index = 0; index < list.size; index++) {
+                Source source = mirror.getSource(list.slots[index]);
+                mask |= source.regionBit;
+                oldestFreshMs = Math.min(oldestFreshMs, source.freshMs);
+                allActive &= source.active;
+            }
+            if (allActive && nowMs - oldestFreshMs < STALENESS_TIMEOUT_MS) {
+                list.setCommonFreshMs(oldestFreshMs);
+                neededMask = mask;
+                return (int) (nowMs - oldestFreshMs);
+            }
+        }
+        return writeMarksByEntry(nowMs);
+    }
+
+    private int writeMarksByEntry(long nowMs) {
+        list.applyCommonFreshMs();
         boolean resumeGrace = isInResumeGrace(nowMs);
         long mask = 0;
         long oldestFreshMs = nowMs;
@@ -211,7 +241,7 @@ final class FirstTierSender {
                 stale = list.marks[index] || (stale && freshMs != Source.NEVER_MS);
             }
             if (stale != list.marks[index]) {
-                list.marks[index] = stale;
+                list.setMark(index, stale);
                 writer.writeByte(stale ? ViewFormat.MARK_STALE : ViewFormat.MARK_FRESH);
                 writer.writeVarint(index);
             }

@@ -25,6 +25,7 @@ final class Interests implements VersionHistory.Reader {
     private final Set<Long> pinnedIds = new LinkedHashSet<>();
     private List<Long> performerIds = List.of();
     private Roster roster;
+    private int rosterChangeCount;
     private List<MirrorEntity> entities = List.of();
     /** The group's members in order of identifier. */
     private List<MirrorEntity> members = List.of();
@@ -52,6 +53,7 @@ final class Interests implements VersionHistory.Reader {
         switch (event) {
             case EntityEvent.GroupChanged groupChanged -> {
                 roster = groupChanged.roster();
+                rosterChangeCount++;
                 changed = true;
             }
             case EntityEvent.TradeOpened opened -> changed |= openTrades.add(opened.trade());
@@ -60,6 +62,10 @@ final class Interests implements VersionHistory.Reader {
                         trade.offererId() == closed.offererId() && trade.offerSequence() == closed.offerSequence());
             default -> {}
         }
+    }
+
+    int getRosterChangeCount() {
+        return rosterChangeCount;
     }
 
     Roster getRoster() {

@@ -33,6 +33,9 @@ final class Mirror {
 
     private int slotCount;
 
+    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+    private long prefetchChecksum;
+
     Mirror(SendScheduler scheduler) {
         this.scheduler = scheduler;
     }
@@ -166,14 +169,28 @@ final class Mirror {
         untracked.clear();
     }
 
+    /** Reads what applying the next version of these entities touches, so that the cache misses overlap. */
+    void prefetchEntities(List<MirrorEntity> expected) {
+        long checksum = 0;
+        for (MirrorEntity entity : expected) {
+            checksum += entity.head.version + entity.head.customState.length + entity.ownViews.size();
+        }
+        for (MirrorEntity entity : expected) {
+            checksum += entitiesById.containsKey(entity.getId()) ? 1 : 0;
+        }
+        for (MirrorEntity entity : expected) {
+            checksum += entity.history == null ? 0 : entity.history.findOwnerNodeId(entity.head.version + 1);
+        }
+        prefetchChecksum = checksum;
+    }
+
     /**
      * Applies a record of a subscription.
      *
      * @param inFrame whether the record is part of the region's latest frame, rather than an answer
      * @return false if the record depends on a version that the mirror lacks, so the subscription must start again
      */
-    boolean applyRecord(EntityRecord record, Source source, boolean inFrame, long nowMs) {
-        MirrorEntity entity = getOrCreateEntity(record.id, nowMs);
+    boolean applyRecord(MirrorEntity entity, EntityRecord record, Source source, boolean inFrame, long nowMs) {
         boolean departs = record.departureShardId != EntityRecord.NO_SHARD;
         if (record.version <= entity.head.version) {
             storeOlderVersion(entity, record, EntryEncoding.NO_STEP);

@@ -1,6 +1,8 @@
 package dev.throng.gateway.view;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2IntHashMap;
@@ -25,11 +27,13 @@ final class SendScheduler {
     private static final int MAX_SLICE_FRAMES = 96;
 
     private static final int MAX_SLICE_BYTES = 256 << 10;
+    private static final int BATCH_SIZE = 16;
 
     private final Int2IntHashMap bitIndexesByRegionId = new Int2IntHashMap(-1);
     private final int[] regionCountsByBit = new int[REGION_BIT_COUNT];
     private final long[] frameTimesByBit = new long[REGION_BIT_COUNT];
     private final IntArrayList freeIndexes = new IntArrayList();
+    private final List<ClientView> batch = new ArrayList<>();
 
     private @Nullable ClientView[] views = new ClientView[0];
     private long[] neededMasks = new long[0];
@@ -41,6 +45,9 @@ final class SendScheduler {
 
     private long nextDueMs = Long.MAX_VALUE;
     private boolean repaired;
+
+    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+    private long prefetchChecksum;
 
     SendScheduler() {
         Arrays.fill(frameTimesByBit, Source.NEVER_MS);
@@ -148,23 +155,41 @@ final class SendScheduler {
     private void sendSlice(long nowMs) {
         int frameCount = 0;
         int byteCount = 0;
-        for (int remaining = indexCount; remaining > 0; remaining--) {
-            if (frameCount == MAX_SLICE_FRAMES || byteCount >= MAX_SLICE_BYTES) {
+        for (int remaining = indexCount; remaining > 0; ) {
+            if (frameCount >= MAX_SLICE_FRAMES || byteCount >= MAX_SLICE_BYTES) {
                 nextDueMs = nowMs;
                 return;
             }
-            int index = cursor;
-            cursor = cursor + 1 == indexCount ? 0 : cursor + 1;
-            if (dueTimesMs[index] <= nowMs) {
-                arrivedMasks[index] = 0;
-                dueTimesMs[index] = nowMs + HEARTBEAT_INTERVAL_MS;
-                byteCount += Objects.requireNonNull(views[index]).sendFrame(nowMs);
-                frameCount++;
+            for (; remaining > 0 && batch.size() < BATCH_SIZE; remaining--) {
+                if (dueTimesMs[cursor] <= nowMs) {
+                    arrivedMasks[cursor] = 0;
+                    dueTimesMs[cursor] = nowMs + HEARTBEAT_INTERVAL_MS;
+                    batch.add(Objects.requireNonNull(views[cursor]));
+                }
+                nextDueMs = Math.min(nextDueMs, dueTimesMs[cursor]);
+                cursor = cursor + 1 == indexCount ? 0 : cursor + 1;
             }
-            nextDueMs = Math.min(nextDueMs, dueTimesMs[index]);
+            frameCount += batch.size();
+            byteCount += sendBatch(nowMs);
         }
         // The same order on every tick keeps each client's frames evenly spaced.
         cursor = 0;
+    }
+
+    /** A view's memory is cold on every tick. Reading several views' first lets those cache misses overlap. */
+    private int sendBatch(long nowMs) {
+        for (ClientView view : batch) {
+            prefetchChecksum += view.prefetchObjects();
+        }
+        for (ClientView view : batch) {
+            prefetchChecksum += view.prefetchLists(nowMs);
+        }
+        int byteCount = 0;
+        for (ClientView view : batch) {
+            byteCount += view.sendFrame(nowMs);
+        }
+        batch.clear();
+        return byteCount;
     }
 
     private void advanceDueTime(int index, long dueMs) {

@@ -16,6 +16,9 @@ final class Subscription {
     final List<Long> trackedIds = new ArrayList<>();
     final List<Long> releasedIds = new ArrayList<>();
 
+    /** The entities of the latest frame, which the next one will mostly list again. */
+    final List<MirrorEntity> recentEntities = new ArrayList<>();
+
     Rectangle area = NO_AREA;
     /** When the subscription last had an area, a referenced entity or a request to track one. */
     long usedMs;

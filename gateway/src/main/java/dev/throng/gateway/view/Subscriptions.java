@@ -114,9 +114,17 @@ final class Subscriptions {
                 mirror.untrackEntity(entity, releasedSource, nowMs);
             }
         }
+        if (update.tick()) {
+            mirror.prefetchEntities(subscription.recentEntities);
+            subscription.recentEntities.clear();
+        }
         for (var reader = new ByteReader(update.records()); reader.hasRemaining(); ) {
             record.read(reader, subscription.regionId);
-            if (!mirror.applyRecord(record, source, update.tick(), nowMs)) {
+            MirrorEntity entity = mirror.getOrCreateEntity(record.id, nowMs);
+            if (update.tick()) {
+                subscription.recentEntities.add(entity);
+            }
+            if (!mirror.applyRecord(entity, record, source, update.tick(), nowMs)) {
                 return false;
             }
         }

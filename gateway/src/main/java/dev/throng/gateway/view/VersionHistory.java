@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class VersionHistory {
     static final int CAPACITY = 256;
 
-    // An entry holds the step in its low 32 bits, then the low bits of the input sequence, then the owner node.
+    // From the lowest bit, an entry holds the step, the low bits of the input sequence, a flag, the node and a flag.
     private static final int SEQUENCE_SHIFT = 32;
-    private static final long SEQUENCE_MASK = (1L << 19) - 1;
+    private static final long SEQUENCE_MASK = (1L << 18) - 1;
+    private static final long EXTENDED = 1L << 50;
     private static final int NODE_SHIFT = 51;
     private static final long PRESENT = 1L << 63;
 
@@ -47,9 +48,6 @@ final class VersionHistory {
     void advance(long oldVersion, long newVersion) {
         for (long version = Math.max(oldVersion, newVersion - CAPACITY) + 1; version <= newVersion; version++) {
             entries[indexOf(version)] = 0;
-            if (extensions != null) {
-                extensions[indexOf(version)] = null;
-            }
         }
     }
 
@@ -72,6 +70,7 @@ final class VersionHistory {
         if (extensions == null) {
             extensions = new Extension[CAPACITY];
         }
+        entries[index] |= EXTENDED;
         boolean arrives = record.arrivalShardId != EntityRecord.NO_SHARD;
         extensions[index] = new Extension(state, record.events, arrives ? record.arrivalShardId : record.regionId);
     }
@@ -138,7 +137,7 @@ final class VersionHistory {
     }
 
     private @Nullable Extension findExtension(long version) {
-        return extensions == null ? null : extensions[indexOf(version)];
+        return extensions == null || (entries[indexOf(version)] & EXTENDED) == 0 ? null : extensions[indexOf(version)];
     }
 
     private static int indexOf(long version) {

@@ -24,12 +24,16 @@ final class ViewLists {
         Arrays.setAll(lists, listIndex -> listIndex == FIRST ? first : new EntryList());
     }
 
+    EntryList getList(int listIndex) {
+        return lists[listIndex];
+    }
+
     /** Adds a first-tier entry that the client already has. */
     void addFirstTierEntry(MirrorEntity entity, long version, boolean markedStale) {
         mirror.retainEntity(entity);
         entity.getOrCreateHistory();
         first.addEntry(entity.slot, (int) version);
-        first.marks[first.size - 1] = markedStale;
+        first.setMark(first.size - 1, markedStale);
     }
 
     void enterFirstTier(MirrorEntity entity, EntityRecord state) {

@@ -27,7 +27,7 @@ public final class ViewBenchmark {
     private static final int REGION_SIZE = 6_000;
     private static final int AVATARS_PER_REGION = 2_400;
     private static final int FIELD_SIZE = 3 * REGION_SIZE;
-    private static final int ROUND_TICKS = 200;
+    private static final int ROUND_TICKS = 60;
     private static final int GATEWAY_NODE_ID = 5;
     private static final int STANDBY_NODE_ID = 10;
 

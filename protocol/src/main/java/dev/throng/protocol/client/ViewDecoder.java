@@ -42,6 +42,9 @@ public final class ViewDecoder {
 
     private boolean timedOut;
 
+    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+    private long prefetchChecksum;
+
     public ViewDecoder(long ownAvatarId, ViewListener listener) {
         this.ownAvatarId = ownAvatarId;
         this.listener = listener;
@@ -212,6 +215,7 @@ public final class ViewDecoder {
     private void decodeUpdate(int listIndex) {
         List<DecodedEntity> list = lists.get(listIndex);
         boolean isFirstTier = listIndex == ViewFormat.FIRST_TIER_LIST;
+        prefetchEntities(list);
         for (int index = 0, size = list.size(); index < size; index++) {
             int header = reader.readUnsignedByte();
             if (header == ViewFormat.UNCHANGED) {
@@ -227,6 +231,16 @@ public final class ViewDecoder {
                 }
             }
         }
+    }
+
+    /** Loads the entities in a loop without branches, so that their cache misses overlap; see the views journal. */
+    private void prefetchEntities(List<DecodedEntity> list) {
+        long checksum = 0;
+        for (int index = 0, size = list.size(); index < size; index++) {
+            DecodedEntity entity = list.get(index);
+            checksum += entity.version + (entity.shadowed == null ? 0 : 1);
+        }
+        prefetchChecksum = checksum;
     }
 
     private void decodeVersion(int index, int firstHeader) {
