@@ -1,0 +1,42 @@
+# Client failover: ask before switching
+
+## Problem
+
+A client that stops seeing progress cannot tell why. If its gateway is dead, paused or partitioned, it must switch within
+about 150 ms. If only its region is electing a leader, switching gains nothing, and thousands of resumes land on a new
+leader. A partitioned gateway is the hard case: it still accepts inputs and sends frames. One standby may be dead too.
+
+## Decision
+
+After 100 ms without progress the client pings its active gateway and both standbys. A gateway answers only after two
+gateways in other failure domains have answered it, so a partitioned gateway looks dead. The client leaves only a
+gateway that is silent, and only for one that answered. That answer also shows that the client itself was not the one
+paused. A 600 ms timeout covers a gateway that reaches the cluster but not the owner.
+
+## Options
+
+Worst input-to-acknowledgement delay per client, p99 of 900 clients over 30 seeds. Real gateways, views and clients ran in
+virtual time around `FakeWorld`, whose elections take 100 to 150 ms; links take 0.25 to 0.5 ms and work takes no time. Each
+fault hits the region's leader and one other node. Each row changes one thing.
+
+| Variant | Killed | Paused | Partitioned | Election only |
+| --- | --- | --- | --- | --- |
+| As built | 202 ms | 202 ms | 202 ms | 152 ms, no switch |
+| Gateways answer pings without asking their peers | 202 ms | 202 ms | 652 ms | 152 ms, no switch |
+| Switch at 150 ms whatever the active gateway answers | 202 ms | 202 ms | 202 ms | 184 ms, 50 switches |
+| No standbys | 202 ms | 349 ms | 350 ms | 152 ms, no switch |
+
+The model flatters the last two rows: its elections end just as the timer fires, and a new connection costs 2 ms without TLS.
+
+Not built: a standby could ask the region whether it has a newer version than the client. That puts two requests per client
+on the new leader, and races with the active gateway's own frame.
+
+## What went wrong
+
+Both failures were a gateway timeout that outlasted the client's, so that each switch restarted it.
+
+- A gateway waited 1 s before it believed that an avatar was offline, so no session expired at the first attempt. It now
+  waits 300 ms, and also needs the avatar's last region to deny having it.
+- A view takes up to 3 s to conclude that missing versions are gone. Under random faults, 5 of 800 seeds (74, 92, 348, 570, 708)
+  left a client switching between gateways without its reset. The client now allows 4 s after a gateway has reached the
+  owner. 3,000 seeds then passed.
