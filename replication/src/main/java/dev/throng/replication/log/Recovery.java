@@ -115,8 +115,17 @@ public final class Recovery {
         });
         for (Numbered numbered : records) {
             ReplicaStore store = stores.get(numbered.record.shardId());
-            if (store != null) {
+            if (store == null) {
+                continue;
+            }
+            if (store.canApply(numbered.record)) {
                 store.applyRecord(numbered.lsn, numbered.record);
+            } else {
+                // The checkpoint is older than the log, as in a copy of a running node's directory.
+                stores.remove(store.getShardId());
+                replicas.removeIf(replica -> replica.store == store);
+                store.releaseRecords();
+                damagedShardIds.add(store.getShardId());
             }
         }
     }

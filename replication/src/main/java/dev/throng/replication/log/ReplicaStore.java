@@ -85,7 +85,7 @@ public final class ReplicaStore {
             throw new IllegalStateException(
                     "index=%d must exceed commitIndex=%d for shardId=%d".formatted(index, commitIndex, shardId));
         }
-        appendRecord(new WalRecord.Entry(shardId, index, commitIndex, entry));
+        appendRecord(new WalRecord.Entry(shardId, index, log.getTerm(index - 1), commitIndex, entry));
     }
 
     /** Replaces the log with {@code base}. The caller appends no entry until a checkpoint of it is durable. */
@@ -122,6 +122,15 @@ public final class ReplicaStore {
 
     public void deleteReplica() {
         wal.deleteCheckpoint(shardId, retainer);
+    }
+
+    void releaseRecords() {
+        wal.removeRetainer(retainer);
+    }
+
+    /** Returns false for an entry whose predecessor the log lacks. */
+    boolean canApply(WalRecord record) {
+        return !(record instanceof WalRecord.Entry put) || log.containsEntry(put.index() - 1, put.previousTerm());
     }
 
     void applyRecord(long lsn, WalRecord record) {

@@ -11,7 +11,7 @@ sealed interface WalRecord {
 
     /** Replaces the log from {@code index} on with {@code entry}. {@code commitIndex} is less than {@code index}. */
     @Tag(1)
-    record Entry(int shardId, long index, long commitIndex, LogEntry entry) implements WalRecord {}
+    record Entry(int shardId, long index, long previousTerm, long commitIndex, LogEntry entry) implements WalRecord {}
 
     /** A replica votes only while it raises its term, so the term alone records the vote. */
     @Tag(2)

@@ -127,9 +127,13 @@ public final class WriteAheadLog {
         retainers.add(retainer);
     }
 
+    void removeRetainer(LongSupplier retainer) {
+        retainers.remove(retainer);
+    }
+
     /** Deletes a checkpoint. Until then its records stay, since a crash would otherwise revive an older state. */
     void deleteCheckpoint(int shardId, LongSupplier retainer) {
-        runWhenDurable(() -> storage.deleteCheckpoint(shardId, () -> retainers.remove(retainer)));
+        runWhenDurable(() -> storage.deleteCheckpoint(shardId, () -> removeRetainer(retainer)));
     }
 
     void addSegment(long number, long firstLsn) {

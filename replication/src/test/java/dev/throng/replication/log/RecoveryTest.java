@@ -63,6 +63,17 @@ class RecoveryTest {
     }
 
     @Test
+    void deletesReplicaWhoseCheckpointIsOlderThanItsLog() {
+        ReplicaStore store = createReplica();
+        byte[] oldCheckpoint = disk.readCheckpoint(SHARD_ID);
+        writeEntries(store, 10);
+        store.writeCheckpoint(INITIAL, () -> {});
+        writeEntries(store, 10);
+        disk.writeCheckpoint(SHARD_ID, List.of(oldCheckpoint), () -> {});
+        assertReplicaIsDeleted();
+    }
+
+    @Test
     void ignoresStaleFramesOfRecycledSegment() {
         writeEntries(createReplica(), 5);
         disk.writeSegment(3, 0, disk.readSegment(1), () -> {});
