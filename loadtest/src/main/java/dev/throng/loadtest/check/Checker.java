@@ -102,7 +102,7 @@ public final class Checker {
                 findings.getCounts(),
                 findings.getMessages(),
                 findings.isLatencyGoalMet(),
-                verdict == Verdict.PASS && refusedGroups == 0 && latency.hasSamples(),
+                verdict == Verdict.PASS && run.plan.timingChecked() && refusedGroups == 0 && latency.hasSamples(),
                 (int) series.getMax(Metric.AVATARS),
                 refusedGroups,
                 latency.getLatency(),

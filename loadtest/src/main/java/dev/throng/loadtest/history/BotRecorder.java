@@ -262,10 +262,13 @@ public final class BotRecorder implements ClientListener {
         frameTimeUs = NO_TIME;
     }
 
-    /** Reads the clock once per frame. */
+    /** Returns the time at which the current frame began; its first callback starts it. */
     private long getFrameTimeUs() {
         if (frameTimeUs == NO_TIME) {
             frameTimeUs = history.getTimeUs();
+            if (session.online) {
+                view.onFrameStart(frameTimeUs);
+            }
         }
         return frameTimeUs;
     }

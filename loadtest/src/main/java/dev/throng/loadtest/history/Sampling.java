@@ -16,7 +16,7 @@ record Sampling(
         int publishMask,
         long latencyIntervalUs,
         long viewIntervalUs,
-        long stalenessIntervalUs,
+
         int voiceFrameInterval) {
     private static final int MAX_FULLY_CHECKED_AVATARS = 1_000;
     private static final int LATENCY_SAMPLES_PER_SECOND = 5_000;
@@ -26,8 +26,8 @@ record Sampling(
         long latencyIntervalUs = Math.max(200_000, avatarCount * 1_000_000L / LATENCY_SAMPLES_PER_SECOND);
         long viewIntervalUs = Math.max(1_000_000, avatarCount * 1_000_000L / VIEW_SAMPLES_PER_SECOND);
         return avatarCount <= MAX_FULLY_CHECKED_AVATARS
-                ? new Sampling(0, 0, 3, latencyIntervalUs, viewIntervalUs, 0, 4)
-                : new Sampling(7, 15, 63, latencyIntervalUs, viewIntervalUs, 200_000, 20);
+                ? new Sampling(0, 0, 3, latencyIntervalUs, viewIntervalUs, 4)
+                : new Sampling(7, 15, 63, latencyIntervalUs, viewIntervalUs, 20);
     }
 
     boolean isPairFollowed(long observerId, long entityId) {

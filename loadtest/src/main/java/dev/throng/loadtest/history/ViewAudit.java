@@ -37,7 +37,7 @@ final class ViewAudit {
     private final long[] departedVersions = new long[RETAINED_DEPARTURES];
     private int markedCount;
     private long frameUs;
-    private long nextScanUs;
+    private long scanUs;
     private long readingChangedUs = Long.MIN_VALUE;
     private boolean longReconnect;
 
@@ -177,16 +177,20 @@ final class ViewAudit {
         entities.clear();
     }
 
-    /** Looks at the first tier as an application would when it draws a frame. */
+    /**
+     * Checks the first tier before a frame's updates, when it is oldest. The loop's independent loads also bring the
+     * observations into the cache, where the updates would miss one at a time.
+     */
+    void onFrameStart(long nowUs) {
+        if (nowUs - scanUs >= Session.TICK_US / 2) {
+            scanFirstTier(nowUs);
+        }
+    }
+
+    /** Checks the first tier while no frames arrive. */
     void poll(long nowUs) {
-        if (nowUs >= nextScanUs) {
-            nextScanUs = nowUs + sampling.stalenessIntervalUs();
-            for (int index = 0; index < firstTier.size(); index++) {
-                Observation observation = firstTier.get(index);
-                if (nowUs - observation.updatedUs > MAX_UNMARKED_US || observation.probeCount > 0) {
-                    checkStaleness(observation, nowUs);
-                }
-            }
+        if (nowUs - scanUs > 2 * Session.TICK_US) {
+            scanFirstTier(nowUs);
         }
     }
 
@@ -205,6 +209,16 @@ final class ViewAudit {
 
     void finish() {
         firstTier.forEach(chat::checkCompleteness);
+    }
+
+    private void scanFirstTier(long nowUs) {
+        scanUs = nowUs;
+        for (int index = 0; index < firstTier.size(); index++) {
+            Observation observation = firstTier.get(index);
+            if (nowUs - observation.updatedUs > MAX_UNMARKED_US || observation.probeCount > 0) {
+                checkStaleness(observation, nowUs);
+            }
+        }
     }
 
     private void follow(EntityView entity, long nowUs) {

@@ -1,0 +1,52 @@
+# Checking 28 million updates a second
+
+## Problem
+
+A client in a dense crowd gets about 3,800 entity updates a second. For 7,000 clients that is 27 million a second, or 11
+billion in a 420 s run. The checker must judge them from the clients' side, on many machines whose clocks disagree.
+
+## Options
+
+| Option | Size for 7,000 avatars and 420 s | Outcome |
+| --- | --- | --- |
+| Write every update, check offline | about 90 GB at 8 bytes each (estimate) | Rejected: the bots would be measuring their own disks |
+| Write every input and own version, and all updates of a few observers | about 1 GB (estimate) | Rejected: about 14 observers at a time give a p99 of 14 sockets, not of the crowd |
+| Check inline; write findings, positions and samples | 59 MB measured for 120 s without actions, so about 200 MB (extrapolated) | Chosen |
+
+## Decisions
+
+- **Inline checks do not know the faults.** Faults are injected by another process. A bot therefore writes a missed
+  deadline as a fact, and the offline checker decides whether a fault excuses it. Only violations that nothing excuses are
+  decided inline.
+- **Latency needs a join that the protocol does not offer.** An observer sees versions, and only the subject's own client
+  learns which input a version includes, possibly later and on another thread. A probe object passes from the observer to
+  the subject and collects both halves. Sampling versions was rejected: after a stall one version holds many inputs, so the
+  slow ones would be undercounted. One probe at a time per observer was rejected for the same reason.
+- **Staleness needs a reference.** A silent avatar is not stale if it did not change. The proof that a newer version existed
+  is that the avatar's own client had it. This misses a delay that the subject and all observers share, which the input
+  delay shows instead.
+- **A fork ends in a change of owner.** Comparing 1 version in 16 would miss most short forks. Each observer keeps the
+  fingerprint of its previous version and compares it whenever the owner changes; a test finds a one-version fork this way.
+- **Required observers come from positions sampled at 4 Hz.** Bounding boxes per second would be rigorous, but a crowd that
+  sways at 6 m/s has boxes wider than the 7 m radius of the first tier, so nobody would be required. Point samples with a
+  margin that grows with speed keep the rule useful.
+- **Item conservation only counts.** Following each item through time would need an order between processes. Final
+  inventories, plus accepted drops, less accepted pickups, need none.
+- **Recovery is judged per set of simultaneous faults.** One p99 over a whole run would let a harmless `clockSkew` fault,
+  which hits thousands of avatars, dilute a slow failover.
+
+## Measurements
+
+A synthetic driver fed 7,000 recorders a perfect view of 101 first-tier and 900 second-tier avatars from one thread, on a
+shared 32-core AMD EPYC virtual machine. Each figure is a single run.
+
+| What | Result |
+| --- | --- |
+| Driver and recorder together | 96 to 109 ns per update. About half of the profile is the cache miss on the entity itself, which a decoder has already paid |
+| Scanning the first tier at the start of each frame instead of every 200 ms | 103 to 95 ns, although it checks four times as often: the loop's independent loads overlap their cache misses |
+| Transparent huge pages | No gain |
+| Offline check of 120 s in a 300 MB heap | 13.3 s, under a profiler |
+| The same with coordinates stored in index order, and neighbour radii computed on demand | 7.8 s |
+
+The guess of a few nanoseconds per update was wrong. The arithmetic is that cheap, but 7 million observer and entity pairs
+fit in no cache. That is why large runs follow only 1 second-tier pair in 8.
