@@ -2,8 +2,10 @@ package dev.throng.gateway.stream;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.node.PublishedEntity;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -86,10 +88,10 @@ final class FrameLog {
         }
     }
 
-    /** Returns the records of {@link StreamReply.History}. The scan ends when no range can match an older frame. */
-    byte[] replayVersions(List<StreamRequest.VersionRange> ranges) {
+    /** Answers {@code request}. The scan ends when no range can match an older frame. */
+    StreamReply.History replayVersions(StreamRequest.Replay request, Collection<? extends PublishedEntity> entities) {
         var openRanges = new Long2ObjectHashMap<StreamRequest.VersionRange>();
-        ranges.forEach(range -> openRanges.put(range.entityId(), range));
+        request.ranges().forEach(range -> openRanges.put(range.entityId(), range));
         var matchesByFrame = new ArrayDeque<byte[]>();
         var writer = new ByteWriter();
         int replyBytes = 0;
@@ -102,7 +104,17 @@ final class FrameLog {
         }
         writer.clear();
         matchesByFrame.forEach(matches -> writer.writeRaw(matches, 0, matches.length));
-        return writer.toByteArray();
+        List<StreamRequest.VersionRange> expiredRanges = new ArrayList<>();
+        if (!newestFirst.hasNext() && !openRanges.isEmpty()) {
+            for (PublishedEntity entity : entities) {
+                StreamRequest.VersionRange range = openRanges.get(entity.id());
+                // A new leader that has not yet applied maxVersion will have it later.
+                if (range != null && entity.version() >= range.maxVersion()) {
+                    expiredRanges.add(range);
+                }
+            }
+        }
+        return new StreamReply.History(request.regionId(), writer.toByteArray(), expiredRanges);
     }
 
     private void copyMatches(

@@ -90,8 +90,7 @@ final class RegionStream implements RegionStreams.Stream {
         switch (request) {
             case StreamRequest.Subscribe subscribe -> onSubscribe(nodeId, subscribe);
             case StreamRequest.Unsubscribe _ -> subscribers.remove(nodeId);
-            case StreamRequest.Replay replay ->
-                send(nodeId, new StreamReply.History(regionId, log.replayVersions(replay.ranges())));
+            case StreamRequest.Replay replay -> send(nodeId, log.replayVersions(replay, entities));
             case StreamRequest.Summarize _ -> environment.transport().send(nodeId, Service.MIRROR, getDensityReply());
         }
     }

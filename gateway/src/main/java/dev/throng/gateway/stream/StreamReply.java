@@ -31,9 +31,14 @@ public sealed interface StreamReply {
             byte[] records)
             implements StreamReply {}
 
-    /** The newest of the requested versions since each entity's arrival in the region, oldest first. */
+    /**
+     * The newest of the requested versions since each entity's arrival in the region, oldest first.
+     *
+     * @param expiredRanges the requests whose {@code minVersion} is older than the retained frames
+     */
     @Tag(2)
-    record History(int regionId, byte[] records) implements StreamReply {}
+    record History(int regionId, byte[] records, List<StreamRequest.VersionRange> expiredRanges)
+            implements StreamReply {}
 
     /** The occupied cells of a region. */
     @Tag(3)

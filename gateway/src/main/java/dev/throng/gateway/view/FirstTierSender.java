@@ -163,6 +163,7 @@ final class FirstTierSender {
 
     /** Asks for a missing version, and returns false if no region can have it. */
     private boolean awaitVersion(MirrorEntity entity, long version, long nowMs) {
+        resetRequired |= version <= entity.expiredVersion;
         if (awaitedEntity == null) {
             awaitedEntity = entity;
             awaitedVersion = version;

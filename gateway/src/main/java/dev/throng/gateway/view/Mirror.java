@@ -1,6 +1,8 @@
 package dev.throng.gateway.view;
 
 import dev.throng.gateway.stream.EntityRecord;
+import dev.throng.gateway.stream.StreamReply;
+import dev.throng.gateway.stream.StreamRequest;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.node.ShardIds;
 import java.util.ArrayList;
@@ -218,12 +220,18 @@ final class Mirror {
         return true;
     }
 
-    /** Applies the records of {@link StreamReply.History}. */
-    void applyHistory(int regionId, byte[] records) {
+    void applyHistory(StreamReply.History reply) {
+        for (StreamRequest.VersionRange range : reply.expiredRanges()) {
+            MirrorEntity entity = entitiesById.get(range.entityId());
+            if (entity != null) {
+                entity.expiredVersion = Math.max(entity.expiredVersion, range.minVersion());
+                scheduler.onRepair();
+            }
+        }
         var previousById = new Long2ObjectHashMap<EntityRecord>();
         var record = new EntityRecord();
-        for (var reader = new ByteReader(records); reader.hasRemaining(); ) {
-            record.read(reader, regionId);
+        for (var reader = new ByteReader(reply.records()); reader.hasRemaining(); ) {
+            record.read(reader, reply.regionId());
             MirrorEntity entity = entitiesById.get(record.id);
             if (entity != null && record.version <= entity.head.version) {
                 EntityRecord previous = previousById.computeIfAbsent(record.id, _ -> new EntityRecord());

@@ -38,6 +38,8 @@ final class MirrorEntity {
     long nextLocateMs;
     long nextReplayMs;
     long requestedMinVersion;
+    /** The greatest version that its region is known to retain no longer. */
+    long expiredVersion;
 
     MirrorEntity(long id, int slot, Source source, long nowMs) {
         this.head.id = id;

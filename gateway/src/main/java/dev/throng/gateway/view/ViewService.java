@@ -96,7 +96,7 @@ public final class ViewService implements Views {
     public void onMessage(int senderNodeId, Service service, byte[] message) {
         switch (StreamReply.CODEC.decode(message)) {
             case StreamReply.Update update -> subscriptions.onUpdate(update, getNowMs());
-            case StreamReply.History history -> context.mirror().applyHistory(history.regionId(), history.records());
+            case StreamReply.History history -> context.mirror().applyHistory(history);
             case StreamReply.Density density -> context.crowd().onDensity(density);
         }
     }

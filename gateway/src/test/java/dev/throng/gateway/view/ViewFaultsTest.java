@@ -14,6 +14,7 @@ import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.Arrays;
 import java.util.List;
@@ -196,6 +197,23 @@ class ViewFaultsTest {
         assertThat(client.resetCount).isEqualTo(1);
         client.connect(2);
         client.assertNearestVisible();
+    }
+
+    @Test
+    void requiresResetPromptlyWhenNewLeaderRetainsTooLittle() {
+        createWorld(1, 20);
+        world.behaviour = _ -> {};
+        CheckedClient client = connectAndSettle(1);
+        client.disconnect();
+        world.runFor(8_000);
+        for (FakeRegion region : world.regions) {
+            int nodeId = 1 + ShardIds.getPreferredNodeId(region.regionId) % NODE_COUNT;
+            region.installSnapshot(nodeId);
+            region.changeLeader(nodeId);
+        }
+        client.connect(2);
+        world.runFor(200);
+        assertThat(client.resetCount).isEqualTo(1);
     }
 
     @Test

@@ -1,0 +1,60 @@
+# Views: per-client lists over an entity-ordered mirror
+
+## Problem
+
+A dense client needs about 120 entities at 20 Hz and 950 at 2 Hz within 200 kbit/s, which is 1,250 bytes a frame. The
+goal of 2,400 clients a core leaves about 3 µs per client-tick beside the kernel. The first tier must have no gap through
+handoffs, lost messages, leader changes and a move to a gateway that has never heard of those regions.
+
+## Options for the frame
+
+Only the last was built; the other figures are estimates.
+
+| Option | Bytes a frame | Verdict |
+| --- | --- | --- |
+| Identifier, version and position in each entry | about 2,700 | Twice the budget |
+| One body shared by a 4 m tile | about 1,250 before entries and events, with today's entry sizes | The superset has 200 entities in the first tier instead of 120. It is cheapest for the gateway, but leaves no slack and costs every client 45% more decoding |
+| Lists that both sides keep, with entries encoded once per entity | 925, measured | Chosen |
+
+SBE does not fit: entries are 3 to 7 bytes whose layout depends on their first byte.
+
+## Options for recovery
+
+The design had cursors of (region, frame) and replay of whole streams. With filtered subscriptions a replayed frame does
+not say which entities a new filter would have covered, and a mirror that is already ahead must then be rewound. Instead
+the cursor lists (entity, version, region), about 1 KB, and one request, "these versions of these entities", repairs every
+kind of gap. The price is absolute records of about 20 bytes in place of deltas, in retention and between nodes.
+
+Sending is driven by arriving frames, not by the tick phase: that also serves a distant friend whose region is out of phase.
+
+## Measurements
+
+`ViewBenchmark` under ZGC, µs per client-tick, range of six rounds in two runs. The four builds ran at the same time on a
+busy machine, so the ranges are wide, and the best round is the better guide. Each row includes the earlier ones.
+
+| Build | Mirror | Select and encode | Decode |
+| --- | --- | --- | --- |
+| First working version | 2.3 to 3.2 | 8.9 to 13.5 | 18.4 to 24.7 |
+| Staleness without per-entry state in the usual case; history flag instead of a second array write; decoder prefetch | 1.8 to 2.7 | 7.7 to 11.2 | 12.7 to 17.4 |
+| Prefetch of 16 views at a time | 1.7 to 3.2 | 5.8 to 9.6 | 12.1 to 18.9 |
+| Prefetch of the previous frame's entities | 1.3 to 2.0 | 5.7 to 7.4 | 13.5 to 16.5 |
+
+The wrong guess was 3 µs, from counting instructions. The profile showed the time in the first load from each object:
+2,400 views do not fit any cache, so each costs dozens of dependent misses on every tick. Java has no prefetch
+instruction, so short loops read the objects first and let the misses overlap. Transparent huge pages, with the serial
+collector, changed nothing in the first version (11.8 to 14.4 against 11.3 to 11.7) and gave 4.6 to 6.4 against 8.2 to 8.5 in
+the third; each is a single run.
+
+The result is 7 to 9 µs, so the 3 µs goal is missed. Selection is about 40% of encoding. Not yet tried: sharing the
+second tier's selection within a tile, sending in spatial order, and one arena for all views' lists.
+
+## What the seeded tests found
+
+- A seed with links delayed by up to 90 ms failed the staleness check while the gateway took its fastest message as
+  instantaneous, which hides a link's least delay. It now bounds each update's send time by the request that the update echoes.
+- The staleness oracle first counted versions, and failed on an avatar that crossed between regions out of phase on
+  every tick, which makes more than one version in 50 ms. It now measures time, with a limit of 202 ms at each timer call.
+- Found while reading that failure, not by a test: an entity that entered while a resumed view's age was unknown would
+  have inherited the client's older timer. Selection now waits for the age, at most 150 ms.
+- Found in design: a keyframe must name the node that owned the version, not the current leader, or an unchanged object
+  has two owners for one version after a failover.
