@@ -45,8 +45,11 @@ instruction, so short loops read the objects first and let the misses overlap. T
 collector, changed nothing in the first version (11.8 to 14.4 against 11.3 to 11.7) and gave 4.6 to 6.4 against 8.2 to 8.5 in
 the third; each is a single run.
 
-The result is 7 to 9 µs, so the 3 µs goal is missed. Selection is about 40% of encoding. Not yet tried: sharing the
-second tier's selection within a tile, sending in spatial order, and one arena for all views' lists.
+The result is 7 to 9 µs on the busy machine and 4.9 at best when it was quieter, so the 3 µs goal is missed. Sending in
+spatial order gained nothing (4.2 to 5.3 against 3.9 to 7.2 for encoding, run side by side). Selection is about 40% of
+encoding. Not yet tried: sharing the second tier's selection within a tile, and one arena for all views' lists.
+
+With everyone walking at 1.4 m/s the frames are 161 kbit/s.
 
 ## What the seeded tests found
 
@@ -58,3 +61,5 @@ second tier's selection within a tile, sending in spatial order, and one arena f
   have inherited the client's older timer. Selection now waits for the age, at most 150 ms.
 - Found in design: a keyframe must name the node that owned the version, not the current leader, or an unchanged object
   has two owners for one version after a failover.
+
+Three planted bugs were each caught: group chat sent to every group, an ignored sequence gap, and a 400 ms staleness timeout.
