@@ -77,6 +77,19 @@ test("a gateway that answers is kept while its region fails over, but not beyond
   assert.equal(gateways.listResumedSockets().length, 1);
 });
 
+test("a resumed view has 4 s to acknowledge or to report a reset", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  gateways.client.sendInput(STEP);
+  active.close(1006);
+  await gateways.advance(40);
+  const resumed = gateways.listResumedSockets()[0]!;
+  resumed.deliver({ type: "Resumed" });
+  await gateways.advance(3_900, resumed);
+  assert.equal(gateways.listResumedSockets().length, 1);
+  await gateways.advance(200, resumed);
+  assert.equal(gateways.listResumedSockets().length, 2);
+});
+
 test("a blocked main thread marks the view stale but causes no failover", async (context) => {
   const [gateways, active] = await FakeGateways.createLoggedIn(context);
   gateways.block(3_000);

@@ -4,6 +4,9 @@ import type { Endpoint } from "./messages.js";
 const STANDBY_COUNT = 2;
 const STANDBY_RETRY_MS = 1_000;
 const DIAL_INTERVAL_MS = 150;
+/** How many addresses are tried before the first backoff, and between later ones. */
+const FIRST_ROUND_SIZE = 8;
+const LATER_ROUND_SIZE = 3;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 1_000;
 const MAX_CONNECTION_COUNT = 12;
@@ -21,7 +24,7 @@ export class ConnectionPool {
     private readonly seedAddresses: readonly string[],
     private readonly createConnection: (address: string) => Connection,
   ) {
-    this.untriedAddresses = shuffle(seedAddresses);
+    this.untriedAddresses = this.listAddresses(FIRST_ROUND_SIZE);
   }
 
   listConnections(): Connection[] {
@@ -52,7 +55,7 @@ export class ConnectionPool {
     this.untriedAddresses = this.untriedAddresses.filter((address) => !this.findConnection(address));
     const address = this.untriedAddresses.shift();
     if (address === undefined) {
-      this.untriedAddresses = this.listAddresses();
+      this.untriedAddresses = this.listAddresses(LATER_ROUND_SIZE);
       this.nextDialMs = nowMs + this.backoffMs * (0.5 + Math.random() / 2);
       this.backoffMs = Math.min(MAX_BACKOFF_MS, 2 * this.backoffMs);
     } else {
@@ -65,7 +68,7 @@ export class ConnectionPool {
   maintainStandbys(active: Connection, migrationTarget: Connection | undefined, nowMs: number): void {
     if (nowMs < this.nextStandbyMs) return;
     this.nextStandbyMs = nowMs + STANDBY_RETRY_MS;
-    this.untriedAddresses = this.listAddresses();
+    this.untriedAddresses = this.listAddresses(FIRST_ROUND_SIZE);
     this.backoffMs = MIN_BACKOFF_MS;
 
     const usedDomains = new Set([active.endpoint?.failureDomain]);
@@ -83,15 +86,17 @@ export class ConnectionPool {
 
   closeAll(): void {
     this.listConnections().forEach((connection) => connection.close());
-    this.untriedAddresses = this.listAddresses();
+    this.untriedAddresses = this.listAddresses(FIRST_ROUND_SIZE);
   }
 
   private findConnection(address: string): Connection | undefined {
     return this.listConnections().find((connection) => isConnectedTo(connection, address));
   }
 
-  private listAddresses(): string[] {
-    return [...new Set([...shuffle(this.nearbyNodes.map(({ address }) => address)), ...shuffle(this.seedAddresses)])];
+  /** Picks addresses at random among those without a connection. */
+  private listAddresses(maxCount: number): string[] {
+    const addresses = new Set([...this.nearbyNodes.map(({ address }) => address), ...this.seedAddresses]);
+    return shuffle([...addresses].filter((address) => !this.findConnection(address))).slice(0, maxCount);
   }
 }
 

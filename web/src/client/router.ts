@@ -6,6 +6,8 @@ const STALL_TIMEOUT_MS = 100;
 const PING_INTERVAL_MS = 100;
 const PONG_TIMEOUT_MS = 50;
 const PROGRESS_TIMEOUT_MS = 600;
+/** A gateway may need this long to find out that a resumed view needs a reset. */
+const NEW_VIEW_TIMEOUT_MS = 4_000;
 /** A login is answered or reported as pending within this time, and decided within {@link LOGIN_TIMEOUT_MS}. */
 const LOGIN_STALL_TIMEOUT_MS = 1_000;
 const LOGIN_TIMEOUT_MS = 6_000;
@@ -15,6 +17,8 @@ const MAX_TIMEOUT_FACTOR = 8;
 /** The session whose messages a {@link Router} carries. */
 export interface RoutedSession {
   isLoggedIn(): boolean;
+  /** Returns whether no acknowledgement has followed the latest `Attached` or `Resumed`. */
+  isViewStarting(): boolean;
   /** Returns the last time at which view frames were arriving and no acknowledgement was overdue. */
   getProgressMs(): number;
   /** Sends `Login` or `Resume` on the new active connection. `regionId` is from a `Redirect`, or 0. */
@@ -116,16 +120,20 @@ export class Router implements ConnectionListener {
       [this.active, ...standbys].forEach((connection) => connection?.send({ type: "Ping" }));
     }
     const pongTimeoutMs = PONG_TIMEOUT_MS * this.timeoutFactor;
-    const progressTimeoutMs = this.session.isLoggedIn() ? PROGRESS_TIMEOUT_MS * this.timeoutFactor : LOGIN_TIMEOUT_MS;
     // A gateway that answered earlier in this probe owes its next answer one ping interval later.
     const answerDueMs = Math.max(probe.startMs, (this.active?.lastAnswerMs ?? -Infinity) + PING_INTERVAL_MS);
-    if (this.active && nowMs - answerDueMs < pongTimeoutMs && stalledMs < progressTimeoutMs) return;
+    if (this.active && nowMs - answerDueMs < pongTimeoutMs && stalledMs < this.getProgressTimeoutMs()) return;
 
     const standby = standbys
       .filter(({ lastAnswerMs }) => lastAnswerMs >= probe.startMs)
       .sort((left, right) => right.lastAnswerMs - left.lastAnswerMs)[0];
     if (standby) this.failOver(standby);
     else if (standbys.length === 0 || nowMs - probe.startMs >= pongTimeoutMs) this.pool.dial(nowMs);
+  }
+
+  private getProgressTimeoutMs(): number {
+    if (!this.session.isLoggedIn()) return LOGIN_TIMEOUT_MS;
+    return Math.max(PROGRESS_TIMEOUT_MS * this.timeoutFactor, this.session.isViewStarting() ? NEW_VIEW_TIMEOUT_MS : 0);
   }
 
   private failOver(connection: Connection): void {

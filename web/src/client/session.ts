@@ -33,6 +33,7 @@ export class Session implements RoutedSession {
   private sessionEpoch = 0;
   private voiceSequence = 0;
   private resetRequired = false;
+  private viewStarting = false;
   private open = true;
   /** The events of the own avatar's update, until its acknowledgement completes that version. */
   private ownEvents: readonly EntityEvent[] | undefined;
@@ -66,6 +67,10 @@ export class Session implements RoutedSession {
 
   isLoggedIn(): boolean {
     return this.avatar !== undefined;
+  }
+
+  isViewStarting(): boolean {
+    return this.viewStarting;
   }
 
   getProgressMs(): number {
@@ -111,6 +116,7 @@ export class Session implements RoutedSession {
 
   attach(connection: Connection, regionId: number): void {
     const { avatar, view, sessionId, sessionEpoch } = this;
+    this.viewStarting = false;
     if (!avatar || !view) return connection.send({ type: "Login", sessionId, spawn: this.spawn, regionId });
     connection.send({
       type: "Resume",
@@ -131,6 +137,7 @@ export class Session implements RoutedSession {
     } else if (message.type === "Attached") {
       this.onAttached(message.sessionEpoch, message.state);
     } else if (message.type === "Resumed") {
+      this.viewStarting = true;
       this.reportGateway();
     } else if (message.type === "ResetRequired" && this.router.active) {
       this.resetRequired = true;
@@ -165,6 +172,7 @@ export class Session implements RoutedSession {
 
   private onAttached(sessionEpoch: number, state: AvatarState): void {
     this.resetRequired = false;
+    this.viewStarting = true;
     this.lastFrameMs = this.lastAcknowledgementMs = this.runningMs;
     if (this.avatar && this.view) {
       if (sessionEpoch > this.sessionEpoch) return this.endAsFenced(sessionEpoch);
@@ -210,6 +218,7 @@ export class Session implements RoutedSession {
         this.endAsFenced(event.sessionEpoch);
     }
     if (!this.open) return;
+    this.viewStarting = false;
     if (lastInputSequence > avatar.state.lastInputSequence) this.lastAcknowledgementMs = this.runningMs;
     const results = avatar.applyVersion(entity, lastInputSequence, entityEvents ?? []);
     if (entityEvents) this.events.emit("onUpdate", entity, entityEvents);
