@@ -31,6 +31,9 @@ final class FaultCampaign {
     private final Map<Integer, Long> damagedNodes = new TreeMap<>();
 
     private final Map<Integer, MemoryStorage> diskCopies = new HashMap<>();
+    /** Damaged nodes that stay failed while one of their links is blocked. */
+    private final List<Integer> partitionedNodeIds = new ArrayList<>();
+
     private int activeFaultCount;
 
     FaultCampaign(long seed) {
@@ -54,8 +57,9 @@ final class FaultCampaign {
             if (cluster.shardIds.stream().allMatch(cluster::isHealthy)) {
                 damagedNodes
                         .entrySet()
-                        .removeIf(entry ->
-                                entry.getValue() < cluster.nowNs && isCounted(cluster.getNode(entry.getKey())));
+                        .removeIf(entry -> entry.getValue() < cluster.nowNs
+                                && !partitionedNodeIds.contains(entry.getKey())
+                                && isCounted(cluster.getNode(entry.getKey())));
             }
             injectFault();
         }
@@ -157,6 +161,16 @@ final class FaultCampaign {
         }
         if (random.nextBoolean()) {
             cutAllPower();
+        }
+        // The damaged node may also fail to reach the one healthy holder.
+        int healthyHolderId = followerIds.get(2);
+        if (bounded && random.nextBoolean()) {
+            long durationMs = drawDurationMs();
+            partitionedNodeIds.add(holder.nodeId);
+            startFault(durationMs, () -> cluster.setLinkBlocked(holder.nodeId, healthyHolderId, true), () -> {
+                partitionedNodeIds.remove(Integer.valueOf(holder.nodeId));
+                cluster.setLinkBlocked(holder.nodeId, healthyHolderId, false);
+            });
         }
     }
 

@@ -58,6 +58,22 @@ class RestartRuleTest {
     }
 
     @Test
+    void deniesRolledBackCandidateThatCannotReachLastHolder() {
+        commitOnFirstThreeThenRollBackThird();
+        cluster.nodes.forEach(SimulatedNode::cutPower);
+        cluster.setIsolated(4, false);
+        cluster.setIsolated(5, false);
+        cluster.setLinkBlocked(2, 3, true);
+        cluster.setLinkBlocked(3, 2, true);
+        List.of(3, 4, 5).forEach(nodeId -> cluster.getNode(nodeId).startProcess());
+        cluster.runFor(3000);
+        cluster.getNode(2).startProcess();
+        cluster.waitUntil("a leader is elected", 8000, () -> cluster.findLeader(shardId) != null);
+        assertThat(cluster.findLeader(shardId).nodeId).isEqualTo(2);
+        assertThat(countCommitsWithin(500)).isPositive();
+    }
+
+    @Test
     void excludesRestartedReplicaFromCommit() {
         cluster.getNode(4).killProcess();
         cluster.getNode(5).killProcess();

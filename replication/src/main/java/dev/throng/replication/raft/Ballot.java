@@ -2,7 +2,6 @@ package dev.throng.replication.raft;
 
 import dev.throng.replication.log.Membership;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -10,57 +9,45 @@ import java.util.function.Predicate;
  * The responses to one round of pre-votes or votes, and the two ways to win it.
  *
  * <p>An ordinary win needs the grants of a quorum of counted voters. A recovery win applies only when no such quorum
- * responds. It needs the grant of every responder, since any one of them may hold the last copy of a committed entry,
- * and a quorum of them must have counted before.
+ * responds. It needs the grant of every responder, since any one of them may hold the last copy of a committed entry.
+ * The responders must include all voters, or else a quorum whose {@link RecoveryWitness} speaks for the missing ones.
+ * Replicas that have never counted make up neither.
  */
 final class Ballot {
-    private record Response(Message.VoteResponse message, long receivedNs) {}
-
-    final long round;
+    final Message.VoteRequest request;
     private final Membership membership;
     private final Map<Integer, Response> responses = new TreeMap<>();
 
-    Ballot(long round, Membership membership) {
-        this.round = round;
+    private record Response(Message.VoteResponse message, long receivedNs) {}
+
+    Ballot(Message.VoteRequest request, Membership membership) {
+        this.request = request;
         this.membership = membership;
     }
 
     void recordResponse(int nodeId, Message.VoteResponse response, long nowNs) {
+        responses.values().removeIf(earlier -> nowNs - earlier.receivedNs > Timing.RECOVERY_GRACE_NS);
         responses.put(nodeId, new Response(response, nowNs));
     }
 
-    void expireResponses(long oldestNs) {
-        responses.values().removeIf(response -> response.receivedNs < oldestNs);
+    boolean hasResponse(int nodeId) {
+        return responses.containsKey(nodeId);
     }
 
     boolean hasOrdinaryWin() {
-        return countVoters(response -> response.granted() && response.standing() == Standing.COUNTED)
-                >= membership.getQuorumSize();
+        return hasQuorum(response -> response.granted() && response.standing() == Standing.COUNTED);
     }
 
-    boolean hasCountedQuorum() {
-        return countVoters(response -> response.standing() == Standing.COUNTED) >= membership.getQuorumSize();
-    }
-
-    boolean hasEstablishedQuorum() {
-        return countEstablishedVoters() >= membership.getQuorumSize();
-    }
-
-    boolean hasAllVotersEstablished() {
-        return countEstablishedVoters() == membership.countVoters();
-    }
-
-    boolean isUnanimous() {
-        return responses.values().stream().allMatch(response -> response.message.granted());
-    }
-
-    Set<Integer> getResponderIds() {
-        return responses.keySet();
+    boolean hasRecoveryWin() {
+        return !hasQuorum(response -> response.standing() == Standing.COUNTED)
+                && responses.values().stream().allMatch(response -> response.message.granted())
+                && (countVoters(response -> response.standing() != Standing.EMPTY) == membership.countVoters()
+                        || hasQuorum(response -> response.standing() != Standing.EMPTY && response.supportsRecovery()));
     }
 
     long findMaxTerm() {
         return responses.values().stream()
-                .mapToLong(response -> response.message.term())
+                .mapToLong(response -> response.message.maxTerm())
                 .max()
                 .orElse(0);
     }
@@ -71,12 +58,12 @@ final class Ballot {
         return nonces;
     }
 
-    private int countEstablishedVoters() {
-        return countVoters(response -> response.standing() != Standing.EMPTY);
+    private boolean hasQuorum(Predicate<Message.VoteResponse> predicate) {
+        return countVoters(predicate) >= membership.getQuorumSize();
     }
 
-    private int countVoters(Predicate<Message.VoteResponse> predicate) {
-        return (int) responses.entrySet().stream()
+    private long countVoters(Predicate<Message.VoteResponse> predicate) {
+        return responses.entrySet().stream()
                 .filter(entry -> membership.isVoter(entry.getKey()) && predicate.test(entry.getValue().message))
                 .count();
     }

@@ -16,39 +16,25 @@ import org.jspecify.annotations.Nullable;
  * A replica's election timer, its campaigns and its votes.
  *
  * <ol>
- *   <li>WAITING: after the timeout plus the replica's rank delay, go to PRE_VOTE.
- *   <li>PRE_VOTE: repeat the request until the {@link Ballot} is won, then raise the term and go to VOTE.
- *   <li>VOTE: lead if the ballot is won; after a timeout that doubles with each failed term, go to PRE_VOTE.
+ *   <li>Waiting, without a {@link Ballot}: after the timeout plus the replica's rank delay, start a pre-vote.
+ *   <li>Pre-vote: repeat the request until the ballot is won, then raise the term and start a vote.
+ *   <li>Vote: lead if the ballot is won; after a timeout that doubles with each failed term, start a pre-vote.
  * </ol>
  *
- * <p>Contact with a leader, or a greater term, returns to WAITING. Any replica may campaign, since it may hold the
+ * <p>Contact with a leader, or a greater term, returns to waiting. Any replica may campaign, since it may hold the
  * longest log; only the votes of voters count.
  */
 final class Election {
-    private static final long PRE_VOTE_TERM = 0;
-    private static final long NEVER = Long.MAX_VALUE;
     private static final int MAX_BACKOFF_SHIFT = 4;
-
-    private enum Phase {
-        WAITING,
-        PRE_VOTE,
-        VOTE
-    }
 
     private final RaftReplica replica;
     private final HostContext context;
     private final ReplicaStore store;
-    private Phase phase = Phase.WAITING;
-    private Ballot ballot;
-    /** The latest response of each node within the grace period. Unlike the ballot, it outlasts a split vote. */
-    private @Nullable Ballot recentResponses;
-    /** In a recovery vote, the nodes whose grants are required; otherwise empty. */
-    private Set<Integer> requiredNodeIds = Set.of();
-
+    private final RecoveryWitness witness;
+    private @Nullable Ballot ballot;
     private long deadlineNs;
     private boolean rankDelayPending;
     private long leaderContactExpiryNs;
-    private long graceExpiryNs = NEVER;
     private long voteStartClockNs;
     private int failedTermCount;
     private boolean yielded;
@@ -57,7 +43,7 @@ final class Election {
         this.replica = replica;
         this.context = replica.context;
         this.store = replica.store;
-        this.ballot = new Ballot(0, store.getLog().getMembership());
+        this.witness = new RecoveryWitness(context);
         postponeCampaign(0);
     }
 
@@ -66,11 +52,18 @@ final class Election {
         return term > otherTerm || (term == otherTerm && index >= otherIndex);
     }
 
+    /** Orders the voters other than the leader. The order rotates with the shard, so one node's shards scatter. */
+    static List<Integer> rankSuccessors(Membership membership, int shardId, int leaderNodeId) {
+        List<Integer> nodeIds = new ArrayList<>(membership.listVoterIds());
+        nodeIds.remove(Integer.valueOf(leaderNodeId));
+        Collections.rotate(nodeIds, -(shardId + ShardIds.getPreferredNodeId(shardId)));
+        return nodeIds;
+    }
+
     void onLeaderContact() {
         failedTermCount = 0;
         yielded = false;
-        recentResponses = null;
-        graceExpiryNs = NEVER;
+        witness.restartGracePeriod();
         leaderContactExpiryNs = context.getNowNs() + Timing.LEADER_CONTACT_TIMEOUT_NS;
         postponeCampaign(0);
     }
@@ -84,6 +77,11 @@ final class Election {
         failedTermCount++;
     }
 
+    /** Other replicas send no pre-votes while they follow this one, so its grace period starts only now. */
+    void onLeadershipEnded() {
+        witness.restartGracePeriod();
+    }
+
     /** Schedules a campaign after the election timeout, {@code extraNs} and the rank delay. */
     void postponeCampaign(long extraNs) {
         scheduleCampaign(Timing.ELECTION_TIMEOUT_NS + extraNs);
@@ -91,13 +89,13 @@ final class Election {
     }
 
     void scheduleCampaign(long delayNs) {
-        phase = Phase.WAITING;
+        ballot = null;
         deadlineNs = context.getNowNs() + delayNs;
         rankDelayPending = false;
     }
 
     void startTransferredCampaign() {
-        startVote(store.getTerm() + 1, Set.of());
+        startVote(store.getTerm() + 1);
     }
 
     void poll() {
@@ -108,16 +106,15 @@ final class Election {
         if (!context.isDue(deadlineNs) || context.wal.isBacklogged()) {
             return;
         }
-        if (phase != Phase.PRE_VOTE) {
-            phase = Phase.PRE_VOTE;
-            ballot = new Ballot(context.drawNonce(), store.getLog().getMembership());
-        }
-        deadlineNs = context.getNowNs() + drawRetryDelay();
+        Ballot preVote = ballot != null && ballot.request.preVote() ? ballot : createBallot(true);
+        ballot = preVote;
+        deadlineNs = context.getNowNs()
+                + context.random.nextLong(Timing.HEARTBEAT_INTERVAL_NS, 2 * Timing.HEARTBEAT_INTERVAL_NS);
         context.requestPoll(deadlineNs);
         replica.announceDefinition();
-        sendRequests(PRE_VOTE_TERM, Set.of());
-
-        onVoteResponse(context.nodeId, createResponse(ballot.round, true));
+        sendRequest(preVote.request);
+        witness.recordPreVote(context.nodeId, preVote.request);
+        onVoteResponse(context.nodeId, createResponse(preVote.request, true));
     }
 
     void onVoteRequest(int senderNodeId, Message.VoteRequest request) {
@@ -128,31 +125,31 @@ final class Election {
                     senderNodeId, new Message.Removed(store.getShardId(), committed.index(), committed.term()));
         }
         boolean upToDate = isAtLeast(request.lastTerm(), request.lastIndex(), log.getLastTerm(), log.getLastIndex());
-        if (request.term() == PRE_VOTE_TERM) {
-            context.outbox.sendMessage(
-                    senderNodeId, createResponse(request.round(), decidePreVote(senderNodeId, upToDate)));
+        if (request.preVote()) {
+            witness.recordPreVote(senderNodeId, request);
+            context.outbox.sendMessage(senderNodeId, createResponse(request, decidePreVote(senderNodeId, upToDate)));
         } else if (request.term() > store.getTerm()) {
             replica.raiseTerm(request.term());
             if (upToDate) {
                 // Protects the candidate from the leader that it deposes, which campaigns at once.
                 leaderContactExpiryNs = context.getNowNs() + Timing.LEADER_CONTACT_TIMEOUT_NS;
             }
-            replica.runWhenDurable(
-                    () -> context.outbox.sendMessage(senderNodeId, createResponse(request.round(), upToDate)));
+            Message response = createResponse(request, upToDate);
+            replica.runWhenDurable(() -> context.outbox.sendMessage(senderNodeId, response));
         } else {
-            context.outbox.sendMessage(senderNodeId, createResponse(request.round(), false));
+            context.outbox.sendMessage(senderNodeId, createResponse(request, false));
         }
     }
 
     void onVoteResponse(int senderNodeId, Message.VoteResponse response) {
-        if (phase == Phase.WAITING || response.round() != ballot.round) {
+        if (ballot == null || response.round() != ballot.request.round()) {
             return;
         }
         ballot.recordResponse(senderNodeId, response, context.getNowNs());
-        if (phase == Phase.PRE_VOTE) {
-            evaluatePreVotes(recordRecentResponse(senderNodeId, response));
-        } else {
-            evaluateVotes();
+        if (!ballot.request.preVote()) {
+            evaluateVotes(ballot);
+        } else if (ballot.hasOrdinaryWin() || ballot.hasRecoveryWin()) {
+            startVote(Math.max(store.getTerm(), ballot.findMaxTerm()) + 1);
         }
     }
 
@@ -164,94 +161,76 @@ final class Election {
             scheduleCampaign(Timing.RANK_DELAY_NS);
             rankDelayPending = true;
         }
-        if (!upToDate || replica.isLeader() || phase == Phase.VOTE || context.getNowNs() < leaderContactExpiryNs) {
+        boolean voting = ballot != null && !ballot.request.preVote();
+        if (!upToDate || replica.isLeader() || voting || context.getNowNs() < leaderContactExpiryNs) {
             return false;
         }
-        // Of two replicas in PRE_VOTE, the one with the lower node identifier continues.
-        if (!yielded && (phase == Phase.WAITING || senderNodeId < context.nodeId)) {
+        // Of two replicas in a pre-vote, the one with the lower node identifier continues.
+        if (!yielded && (ballot == null || senderNodeId < context.nodeId)) {
             // Once per term, so that a candidate that hears no responses cannot postpone the others for ever.
             yielded = true;
-            phase = Phase.WAITING;
+            ballot = null;
             deadlineNs = Math.max(deadlineNs, context.getNowNs()) + Timing.HEARTBEAT_INTERVAL_NS;
         }
         return true;
     }
 
-    private Ballot recordRecentResponse(int senderNodeId, Message.VoteResponse response) {
-        if (recentResponses == null) {
-            recentResponses = new Ballot(0, store.getLog().getMembership());
-        }
-        long oldestNs = context.getNowNs() - Timing.RECOVERY_GRACE_NS;
-        ballot.expireResponses(oldestNs);
-        recentResponses.expireResponses(oldestNs);
-        recentResponses.recordResponse(senderNodeId, response, context.getNowNs());
-        return recentResponses;
-    }
-
-    private void evaluatePreVotes(Ballot recent) {
-        long nextTerm = Math.max(store.getTerm(), ballot.findMaxTerm()) + 1;
-        if (ballot.hasOrdinaryWin()) {
-            startVote(nextTerm, Set.of());
-        } else if (!recent.hasEstablishedQuorum()) {
-            graceExpiryNs = NEVER;
-        } else {
-            graceExpiryNs = Math.min(graceExpiryNs, context.getNowNs() + Timing.RECOVERY_GRACE_NS);
-            boolean complete = (ballot.hasAllVotersEstablished() || context.getNowNs() >= graceExpiryNs)
-                    && ballot.getResponderIds().containsAll(recent.getResponderIds());
-            if (complete && !ballot.hasCountedQuorum() && ballot.isUnanimous()) {
-                startVote(nextTerm, new TreeSet<>(ballot.getResponderIds()));
-            }
-        }
-    }
-
-    private void startVote(long term, Set<Integer> recoveryNodeIds) {
+    private void startVote(long term) {
         context.countEvent(Counter.ELECTIONS_STARTED);
         replica.raiseTerm(term);
-        phase = Phase.VOTE;
         deadlineNs += context.random.nextLong(Timing.RANK_DELAY_NS);
         context.requestPoll(context.getNowNs());
-        ballot = new Ballot(context.drawNonce(), store.getLog().getMembership());
-        requiredNodeIds = recoveryNodeIds;
+        Ballot vote = createBallot(false);
+        ballot = vote;
         voteStartClockNs = context.getClockNs();
-        sendRequests(term, recoveryNodeIds);
-        long round = ballot.round;
-        replica.runWhenDurable(() -> onVoteResponse(context.nodeId, createResponse(round, true)));
+        sendRequest(vote.request);
+        replica.runWhenDurable(() -> onVoteResponse(context.nodeId, createResponse(vote.request, true)));
     }
 
-    private void evaluateVotes() {
+    private void evaluateVotes(Ballot vote) {
         // A candidate that was paused through a recovery holds votes that their senders may have forgotten.
-        if (context.getClockNs() - voteStartClockNs >= Timing.RECOVERY_GRACE_NS
-                || !ballot.getResponderIds().contains(context.nodeId)) {
+        if (context.getClockNs() - voteStartClockNs >= Timing.RECOVERY_GRACE_NS || !vote.hasResponse(context.nodeId)) {
             return;
         }
-        if (ballot.hasOrdinaryWin()) {
+        if (vote.hasOrdinaryWin()) {
             context.countEvent(Counter.ELECTIONS_WON);
             replica.transitionToLeader(Map.of());
-        } else if (!requiredNodeIds.isEmpty()
-                && ballot.getResponderIds().containsAll(requiredNodeIds)
-                && ballot.isUnanimous()
-                && ballot.hasEstablishedQuorum()) {
+        } else if (vote.hasRecoveryWin()) {
             context.countEvent(Counter.RECOVERY_ELECTIONS_WON);
-            replica.transitionToLeader(ballot.collectNonces());
+            replica.transitionToLeader(vote.collectNonces());
         }
+    }
+
+    private Ballot createBallot(boolean preVote) {
+        RaftLog log = store.getLog();
+        var request = new Message.VoteRequest(
+                store.getShardId(),
+                context.drawNonce(),
+                preVote,
+                store.getTerm(),
+                log.getLastIndex(),
+                log.getLastTerm());
+        return new Ballot(request, log.getMembership());
     }
 
     /** Also asks the advertised leader, which tells a replica that missed its own removal. */
-    private void sendRequests(long term, Set<Integer> extraNodeIds) {
-        RaftLog log = store.getLog();
-        Set<Integer> nodeIds = new TreeSet<>(extraNodeIds);
-        nodeIds.addAll(log.getMembership().listVoterIds());
+    private void sendRequest(Message.VoteRequest request) {
+        Set<Integer> nodeIds = new TreeSet<>(replica.getMemberNodeIds());
         nodeIds.add(context.directory.findLeaderNodeId(store.getShardId()));
         nodeIds.remove(0);
         nodeIds.remove(context.nodeId);
-        var request =
-                new Message.VoteRequest(store.getShardId(), ballot.round, term, log.getLastIndex(), log.getLastTerm());
         nodeIds.forEach(nodeId -> context.outbox.sendMessage(nodeId, request));
     }
 
-    private Message.VoteResponse createResponse(long round, boolean granted) {
+    private Message.VoteResponse createResponse(Message.VoteRequest request, boolean granted) {
         return new Message.VoteResponse(
-                store.getShardId(), round, store.getTerm(), replica.nonce, replica.getStanding(), granted);
+                store.getShardId(),
+                request.round(),
+                Math.max(store.getTerm(), witness.findMaxTerm()),
+                replica.nonce,
+                replica.getStanding(),
+                granted,
+                witness.supportsRecovery(request));
     }
 
     private int computeRank() {
@@ -262,17 +241,5 @@ final class Election {
             return 2 * successorIds.size();
         }
         return replica.isCounted() && !context.isDraining(context.nodeId) ? rank : rank + successorIds.size();
-    }
-
-    /** Orders the voters other than the leader. The order rotates with the shard, so one node's shards scatter. */
-    static List<Integer> rankSuccessors(Membership membership, int shardId, int leaderNodeId) {
-        List<Integer> nodeIds = new ArrayList<>(membership.listVoterIds());
-        nodeIds.remove(Integer.valueOf(leaderNodeId));
-        Collections.rotate(nodeIds, -(shardId + ShardIds.getPreferredNodeId(shardId)));
-        return nodeIds;
-    }
-
-    private long drawRetryDelay() {
-        return context.random.nextLong(Timing.HEARTBEAT_INTERVAL_NS, 2 * Timing.HEARTBEAT_INTERVAL_NS);
     }
 }

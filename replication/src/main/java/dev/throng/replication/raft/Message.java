@@ -49,12 +49,21 @@ sealed interface Message {
     @Tag(4)
     record Rejected(int shardId, long term, long nonce, int stream, long retryIndex) implements Message {}
 
-    /** A pre-vote request if {@code term} is 0. The response echoes the random {@code round}. */
+    /** {@code term} is the sender's current one, which a pre-vote does not raise. The response echoes the random {@code round}. */
     @Tag(5)
-    record VoteRequest(int shardId, long round, long term, long lastIndex, long lastTerm) implements Message {}
+    record VoteRequest(int shardId, long round, boolean preVote, long term, long lastIndex, long lastTerm)
+            implements Message {}
 
+    /** {@code maxTerm} and {@code supportsRecovery} include what the sender's {@link RecoveryWitness} has seen. */
     @Tag(6)
-    record VoteResponse(int shardId, long round, long term, long nonce, Standing standing, boolean granted)
+    record VoteResponse(
+            int shardId,
+            long round,
+            long maxTerm,
+            long nonce,
+            Standing standing,
+            boolean granted,
+            boolean supportsRecovery)
             implements Message {}
 
     /** The committed membership entry at {@code index} and {@code term} excludes the receiver. */

@@ -241,7 +241,7 @@ public final class RaftHost implements ShardHost {
             context.outbox.sendMessage(
                     senderNodeId,
                     new Message.VoteResponse(
-                            request.shardId(), request.round(), 0, Message.NO_NONCE, Standing.EMPTY, true));
+                            request.shardId(), request.round(), 0, Message.NO_NONCE, Standing.EMPTY, true, false));
         }
     }
 }

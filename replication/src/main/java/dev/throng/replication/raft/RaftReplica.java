@@ -228,7 +228,7 @@ final class RaftReplica implements Replica {
 
     void raiseTerm(long term) {
         store.raiseTerm(term);
-        leader = null;
+        endLeadership();
         follower = null;
         election.onTermRaised();
     }
@@ -244,7 +244,7 @@ final class RaftReplica implements Replica {
 
     /** Gives up leadership. The pre-vote that follows tells the followers at once. */
     void resignLeadership() {
-        leader = null;
+        endLeadership();
         election.scheduleCampaign(0);
         context.requestPoll(context.getNowNs());
     }
@@ -284,6 +284,13 @@ final class RaftReplica implements Replica {
                 context.countEvent(Counter.CHECKPOINTS);
                 store.writeCheckpoint(applier.takeSnapshot(), context::releaseCheckpointPermit);
             }
+        }
+    }
+
+    private void endLeadership() {
+        if (leader != null) {
+            leader = null;
+            election.onLeadershipEnded();
         }
     }
 
