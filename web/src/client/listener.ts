@@ -15,7 +15,7 @@ export interface ClientListener extends ViewListener {
   /** Reports the gateway that serves the session from now on: after login, a migration, a failover or a reconnect. */
   onGatewayChange?(nodeId: number): void;
   /** Reports a failed connection or connection attempt, for diagnosis. The session goes on. */
-  onConnectionLost?(address: string, detail: string): void;
+  onConnectionFailure?(address: string, detail: string): void;
   /** Reports the end of the session. No event follows. */
   onClosed?(reason: CloseReason, detail: string): void;
 }

@@ -25,7 +25,7 @@ export interface RoutedSession {
   attach(connection: Connection, regionId: number): void;
   onMessage(message: GatewayMessage): void;
   onViewFrame(frame: Uint8Array): void;
-  onConnectionLost(address: string, detail: string): void;
+  onConnectionFailure(address: string, detail: string): void;
   end(reason: CloseReason, detail: string): void;
 }
 
@@ -101,7 +101,7 @@ export class Router implements ConnectionListener {
     }
     if (connection === this.migration?.target) this.migration = undefined;
     if (connection === this.active) this.active = this.probe = undefined;
-    this.session.onConnectionLost(connection.address, detail);
+    this.session.onConnectionFailure(connection.address, detail);
   }
 
   private startMigration(address: string, regionId: number): void {

@@ -153,8 +153,8 @@ export class Session implements RoutedSession {
     this.view.decodeFrame(frame, performance.now());
   }
 
-  onConnectionLost(address: string, detail: string): void {
-    this.events.emit("onConnectionLost", address, detail);
+  onConnectionFailure(address: string, detail: string): void {
+    this.events.emit("onConnectionFailure", address, detail);
   }
 
   private poll(): void {

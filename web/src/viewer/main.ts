@@ -64,7 +64,7 @@ async function joinWorld(api: AdminApi, avatarId: number): Promise<void> {
       getElement("login").hidden = true;
       getElement("panels").hidden = false;
     },
-    onConnectionLost(address, detail) {
+    onConnectionFailure(address, detail) {
       if (!client.getState()) showLoginMessage("warning", `Retrying. ${address}: ${detail}`);
     },
     onClosed(reason, detail) {
