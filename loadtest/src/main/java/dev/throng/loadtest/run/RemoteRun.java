@@ -5,7 +5,11 @@ import dev.throng.server.UsageException;
 import dev.throng.server.admin.AdminClient;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +27,12 @@ public record RemoteRun(
         @Nullable Instant start,
         List<String> adminAddresses) {
 
+    private static final int CONNECT_TIMEOUT_MS = 3_000;
+
     /** Plays the bots and writes their histories. */
     public void play(PrintStream output) throws IOException, InterruptedException {
         Scenario scenario = settings.source().load();
+        requireReachableGateway();
         WorkerLayout layout = WorkerLayout.planRemote(
                 scenario.getAvatarCount(),
                 machineIndex,
@@ -51,5 +58,23 @@ public record RemoteRun(
                 new ProgressPrinter(output, clock, sampler::getStatuses).followWorkers(workers, scenario, () -> {});
             }
         }
+    }
+
+    /** Fails at once on a mistyped address, which would otherwise cost a whole run of unanswered logins. */
+    private void requireReachableGateway() {
+        List<String> failures = new ArrayList<>();
+        for (String address : settings.gatewayAddresses()) {
+            URI uri = URI.create(address);
+            int defaultPort = "wss".equals(uri.getScheme()) ? 443 : 80;
+            try (var socket = new Socket()) {
+                socket.connect(
+                        new InetSocketAddress(uri.getHost(), uri.getPort() < 0 ? defaultPort : uri.getPort()),
+                        CONNECT_TIMEOUT_MS);
+                return;
+            } catch (IOException | IllegalArgumentException e) {
+                failures.add(address + ": " + e);
+            }
+        }
+        throw new UsageException("--connect: no address accepts a connection: " + String.join("; ", failures));
     }
 }
