@@ -55,6 +55,12 @@ public final class RecordingListener implements ClientListener {
     }
 
     @Override
+    public void onConnectionFailure(String address, String detail) {
+        recorder.onConnectionFailure(address, detail);
+        bot.onConnectionFailure(address, detail);
+    }
+
+    @Override
     public void onBytesReceived(int byteCount) {
         recorder.onBytesReceived(byteCount);
         bot.onBytesReceived(byteCount);
