@@ -3,15 +3,17 @@
  *
  * A restarted replica is not counted: it neither votes nor counts toward commit until it has
  * caught up to a rejoin entry that committed without it. Without a quorum of counted replicas,
- * restarted ones vote from disk, and a candidate needs the vote of every responder, at least three.
+ * restarted ones vote from disk. A candidate then needs the vote of every responder, and either all
+ * five respond, or three are witnesses: they have heard of no newer log during a grace period.
  * A wiped replica has a new identity and never votes from disk.
  *
- * The grace period is a timing assumption: a recovery election hears from every replica except
- * those that have failed. The fault bound is the contract's: any number of restarts with intact
- * disks, and at most MAX_FAILURES replicas that are wiped, rolled back or silent. Copies are not
+ * The grace period is a timing assumption: within it, any two replicas whose networks have not
+ * failed hear each other. The fault bound is the contract's: any number of restarts with intact
+ * disks, and at most MAX_FAILURES replicas that are wiped, rolled back or partly cut off. Copies are not
  * credited back when they are rebuilt, so this covers one repair interval.
  *
- * Planted bugs: BUG_VOTE_AFTER_RESTART, BUG_RECOVERY_MAJORITY, BUG_REJOIN_WITHOUT_COMMIT, BUG_COMMIT_ON_TWO.
+ * Planted bugs: BUG_VOTE_AFTER_RESTART, BUG_RECOVERY_MAJORITY, BUG_NO_WITNESS,
+ * BUG_REJOIN_WITHOUT_COMMIT, BUG_COMMIT_ON_TWO, BUG_LEAD_AFTER_LONG_PAUSE.
  */
 #define REPLICA_COUNT 5
 #define QUORUM 3
@@ -47,10 +49,13 @@ bool candidateHasEntry;
 #else
 #define REJOIN_COMMITTED (SIZE(counted & hasEntry & ~inTermTwo) >= QUORUM)
 #endif
+#define WITNESSES ((HAS(hasEntry, leader) || (hasEntry & ~cutOff) == 0) -> voters : voters & cutOff)
 #ifdef BUG_RECOVERY_MAJORITY
-#define UNANIMOUS true
+#define RECOVERY_WON true
+#elif defined(BUG_NO_WITNESS)
+#define RECOVERY_WON (voters == responders)
 #else
-#define UNANIMOUS (voters == responders)
+#define RECOVERY_WON (voters == responders && (responders == ALL || SIZE(WITNESSES) >= QUORUM))
 #endif
 #define SAFE (!(acknowledged && elected && !newLeaderHasEntry))
 #define BIT (1 << _pid)
@@ -102,29 +107,44 @@ active [REPLICA_COUNT] proctype Replica() {
 
 /* Recovery election. A responder refuses a candidate whose log lacks its entry. */
 active proctype Recovery() {
-    byte silent, responders, voters, leader;
+    byte cutOff, unheard, responders, voters, leader;
     do
     :: atomic { !elected && SIZE(counted) < QUORUM ->
         do
         :: break
-        :: silent < 1 && SIZE(failed | silent | 1) <= MAX_FAILURES -> silent = silent | 1
-        :: silent < 2 && SIZE(failed | silent | 2) <= MAX_FAILURES -> silent = silent | 2
-        :: silent < 4 && SIZE(failed | silent | 4) <= MAX_FAILURES -> silent = silent | 4
-        :: silent < 8 && SIZE(failed | silent | 8) <= MAX_FAILURES -> silent = silent | 8
-        :: silent < 16 && SIZE(failed | silent | 16) <= MAX_FAILURES -> silent = silent | 16
+        :: cutOff < 1 && SIZE(failed | cutOff | 1) <= MAX_FAILURES -> cutOff = cutOff | 1
+        :: cutOff < 2 && SIZE(failed | cutOff | 2) <= MAX_FAILURES -> cutOff = cutOff | 2
+        :: cutOff < 4 && SIZE(failed | cutOff | 4) <= MAX_FAILURES -> cutOff = cutOff | 4
+        :: cutOff < 8 && SIZE(failed | cutOff | 8) <= MAX_FAILURES -> cutOff = cutOff | 8
+        :: cutOff < 16 && SIZE(failed | cutOff | 16) <= MAX_FAILURES -> cutOff = cutOff | 16
         od;
         select(leader : 0 .. 1);
-        responders = ALL & ~silent & ~wiped;
+        /* A candidate that is cut off may miss any response; another misses only those of replicas that are. */
+        do
+        :: break
+        :: unheard < 1 && (HAS(cutOff, 0) || HAS(cutOff, leader)) -> unheard = unheard | 1
+        :: unheard < 2 && (HAS(cutOff, 1) || HAS(cutOff, leader)) -> unheard = unheard | 2
+        :: unheard < 4 && (HAS(cutOff, 2) || HAS(cutOff, leader)) -> unheard = unheard | 4
+        :: unheard < 8 && (HAS(cutOff, 3) || HAS(cutOff, leader)) -> unheard = unheard | 8
+        :: unheard < 16 && (HAS(cutOff, 4) || HAS(cutOff, leader)) -> unheard = unheard | 16
+        od;
+        responders = ALL & ~unheard & ~wiped;
         voters = (HAS(hasEntry, leader) -> responders : responders & ~hasEntry);
         if
-        :: HAS(responders, leader) && SIZE(voters) >= QUORUM && UNANIMOUS ->
+        :: HAS(responders, leader) && SIZE(voters) >= QUORUM && RECOVERY_WON ->
             elected = true;
             newLeaderHasEntry = HAS(hasEntry, leader);
             inTermTwo = inTermTwo | voters;
+            failed = failed | cutOff;
+#ifdef BUG_LEAD_AFTER_LONG_PAUSE
             firstLeaderRunning = firstLeaderRunning && !HAS(voters, 0);
+#else
+            /* A leader does not outlast a grace period without a quorum, even if it was paused. */
+            firstLeaderRunning = false;
+#endif
             assert(SAFE)
         :: else
         fi;
-        silent = 0; responders = 0; voters = 0; leader = 0 }
+        cutOff = 0; unheard = 0; responders = 0; voters = 0; leader = 0 }
     od
 }

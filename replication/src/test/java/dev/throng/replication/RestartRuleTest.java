@@ -146,6 +146,29 @@ class RestartRuleTest {
         assertThat(countCommitsWithin(1000)).isGreaterThanOrEqualTo(19);
     }
 
+    @Test
+    void deniesCommitByLeaderThatWasPausedThroughRecoveryElection() {
+        cluster.runFor(500);
+        MemoryStorage oldDisk = cluster.getNode(3).disk.copy();
+        List.of(2, 4, 5).forEach(nodeId -> cluster.setLinkBlocked(1, nodeId, true));
+        cluster.runFor(60);
+        cluster.getNode(1).paused = true;
+        for (int nodeId : List.of(3, 4, 5)) {
+            for (int otherNodeId : List.of(1, 2)) {
+                cluster.setLinkBlocked(nodeId, otherNodeId, true);
+                cluster.setLinkBlocked(otherNodeId, nodeId, true);
+            }
+        }
+        restartNode(3, disk -> disk.restoreFrom(oldDisk));
+        List.of(4, 5).forEach(nodeId -> restartNode(nodeId, _ -> {}));
+        assertThat(countCommitsWithin(8000)).isPositive();
+
+        // Node 1 still holds node 3's acknowledgement, so node 2's would commit a second entry at that index.
+        cluster.setLinkBlocked(1, 2, false);
+        cluster.getNode(1).resumeProcess();
+        assertThat(countCommitsWithin(500)).isPositive();
+    }
+
     private void commitOnFirstThreeThenRollBackThird() {
         cluster.runFor(500);
         MemoryStorage oldDisk = cluster.getNode(3).disk.copy();

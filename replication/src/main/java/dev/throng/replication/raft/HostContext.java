@@ -27,6 +27,7 @@ final class HostContext {
     private final Map<Counter, Long> counters = new EnumMap<>(Counter.class);
     private long clockNs;
     private long nowNs;
+    private long recentStallNs;
     private long wakeUpNs = Long.MAX_VALUE;
     private long nextSnapshotPartNs;
     private boolean checkpointing;
@@ -52,7 +53,14 @@ final class HostContext {
     void advanceTime() {
         long previousNs = clockNs;
         clockNs = clock.nanoTime();
-        nowNs += Math.clamp(clockNs - previousNs, 0, Timing.MAX_CLOCK_STEP_NS);
+        long stepNs = Math.clamp(clockNs - previousNs, 0, Timing.MAX_CLOCK_STEP_NS);
+        nowNs += stepNs;
+        // Running time is subtracted from the stalls, so only a long one or several in a row reach the limit.
+        recentStallNs = Math.max(0, recentStallNs + (clockNs - previousNs) - 2 * stepNs);
+        if (recentStallNs >= Timing.MAX_LEADER_STALL_NS) {
+            recentStallNs = 0;
+            replicas.values().stream().filter(RaftReplica::isLeader).forEach(RaftReplica::resignLeadership);
+        }
     }
 
     long getNowNs() {

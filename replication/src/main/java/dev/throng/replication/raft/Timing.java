@@ -40,5 +40,11 @@ final class Timing {
     /** A longer gap between calls is a stall of this node, and does not count as the silence of another. */
     static final long MAX_CLOCK_STEP_NS = MILLISECONDS.toNanos(60);
 
+    /**
+     * A leader that stalls this long resigns. Otherwise it could outlast {@link #RECOVERY_GRACE_NS}, and then commit with
+     * the acknowledgement of a replica that was rolled back and has joined a recovery election.
+     */
+    static final long MAX_LEADER_STALL_NS = RECOVERY_GRACE_NS - SECONDS.toNanos(1);
+
     private Timing() {}
 }
