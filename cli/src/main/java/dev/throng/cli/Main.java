@@ -18,6 +18,12 @@ import picocli.CommandLine.Command;
             BotsCommand.class,
             CheckCommand.class,
             ClusterCommand.class,
+            CredentialsCommand.class,
+            TokenCommand.class,
+            DrainCommand.class,
+            GrantCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
         })
 public final class Main {
     private Main() {}

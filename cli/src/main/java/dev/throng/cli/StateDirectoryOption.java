@@ -8,11 +8,13 @@ import picocli.CommandLine.Option;
 
 /** The option that selects a local cluster. */
 final class StateDirectoryOption {
+    static final Path DEFAULT_DIRECTORY = Path.of(".throng", "cluster");
+
     @Option(
             names = "--state-directory",
             paramLabel = "DIRECTORY",
             description = "The local cluster's credentials, data and logs. Default: ${DEFAULT-VALUE}.")
-    Path directory = Path.of(".throng", "cluster");
+    Path directory = DEFAULT_DIRECTORY;
 
     ClusterManifest readManifest() throws IOException {
         return ClusterManifest.find(directory)

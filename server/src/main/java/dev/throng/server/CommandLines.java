@@ -1,5 +1,6 @@
 package dev.throng.server;
 
+import dev.throng.replication.storage.StorageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ public final class CommandLines {
                         return CommandLine.ExitCode.USAGE;
                     }
                     Throwable cause = exception instanceof UncheckedIOException ? exception.getCause() : exception;
-                    if (!(cause instanceof IOException)) {
+                    if (!(cause instanceof IOException || cause instanceof StorageException)) {
                         throw exception;
                     }
                     // The message of a subclass is often only a path.

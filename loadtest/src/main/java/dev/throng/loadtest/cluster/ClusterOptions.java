@@ -1,6 +1,6 @@
 package dev.throng.loadtest.cluster;
 
-import dev.throng.protocol.game.Limits;
+import dev.throng.server.NodeOptions;
 import dev.throng.server.UsageException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param stateDirectory holds the credentials, and each node's data directory and log; an existing world is resumed
  * @param cpuList the CPUs of all nodes in the format of {@code taskset -c}, or null for all
  * @param basePort the first of 8 consecutive ports per node, or 0 for a free range
- * @param faultInjection enables the admin endpoints that partitions, clock skew and power cuts need
+ * @param faultInjection enables the admin endpoints that partitions and clock skew need
  */
 public record ClusterOptions(
         Path stateDirectory,
@@ -26,13 +26,13 @@ public record ClusterOptions(
         boolean faultInjection) {
     public static final int MIN_NODE_COUNT = 5;
     public static final int MAX_NODE_COUNT = 1000;
-    public static final int DEFAULT_NODE_CAPACITY = 3000;
+    public static final int DEFAULT_NODE_CAPACITY = NodeOptions.DEFAULT_CAPACITY;
     private static final Pattern CPU_LIST = Pattern.compile("\\d+(-\\d+)?(,\\d+(-\\d+)?)*");
 
     public ClusterOptions {
         stateDirectory = stateDirectory.toAbsolutePath().normalize();
         UsageException.requireRange("--nodes", nodeCount, MIN_NODE_COUNT, MAX_NODE_COUNT);
-        UsageException.requireRange("--node-capacity", nodeCapacity, Limits.MAX_GROUP_SIZE, 100_000);
+        NodeOptions.validateCapacity(nodeCapacity);
         if (basePort != 0) {
             UsageException.requireRange("--base-port", basePort, 1024, 65_536 - nodeCount * PortLayout.PORTS_PER_NODE);
         }

@@ -1,5 +1,7 @@
 package dev.throng.loadtest.cluster;
 
+import dev.throng.replication.storage.FileStorage;
+import dev.throng.server.DataDirectory;
 import dev.throng.server.UsageException;
 import dev.throng.server.admin.AdminClient;
 import dev.throng.server.admin.AdminMessages;
@@ -174,11 +176,14 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Kills the nodes at the same moment. They lose every write to the replicated log that was not fsynced. */
     public void cutPower(List<Integer> nodeIds) throws IOException {
-        if (!options.faultInjection()) {
-            throw new IllegalStateException("cutPower needs faultInjection=true");
+        List<NodeProcess> targets = nodeIds.stream().map(this::getNode).toList();
+        killProcesses(targets);
+        for (NodeProcess node : targets) {
+            Path replicas = DataDirectory.getReplicaDirectory(node.getDataDirectory());
+            if (Files.isDirectory(replicas)) {
+                FileStorage.discardUnsyncedWrites(replicas);
+            }
         }
-        // With fault injection, a node keeps its writes in its own memory until it syncs them.
-        killProcesses(nodeIds.stream().map(this::getNode).toList());
     }
 
     /** Starts a stopped node on its current disk, and returns without waiting for it. */

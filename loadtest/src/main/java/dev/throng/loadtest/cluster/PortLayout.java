@@ -1,6 +1,7 @@
 package dev.throng.loadtest.cluster;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
@@ -34,7 +35,7 @@ record PortLayout(int basePort) {
     int findUsedPort(int nodeCount) {
         for (int port = basePort; port < basePort + nodeCount * PORTS_PER_NODE; port++) {
             try (var socket = new ServerSocket()) {
-                socket.bind(new InetSocketAddress(HOST, port));
+                socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
             } catch (IOException e) {
                 return port;
             }

@@ -1,5 +1,6 @@
 package dev.throng.server.admin;
 
+import dev.throng.server.Json;
 import dev.throng.server.UsageException;
 import dev.throng.server.security.Credentials;
 import java.io.IOException;
@@ -34,7 +35,7 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public NodeStatus fetchStatus(String address) throws IOException {
-        return AdminMessages.MAPPER.readValue(
+        return Json.MAPPER.readValue(
                 send(createRequest(address, "/api/status").timeout(STATUS_TIMEOUT)), NodeStatus.class);
     }
 
@@ -48,8 +49,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** Returns the status of every node that the node at {@code address} knows. */
     public AdminMessages.ClusterStatus fetchClusterStatus(String address) throws IOException {
-        return AdminMessages.MAPPER.readValue(
-                send(createRequest(address, "/api/cluster")), AdminMessages.ClusterStatus.class);
+        return Json.MAPPER.readValue(send(createRequest(address, "/api/cluster")), AdminMessages.ClusterStatus.class);
     }
 
     /** Starts or cancels a drain, and returns at once; {@link NodeStatus#drained()} reports its end. */
@@ -87,7 +87,7 @@ public final class AdminClient implements AutoCloseable {
 
     private void post(String address, String path, Object body) throws IOException {
         send(createRequest(address, path)
-                .POST(HttpRequest.BodyPublishers.ofByteArray(AdminMessages.MAPPER.writeValueAsBytes(body))));
+                .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body))));
     }
 
     private HttpRequest.Builder createRequest(String address, String path) {

@@ -1,16 +1,10 @@
 package dev.throng.server.admin;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.throng.protocol.node.NodeDescriptor;
 import java.util.List;
 
 /** The JSON bodies of the admin API, other than {@link NodeStatus}. */
 public final class AdminMessages {
-    static final ObjectMapper MAPPER = new ObjectMapper()
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT);
-
     private AdminMessages() {}
 
     /** The answer of {@code GET /api/cluster}. */

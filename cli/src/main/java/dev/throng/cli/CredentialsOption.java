@@ -1,0 +1,20 @@
+package dev.throng.cli;
+
+import dev.throng.loadtest.cluster.ClusterManifest;
+import dev.throng.server.security.Credentials;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The option that selects a cluster's credentials. */
+final class CredentialsOption {
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIRECTORY",
+            description = "The cluster's credentials. Default: the local cluster's, ${DEFAULT-VALUE}.")
+    Path directory = ClusterManifest.getCredentials(StateDirectoryOption.DEFAULT_DIRECTORY)
+            .directory();
+
+    Credentials getCredentials() {
+        return new Credentials(directory);
+    }
+}

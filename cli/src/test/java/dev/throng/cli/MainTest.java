@@ -1,0 +1,35 @@
+package dev.throng.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.regex.Pattern;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MainTest {
+    @ParameterizedTest
+    @CsvSource({
+        "cluster up --nodes 2, --nodes=2",
+        "cluster up --nodes many, --nodes",
+        "cluster up --node-capacity 0, --node-capacity",
+        "cluster up --server-cpus all, --server-cpus",
+        "cluster up --rules missing.jar, --rules",
+        "cluster status --state-directory missing, --state-directory",
+        "cluster, subcommand",
+        "token --avatar-id 0, --avatar-id",
+        "token --avatar-id 1 --credentials missing, --credentials",
+        "credentials ., already exists",
+        "backup missing archive.zip, directory=missing",
+        "unknown, unknown"
+    })
+    void exitsWithStatus2AndNamesCause(String arguments, String expectedText) {
+        var errors = new StringWriter();
+        int exitStatus = Main.createCommandLine()
+                .setErr(new PrintWriter(errors))
+                .execute(Pattern.compile(" ").split(arguments));
+        assertThat(exitStatus).isEqualTo(2);
+        assertThat(errors.toString()).contains(expectedText).doesNotContain("\tat ");
+    }
+}

@@ -1,0 +1,130 @@
+package dev.throng.server.admin;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import dev.throng.gateway.token.JwtTokens;
+import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.server.Json;
+import dev.throng.server.security.Credentials;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The routes of the admin API. */
+public final class AdminApi {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminApi.class);
+    private static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
+    private static final int MAX_GATEWAY_ADDRESS_COUNT = 16;
+
+    private final NodeControl node;
+    private final JwtTokens tokens;
+    private final ClusterStatusCache clusterStatus;
+    private @Nullable Metrics metrics;
+
+    public AdminApi(NodeControl node, JwtTokens tokens, Credentials credentials) {
+        this.node = node;
+        this.tokens = tokens;
+        clusterStatus = new ClusterStatusCache(node, credentials);
+    }
+
+    public Map<String, AdminServer.Route> createRoutes(boolean faultInjection) {
+        Map<String, AdminServer.Route> routes = new HashMap<>();
+        routes.put("GET /health", _ -> run(node::checkHealth));
+        routes.put("GET /ready", _ -> run(this::requireReady));
+        routes.put("GET /metrics", _ -> getMetrics().scrape());
+        routes.put("GET /api/status", _ -> Response.ofJson(node.getStatus()));
+        routes.put("GET /api/cluster", _ -> clusterStatus.get());
+        routes.put("POST /api/drain", _ -> run(() -> node.setDraining(true)));
+        routes.put("POST /api/undrain", _ -> run(() -> node.setDraining(false)));
+        routes.put("POST /api/items", accept(AdminMessages.ItemGrant.class, this::grantItem));
+        routes.put(
+                "POST /api/tokens", body -> Response.ofJson(issueToken(parse(body, AdminMessages.TokenRequest.class))));
+        if (faultInjection) {
+            routes.put("POST /api/faults/partition", accept(AdminMessages.Partition.class, node::setPartition));
+            routes.put("POST /api/faults/clock", accept(AdminMessages.ClockSkew.class, node::setClockSkew));
+        }
+        return routes;
+    }
+
+    /** Metrics are created on the first scrape, to keep them out of a node's start. */
+    private synchronized Metrics getMetrics() {
+        if (metrics == null) {
+            metrics = new Metrics(node);
+        }
+        return metrics;
+    }
+
+    private void requireReady() {
+        WorldStatus world = node.getStatus().world();
+        if (world.draining() || !world.ready()) {
+            throw new ApiException(
+                    ApiException.UNAVAILABLE,
+                    world.draining() ? "the node is draining" : "a shard has no known leader");
+        }
+    }
+
+    private void grantItem(AdminMessages.ItemGrant grant) {
+        Limits.requireRange("avatarId", grant.avatarId(), 1, Ids.MAX_STUDIO_ID);
+        Limits.requireRange("itemId", grant.itemId(), Ids.MIN_GRANTED_ITEM_ID, Ids.MIN_ALLOCATED_ID - 1);
+        if (!node.grantItem(grant.avatarId(), grant.itemId())) {
+            throw new ApiException(
+                    ApiException.CONFLICT, "itemId=%d was granted to another avatar".formatted(grant.itemId()));
+        }
+    }
+
+    private AdminMessages.TokenResponse issueToken(AdminMessages.TokenRequest request) {
+        long avatarId = request.avatarId() == 0
+                ? ThreadLocalRandom.current().nextLong(1L << 32, Ids.MAX_STUDIO_ID)
+                : request.avatarId();
+        String token = tokens.issueToken(new Identity(avatarId, request.performer(), Roster.NONE), TOKEN_LIFETIME);
+        List<NodeDescriptor> nodes = new ArrayList<>(node.listAvailableNodes());
+        Collections.shuffle(nodes);
+        LOG.atInfo()
+                .addKeyValue("avatarId", avatarId)
+                .addKeyValue("performer", request.performer())
+                .log("Issued a login token");
+        return new AdminMessages.TokenResponse(
+                avatarId,
+                token,
+                nodes.stream()
+                        .limit(MAX_GATEWAY_ADDRESS_COUNT)
+                        .map(NodeDescriptor::clientAddress)
+                        .toList());
+    }
+
+    private static <T> AdminServer.Route accept(Class<T> type, Consumer<T> action) {
+        return body -> {
+            T request = parse(body, type);
+            return run(() -> action.accept(request));
+        };
+    }
+
+    private static Response run(Runnable action) throws IOException {
+        action.run();
+        return Response.ofJson(Map.of("ok", true));
+    }
+
+    private static <T> T parse(byte[] body, Class<T> type) throws IOException {
+        T request = Json.MAPPER
+                .readerFor(type)
+                .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                .readValue(body);
+        if (request == null) {
+            throw new ApiException(ApiException.BAD_REQUEST, "request body must be a JSON object");
+        }
+        return request;
+    }
+}

@@ -1,0 +1,154 @@
+package dev.throng.server.admin;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import dev.throng.server.UsageException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The HTTP side of the admin port: authentication, limits, routing and error responses. */
+public final class AdminServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
+    private static final int MAX_REQUEST_BYTES = 4096;
+    private static final int MIN_COMPRESSED_BYTES = 1024;
+    private static final String CONTENT_SECURITY_POLICY =
+            "default-src 'self'; img-src 'self' data:; connect-src 'self' ws: wss:; frame-ancestors 'none'";
+    /** Every other route needs the admin token. The web pages are public, and hold no data. */
+    private static final Set<String> PUBLIC_ROUTES = Set.of("GET /health", "GET /ready");
+
+    /** Answers one method and path. */
+    public interface Route {
+        Response answer(byte[] requestBody) throws IOException;
+    }
+
+    private final HttpServer server;
+    private final byte[] expectedAuthorization;
+    private final Map<String, Route> routes;
+    private final WebPages pages = new WebPages();
+
+    private AdminServer(HttpServer server, String adminToken, Map<String, Route> routes) {
+        this.server = server;
+        this.expectedAuthorization = ("Bearer " + adminToken).getBytes(StandardCharsets.UTF_8);
+        this.routes = routes;
+    }
+
+    /** Starts serving. A key of {@code routes} is a method and a path, such as {@code GET /health}. */
+    public static AdminServer start(
+            InetSocketAddress address, @Nullable SSLContext tls, String adminToken, Map<String, Route> routes) {
+        // The JDK's server takes its limits only from system properties.
+        System.setProperty("jdk.httpserver.maxConnections", "512");
+        System.setProperty("sun.net.httpserver.maxReqTime", "10");
+        System.setProperty("sun.net.httpserver.maxRspTime", "60");
+        System.setProperty("sun.net.httpserver.nodelay", "true");
+        HttpServer server;
+        try {
+            if (tls == null) {
+                server = HttpServer.create(address, 0);
+            } else {
+                HttpsServer secure = HttpsServer.create(address, 0);
+                secure.setHttpsConfigurator(new HttpsConfigurator(tls));
+                server = secure;
+            }
+        } catch (IOException e) {
+            throw new UsageException("--admin-port: cannot bind %s: %s".formatted(address, e.getMessage()));
+        }
+        var admin = new AdminServer(server, adminToken, routes);
+        server.createContext("/", admin::handle);
+        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        server.start();
+        return admin;
+    }
+
+    int getPort() {
+        return server.getAddress().getPort();
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+    }
+
+    private void handle(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            try {
+                send(exchange, 200, answer(exchange));
+            } catch (ApiException e) {
+                sendError(exchange, e.getStatus(), e.getMessage());
+            } catch (JsonProcessingException e) {
+                sendError(exchange, ApiException.BAD_REQUEST, e.getOriginalMessage());
+            } catch (IllegalArgumentException e) {
+                sendError(exchange, ApiException.BAD_REQUEST, e.getMessage());
+            } catch (RuntimeException e) {
+                LOG.error("Admin request failed", e);
+                sendError(exchange, 500, "internal error; see the node's log");
+            }
+        }
+    }
+
+    private Response answer(HttpExchange exchange) throws IOException {
+        String path = exchange.getRequestURI().getRawPath();
+        String routeName = exchange.getRequestMethod() + " " + path;
+        Route route = routes.get(routeName);
+        if (route == null && exchange.getRequestMethod().equals("GET") && !path.startsWith("/api/")) {
+            return pages.read(path);
+        }
+        if (!PUBLIC_ROUTES.contains(routeName)) {
+            requireAdminToken(exchange);
+        }
+        if (route == null) {
+            throw new ApiException(ApiException.NOT_FOUND, "unknown route: " + routeName);
+        }
+        byte[] body = exchange.getRequestBody().readNBytes(MAX_REQUEST_BYTES + 1);
+        if (body.length > MAX_REQUEST_BYTES) {
+            throw new ApiException(ApiException.TOO_LARGE, "request body exceeds maxBytes=" + MAX_REQUEST_BYTES);
+        }
+        return route.answer(body);
+    }
+
+    private void requireAdminToken(HttpExchange exchange) {
+        String given = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
+        if (!MessageDigest.isEqual(expectedAuthorization, given.getBytes(StandardCharsets.UTF_8))) {
+            exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+            throw new ApiException(
+                    ApiException.UNAUTHORIZED, "the header 'Authorization: Bearer ADMIN_TOKEN' is missing or wrong");
+        }
+    }
+
+    private static void sendError(HttpExchange exchange, int status, @Nullable String message) throws IOException {
+        send(exchange, status, Response.ofJson(Map.of("error", String.valueOf(message))));
+    }
+
+    private static void send(HttpExchange exchange, int status, Response response) throws IOException {
+        Headers headers = exchange.getResponseHeaders();
+        headers.set("Content-Type", response.getContentType());
+        headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+        headers.set("X-Content-Type-Options", "nosniff");
+        headers.set("Cache-Control", "no-store");
+        byte[] body = response.getBody();
+        String acceptedEncodings = exchange.getRequestHeaders().getFirst("Accept-Encoding");
+        if (body.length >= MIN_COMPRESSED_BYTES && acceptedEncodings != null && acceptedEncodings.contains("gzip")) {
+            headers.set("Content-Encoding", "gzip");
+            body = response.getCompressedBody();
+        }
+        if (exchange.getRequestMethod().equals("HEAD")) {
+            exchange.sendResponseHeaders(status, -1);
+            return;
+        }
+        exchange.sendResponseHeaders(status, body.length);
+        exchange.getResponseBody().write(body);
+    }
+}

@@ -1,0 +1,112 @@
+package dev.throng.server.admin;
+
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.server.registry.NodeRegistry;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.prometheus.metrics.model.snapshots.UnknownSnapshot;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Renders a {@link NodeStatus} and the JVM's statistics in the Prometheus text format. */
+final class Metrics {
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+
+    Metrics(NodeControl node) {
+        JvmMemoryMetrics.builder().register(registry);
+        JvmGarbageCollectorMetrics.builder().register(registry);
+        ProcessMetrics.builder().register(registry);
+        registry.register((MultiCollector) () -> convert(node.getStatus()));
+    }
+
+    Response scrape() throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        writer.write(bytes, registry.scrape());
+        return new Response(writer.getContentType(), bytes.toByteArray());
+    }
+
+    private static MetricSnapshots convert(NodeStatus status) {
+        WorldStatus world = status.world();
+        List<WorldStatus.ShardStatus> shards = world.shards();
+        List<MetricSnapshot> metrics = new ArrayList<>(List.of(
+                createGauge("ready", "1 if every shard has a known leader", world.ready() ? 1 : 0),
+                createGauge("draining", "1 if the node is draining", world.draining() ? 1 : 0),
+                createGauge(
+                        "capacity_avatars",
+                        "The most avatars that the node is given",
+                        world.node().capacity()),
+                createGauge("load_avatars", "Owned avatars and reserved seats", world.load()),
+                createGauge(
+                        "avatars",
+                        "Avatars in the regions that the node leads",
+                        shards.stream()
+                                .filter(shard -> !shard.home())
+                                .mapToInt(WorldStatus.ShardStatus::avatarCount)
+                                .sum()),
+                createGauge(
+                        "regions",
+                        "Led regions that have an area",
+                        shards.stream().filter(shard -> !shard.area().isEmpty()).count()),
+                createGauge("sessions", "Client sessions", status.sessionCount()),
+                createGauge(
+                        "under_replicated_shards",
+                        "Led shards with fewer than five healthy replicas",
+                        shards.stream()
+                                .filter(shard -> shard.healthyNodeIds().size() < NodeRegistry.MIN_FAILURE_DOMAIN_COUNT)
+                                .count()),
+                createGauge("tick_max_seconds", "The longest recent tick", world.maxTickMicros() / 1e6),
+                createGauge(
+                        "neighbour_skew_max_seconds",
+                        "The greatest recent lead of a neighbour's clock",
+                        world.maxNeighbourSkewMicros() / 1e6),
+                createGauge(
+                        "zookeeper_leader",
+                        "1 if the embedded ZooKeeper member leads",
+                        status.zooKeeperLeader() ? 1 : 0)));
+        world.counters()
+                .forEach((name, value) -> metrics.add(CounterSnapshot.builder()
+                        .name("throng_world_" + convertToSnakeCase(name).replaceFirst("_total$", ""))
+                        .dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                                .value(value)
+                                .build())
+                        .build()));
+        // Components report totals and gauges in one map, so these are untyped.
+        var statistics = UnknownSnapshot.builder().name("throng_statistic").help("A total or gauge of a component");
+        status.counters()
+                .forEach((name, value) -> statistics.dataPoint(UnknownSnapshot.UnknownDataPointSnapshot.builder()
+                        .labels(Labels.of("name", name))
+                        .value(value)
+                        .build()));
+        metrics.add(statistics.build());
+        return new MetricSnapshots(metrics);
+    }
+
+    private static GaugeSnapshot createGauge(String name, String help, Number value) {
+        return GaugeSnapshot.builder()
+                .name("throng_" + name)
+                .help(help)
+                .dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                        .value(value.doubleValue())
+                        .build())
+                .build();
+    }
+
+    private static String convertToSnakeCase(String name) {
+        return name.replaceAll("([a-z0-9])([A-Z])", "$1_$2")
+                .replaceAll("\\W", "_")
+                .toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,217 @@
+package dev.throng.server.net;
+
+import dev.throng.protocol.node.Clock;
+import dev.throng.protocol.node.Component;
+import dev.throng.protocol.node.Service;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread that drives one {@link Component}. A cycle reads the ready sockets, delivers local messages, polls the
+ * component, and flushes once. An exception from the component goes to the failure handler, and ends all calls to it.
+ */
+public final class ComponentLoop implements Executor, AutoCloseable {
+    /** Longer waits are split, so that a clock step or drift delays a deadline only slightly. */
+    private static final long MAX_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final long CYCLE_WINDOW_NS = TimeUnit.SECONDS.toNanos(10);
+    private static final long MAX_LOCAL_QUEUE_BYTES = 256L << 20;
+
+    private record LocalMessage(int senderNodeId, Service service, byte[] message) {}
+
+    private final EventLoop eventLoop;
+    private final Clock clock;
+    private final Consumer<Throwable> failureHandler;
+    private final Queue<LocalMessage> localMessages = new ConcurrentLinkedQueue<>();
+    private final AtomicLong localQueueBytes = new AtomicLong();
+    private final AtomicBoolean cycleRequested = new AtomicBoolean();
+    private final Runnable cycleTask = this::runCycle;
+    private final Runnable timerTask = this::onTimer;
+    private @Nullable Component component;
+    private Runnable flusher = () -> {};
+    private @Nullable ScheduledFuture<?> timer;
+    private long timerDeadlineNs;
+    private long readDelayNs;
+    private boolean inCycle;
+    private long windowStartNs = System.nanoTime();
+    private volatile long maxCycleNs;
+    private volatile long previousMaxCycleNs;
+
+    public ComponentLoop(String threadName, Clock clock, Consumer<Throwable> failureHandler) {
+        this.eventLoop = Sockets.createEventLoop(threadName);
+        this.clock = clock;
+        this.failureHandler = failureHandler;
+    }
+
+    /** Creates the component on this thread and starts polling it. {@code flush} runs after each poll. */
+    public <T extends Component> T start(Supplier<T> factory, Runnable flush) {
+        return call(() -> {
+                    T created = factory.get();
+                    component = created;
+                    flusher = flush;
+                    return created;
+                })
+                .join();
+    }
+
+    /** Runs {@code task} on this thread, then polls the component. Any thread may call it. */
+    @Override
+    public void execute(Runnable task) {
+        eventLoop.execute(() -> {
+            try {
+                task.run();
+            } catch (Throwable e) {
+                fail(e);
+            }
+            requestCycle();
+        });
+    }
+
+    /** As {@link #execute}, with a result. The future never completes if the task throws. */
+    public <T> CompletableFuture<T> call(Supplier<T> task) {
+        var result = new CompletableFuture<T>();
+        execute(() -> result.complete(task.get()));
+        return result;
+    }
+
+    /** Runs {@code task} on this thread at each {@code interval}. */
+    public void scheduleRepeating(Runnable task, Duration interval) {
+        var _ = eventLoop.scheduleWithFixedDelay(() -> execute(task), 0, interval.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /** Returns the longest poll and flush of the last 10 to 20 s. */
+    public long getRecentMaxCycleNs() {
+        return Math.max(maxCycleNs, previousMaxCycleNs);
+    }
+
+    @Override
+    public void close() {
+        eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    /** Delivers a message that this thread has read from a socket. */
+    void deliver(int senderNodeId, Service service, byte[] message) {
+        if (component != null) {
+            try {
+                component.onMessage(senderNodeId, service, message);
+            } catch (Throwable e) {
+                fail(e);
+            }
+            requestCycle();
+        }
+    }
+
+    /**
+     * Queues a message from the own node, on any thread. Some local messages must not be lost, so a full queue is a
+     * failure of the node.
+     */
+    void enqueue(int senderNodeId, Service service, byte[] message) {
+        long queuedBytes = localQueueBytes.addAndGet(message.length);
+        if (queuedBytes > MAX_LOCAL_QUEUE_BYTES) {
+            throw new IllegalStateException("queuedBytes=%d for service=%s exceeds max=%d: its thread has stalled"
+                    .formatted(queuedBytes, service, MAX_LOCAL_QUEUE_BYTES));
+        }
+        localMessages.add(new LocalMessage(senderNodeId, service, message));
+        requestCycle();
+    }
+
+    /** Polls the component once the sockets that are ready now have been read. Any thread may call it. */
+    public void requestCycle() {
+        if (eventLoop.inEventLoop() && inCycle) {
+            return;
+        }
+        if (!cycleRequested.get() && cycleRequested.compareAndSet(false, true)) {
+            eventLoop.execute(cycleTask);
+        }
+    }
+
+    /** Sleeps up to {@code delayNs} after the next cycle, so that one wake-up serves many sockets. */
+    void delayNextRead(long delayNs) {
+        readDelayNs = delayNs;
+    }
+
+    void fail(Throwable cause) {
+        component = null;
+        failureHandler.accept(cause);
+    }
+
+    private void onTimer() {
+        timer = null;
+        runCycle();
+    }
+
+    private void runCycle() {
+        cycleRequested.set(false);
+        Component current = component;
+        if (current == null) {
+            return;
+        }
+        inCycle = true;
+        try {
+            long startNs = System.nanoTime();
+            deliverLocalMessages(current);
+            long deadlineNs = current.poll();
+            flusher.run();
+            long cycleNs = System.nanoTime() - startNs;
+            recordCycle(startNs, cycleNs);
+            long nowNs = clock.nanoTime();
+            deadlineNs = localMessages.isEmpty() ? Math.clamp(deadlineNs, nowNs, nowNs + MAX_WAIT_NS) : nowNs;
+            scheduleTimer(deadlineNs, nowNs);
+            LockSupport.parkNanos(Math.min(readDelayNs - cycleNs, deadlineNs - nowNs));
+            readDelayNs = 0;
+        } catch (Throwable e) {
+            fail(e);
+        } finally {
+            inCycle = false;
+        }
+    }
+
+    private void recordCycle(long startNs, long cycleNs) {
+        if (startNs - windowStartNs > CYCLE_WINDOW_NS) {
+            windowStartNs = startNs;
+            previousMaxCycleNs = maxCycleNs;
+            maxCycleNs = cycleNs;
+        } else if (cycleNs > maxCycleNs) {
+            maxCycleNs = cycleNs;
+        }
+    }
+
+    /** Stops after the bytes that were queued on entry, so that a chain of messages cannot starve the poll. */
+    private void deliverLocalMessages(Component current) {
+        long remainingBytes = localQueueBytes.get();
+        LocalMessage next;
+        while (remainingBytes >= 0 && (next = localMessages.poll()) != null) {
+            localQueueBytes.addAndGet(-next.message.length);
+            remainingBytes -= Math.max(1, next.message.length);
+            current.onMessage(next.senderNodeId, next.service, next.message);
+        }
+    }
+
+    /** Netty reads sockets before it runs a timer, even one that is already due, but not between queued tasks. */
+    private void scheduleTimer(long deadlineNs, long nowNs) {
+        if (timer != null) {
+            if (timerDeadlineNs <= deadlineNs) {
+                return;
+            }
+            timer.cancel(false);
+        }
+        timerDeadlineNs = deadlineNs;
+        timer = eventLoop.schedule(timerTask, deadlineNs - nowNs, TimeUnit.NANOSECONDS);
+    }
+}

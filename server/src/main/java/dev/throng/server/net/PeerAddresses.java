@@ -1,0 +1,80 @@
+package dev.throng.server.net;
+
+import dev.throng.protocol.node.NodeDescriptor;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The last known descriptor of each node, from the cluster definition, the registry, gossip and handshakes. Any thread
+ * may use it. Host names are resolved in the background, since a lookup would stall a tick.
+ */
+public final class PeerAddresses {
+    private static final long RESOLVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final class Address {
+        final URI uri;
+        volatile @Nullable InetAddress resolved;
+        volatile long resolveTimeNs = System.nanoTime() - RESOLVE_INTERVAL_NS;
+
+        Address(String hostAndPort) {
+            uri = URI.create("tcp://" + hostAndPort);
+            resolved = NetUtil.createInetAddressFromIpAddressString(uri.getHost());
+        }
+    }
+
+    private final Map<Integer, NodeDescriptor> nodes = new ConcurrentHashMap<>();
+    private final Map<String, Address> addresses = new ConcurrentHashMap<>();
+
+    public void update(NodeDescriptor node) {
+        if (!node.equals(nodes.put(node.nodeId(), node))) {
+            refresh(node.nodeId());
+        }
+    }
+
+    /** Returns the nodes in order of identifier. */
+    public List<NodeDescriptor> listNodes() {
+        return List.copyOf(new TreeMap<>(nodes).values());
+    }
+
+    /** Returns the socket address of a node's world or gateway thread, or null while it is unknown. */
+    @Nullable
+    InetSocketAddress find(int nodeId, boolean gateway) {
+        Address address = findAddress(nodeId);
+        InetAddress resolved = address == null ? null : address.resolved;
+        return address == null || resolved == null
+                ? null
+                : new InetSocketAddress(resolved, PeerNetwork.getPort(address.uri.getPort(), gateway));
+    }
+
+    /** Resolves the node's host name again, at most every 5 s. */
+    void refresh(int nodeId) {
+        Address address = findAddress(nodeId);
+        if (address == null || System.nanoTime() - address.resolveTimeNs < RESOLVE_INTERVAL_NS) {
+            return;
+        }
+        address.resolveTimeNs = System.nanoTime();
+        Thread.startVirtualThread(() -> {
+            try {
+                address.resolved = InetAddress.getByName(address.uri.getHost());
+            } catch (UnknownHostException e) {
+                LoggerFactory.getLogger(PeerAddresses.class)
+                        .warn("Cannot resolve nodeId={}: {}", nodeId, e.getMessage());
+            }
+        });
+    }
+
+    private @Nullable Address findAddress(int nodeId) {
+        NodeDescriptor node = nodes.get(nodeId);
+        return node == null ? null : addresses.computeIfAbsent(node.peerAddress(), Address::new);
+    }
+}

@@ -1,0 +1,25 @@
+package dev.throng.server.net;
+
+import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.protocol.node.NodeDescriptor;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The first frame on a peer connection. A frame is a 4-byte big-endian payload length, a type byte and the payload.
+ * The type of this frame is {@link #VERSION}; that of each later frame is its {@link Service} ordinal.
+ *
+ * @param connectionNumber grows with each connection that one run of the sender's thread opens
+ */
+record PeerHandshake(
+        long clusterId, int targetNodeId, NodeDescriptor sender, boolean fromGateway, long connectionNumber) {
+    /** The version of the framing and of every message between nodes. */
+    static final int VERSION = 1;
+
+    static final int HEADER_BYTES = 5;
+    static final int MAX_BYTES = 4096;
+    static final RecordCodec<PeerHandshake> CODEC = RecordCodec.of(PeerHandshake.class);
+
+    static ByteBuf writeFrame(ByteBuf buffer, int type, byte[] payload) {
+        return buffer.writeInt(payload.length).writeByte(type).writeBytes(payload);
+    }
+}

@@ -1,0 +1,151 @@
+package dev.throng.server.net;
+
+import dev.throng.protocol.codec.MalformedMessageException;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Service;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.node.Transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads one inbound peer connection. A payload is copied once, straight into its message, so a large one costs no more
+ * per cycle than the socket delivers.
+ */
+final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerReceiver.class);
+    private static final Service[] SERVICES = Service.values();
+    private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
+
+    private final PeerNetwork.Context network;
+    private final ComponentLoop loop;
+    private final boolean gateway;
+    private final Map<Integer, PeerReceiver> newestReceivers;
+    private final ByteBuffer header = ByteBuffer.allocate(PeerHandshake.HEADER_BYTES);
+    private @Nullable Channel channel;
+    private @Nullable Future<?> handshakeTimeout;
+    private @Nullable PeerHandshake handshake;
+    private byte @Nullable [] payload;
+    private int payloadOffset;
+    private int frameType;
+    private boolean closed;
+
+    /** {@code newestReceivers} is shared by the connections of one thread, and keyed by sending component. */
+    PeerReceiver(
+            PeerNetwork.Context network,
+            ComponentLoop loop,
+            boolean gateway,
+            Map<Integer, PeerReceiver> newestReceivers) {
+        this.network = network;
+        this.loop = loop;
+        this.gateway = gateway;
+        this.newestReceivers = newestReceivers;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        channel = context.channel();
+        handshakeTimeout = Sockets.closeAfter(context.channel(), HANDSHAKE_TIMEOUT_SECONDS);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+        while (!closed && input.isReadable()) {
+            if (payload == null) {
+                while (header.hasRemaining() && input.isReadable()) {
+                    header.put(input.readByte());
+                }
+                if (header.hasRemaining()) {
+                    return;
+                }
+                payload = startFrame(header.getInt(0), header.get(Integer.BYTES));
+                header.clear();
+            }
+            byte[] message = payload;
+            int byteCount = Math.min(input.readableBytes(), message.length - payloadOffset);
+            input.readBytes(message, payloadOffset, byteCount);
+            payloadOffset += byteCount;
+            if (payloadOffset == message.length) {
+                payload = null;
+                if (handshake == null) {
+                    acceptHandshake(PeerHandshake.CODEC.decode(message));
+                } else {
+                    loop.deliver(handshake.sender().nodeId(), SERVICES[frameType], message);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!closed && !(cause instanceof IOException)) {
+            network.counters().peerConnectionsRefused.increment();
+            // Logs the 1st, 2nd, 4th... refusal, since a misconfigured peer retries five times a second.
+            long refusedCount = network.counters().peerConnectionsRefused.sum();
+            if (Long.bitCount(refusedCount) == 1) {
+                LOG.warn(
+                        "Refused peer={} (refusedCount={}): {}",
+                        context.channel().remoteAddress(),
+                        refusedCount,
+                        cause.getMessage());
+            }
+        }
+        close();
+    }
+
+    private byte[] startFrame(int length, int type) {
+        if (handshake == null) {
+            Limits.requireRange("peer protocol version", type, PeerHandshake.VERSION, PeerHandshake.VERSION);
+        } else if (type < 0 || type >= SERVICES.length || SERVICES[type].isGatewayService() != gateway) {
+            throw new MalformedMessageException("service=%d is not received on this port".formatted(type));
+        }
+        Limits.requireRange(
+                "frame length", length, 0, handshake == null ? PeerHandshake.MAX_BYTES : Transport.MAX_MESSAGE_BYTES);
+        frameType = type;
+        payloadOffset = 0;
+        return new byte[length];
+    }
+
+    private void acceptHandshake(PeerHandshake received) {
+        long clusterId = network.clusterId().getAsLong();
+        int nodeId = network.node().nodeId();
+        if (received.clusterId() != clusterId || received.targetNodeId() != nodeId) {
+            throw new MalformedMessageException(
+                    "it addressed clusterId=%d nodeId=%d, but this is clusterId=%d nodeId=%d"
+                            .formatted(received.clusterId(), received.targetNodeId(), clusterId, nodeId));
+        }
+        Limits.requireRange("sender nodeId", received.sender().nodeId(), 1, ShardIds.MAX_NODE_ID);
+        // Only the sender's newest connection delivers; bytes left in an older one would arrive out of order.
+        int key = received.sender().nodeId() * 2 + (received.fromGateway() ? 1 : 0);
+        PeerReceiver previous = newestReceivers.get(key);
+        if (previous != null) {
+            PeerHandshake known = Objects.requireNonNull(previous.handshake);
+            if (known.sender().bootNonce() == received.sender().bootNonce()
+                    && known.connectionNumber() > received.connectionNumber()) {
+                close();
+                return;
+            }
+            previous.close();
+        }
+        network.addresses().update(received.sender());
+        handshake = received;
+        Objects.requireNonNull(handshakeTimeout).cancel(false);
+        newestReceivers.put(key, this);
+    }
+
+    private void close() {
+        closed = true;
+        payload = null;
+        var _ = Objects.requireNonNull(channel).close();
+    }
+}

@@ -1,0 +1,104 @@
+package dev.throng.server.net;
+
+import dev.throng.server.UsageException;
+import dev.throng.server.fault.NetworkPartition;
+import dev.throng.server.security.TlsContexts;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates a node's sockets: epoll where it is available and NIO otherwise, with TLS and fault injection if configured.
+ */
+public record Sockets(@Nullable TlsContexts tls, @Nullable NetworkPartition partition) {
+    private static final int CONNECT_TIMEOUT_MS = 1_000;
+    /** Replaces TCP's exponential backoff, which would keep a link down for seconds after a partition has healed. */
+    private static final int PEER_ACKNOWLEDGEMENT_TIMEOUT_MS = 2_000;
+
+    static EventLoop createEventLoop(String threadName) {
+        var handlerFactory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName, true), handlerFactory).next();
+    }
+
+    /** Returns a bootstrap whose channels get {@code initializer} after the TLS and fault handlers. */
+    ServerBootstrap createServer(
+            EventLoop loop, Function<TlsContexts, SslContext> role, Consumer<Channel> initializer) {
+        Class<? extends ServerChannel> type =
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+        return new ServerBootstrap()
+                .group(loop)
+                .channel(type)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(createInitializer(role, initializer));
+    }
+
+    Bootstrap createPeerClient(EventLoop loop, Consumer<Channel> initializer) {
+        var bootstrap = new Bootstrap()
+                .group(loop)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .handler(createInitializer(TlsContexts::peerClient, initializer));
+        return Epoll.isAvailable()
+                ? bootstrap
+                        .channel(EpollSocketChannel.class)
+                        .option(EpollChannelOption.TCP_USER_TIMEOUT, PEER_ACKNOWLEDGEMENT_TIMEOUT_MS)
+                : bootstrap.channel(NioSocketChannel.class);
+    }
+
+    static Channel bind(ServerBootstrap bootstrap, InetSocketAddress address, String optionName) {
+        ChannelFuture bound = bootstrap.bind(address).awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new UsageException("%s: cannot bind %s: %s"
+                    .formatted(optionName, address, bound.cause().getMessage()));
+        }
+        return bound.channel();
+    }
+
+    /** Closes {@code channel} after a delay, unless the result is cancelled first. */
+    static ScheduledFuture<?> closeAfter(Channel channel, long delaySeconds) {
+        Runnable close = () -> {
+            var _ = channel.close();
+        };
+        return channel.eventLoop().schedule(close, delaySeconds, TimeUnit.SECONDS);
+    }
+
+    private ChannelHandler createInitializer(Function<TlsContexts, SslContext> role, Consumer<Channel> initializer) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                if (partition != null) {
+                    channel.pipeline().addLast(partition.createHandler());
+                }
+                if (tls != null) {
+                    channel.pipeline().addLast(role.apply(tls).newHandler(channel.alloc()));
+                }
+                initializer.accept(channel);
+            }
+        };
+    }
+}

@@ -1,0 +1,230 @@
+package dev.throng.server.net;
+
+import dev.throng.gateway.ClientConnection;
+import dev.throng.protocol.codec.ByteWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The RFC 6455 framing of one client. Unlike Netty's codec it allocates no object per frame, and it puts a frame's
+ * header and payload in one buffer.
+ */
+final class WebSocketConnection extends ByteToMessageDecoder implements WebSocketFrameDecoder, ClientConnection {
+    /** Inputs arrive at random phases; without this delay each one costs a wake-up. See journal/node-threads.md. */
+    private static final long READ_BATCH_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private static final long CLOSE_TIMEOUT_SECONDS = 2;
+    private static final long MAX_UNSENT_BYTES = 4 << 20;
+    private static final int FINAL_BIT = 0x80;
+    private static final int RESERVED_BITS = 0x70;
+    private static final int MASK_BIT = 0x80;
+    private static final int MASK_BYTES = 4;
+    private static final int MAX_HEADER_BYTES = 10;
+    private static final int MAX_SHORT_LENGTH = 125;
+    private static final int LENGTH_16 = 126;
+    private static final int LENGTH_64 = 127;
+    private static final int OPCODE_CONTINUATION = 0;
+    private static final int OPCODE_TEXT = 1;
+    private static final int OPCODE_BINARY = 2;
+    private static final int OPCODE_CLOSE = 8;
+    private static final int OPCODE_PING = 9;
+    private static final int OPCODE_PONG = 10;
+    private static final int CLOSE_NORMAL = 1000;
+    private static final int CLOSE_PROTOCOL_ERROR = 1002;
+    private static final int CLOSE_UNSUPPORTED_DATA = 1003;
+    private static final int CLOSE_TOO_BIG = 1009;
+
+    private final WebSocketServer server;
+    private final Channel channel;
+    private @Nullable Handler handler;
+    private @Nullable ByteWriter fragments;
+    private boolean closing;
+
+    WebSocketConnection(WebSocketServer server, Channel channel) {
+        this.server = server;
+        this.channel = channel;
+    }
+
+    /** Hands the connection to the gateway. */
+    void open() {
+        try {
+            handler = server.acceptor.apply(this);
+        } catch (Throwable e) {
+            server.loop.fail(e);
+        }
+        // The listener can run inside send, which must not call the handler.
+        channel.closeFuture().addListener(_ -> server.loop.execute(this::notifyClosed));
+        server.loop.requestCycle();
+    }
+
+    @Override
+    public void send(byte[] bytes, int offset, int length) {
+        if (closing) {
+            return;
+        }
+        if (!channel.isWritable() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+            closing = true;
+            var _ = channel.close();
+            return;
+        }
+        server.counters.clientBytesSent.add(length);
+        var _ = channel.writeAndFlush(encodeFrame(OPCODE_BINARY, bytes, offset, length), channel.voidPromise());
+    }
+
+    @Override
+    public boolean isWritable() {
+        return channel.isWritable();
+    }
+
+    @Override
+    public void close(int code, String reason) {
+        if (closing) {
+            return;
+        }
+        closing = true;
+        var payload = ByteBuffer.allocate(MAX_SHORT_LENGTH).putShort((short) code);
+        // The encoder stops at a character boundary when the buffer is full.
+        StandardCharsets.UTF_8.newEncoder().encode(CharBuffer.wrap(reason), payload, true);
+        var _ = channel.writeAndFlush(encodeFrame(OPCODE_CLOSE, payload.array(), 0, payload.position()));
+        // Closing with unread input would reset the connection, and the client could lose the close frame.
+        var _ = Sockets.closeAfter(channel, CLOSE_TIMEOUT_SECONDS);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        closing = true;
+        var _ = context.close();
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+        if (closing) {
+            input.skipBytes(input.readableBytes());
+            return;
+        }
+        int start = input.readerIndex();
+        if (input.readableBytes() < 2 + MASK_BYTES) {
+            if (input.readableBytes() >= 2 && (input.getByte(start + 1) & MASK_BIT) == 0) {
+                refuse(CLOSE_PROTOCOL_ERROR, "frame is not masked");
+            }
+            return;
+        }
+        int flags = input.getUnsignedByte(start);
+        int lengthField = input.getUnsignedByte(start + 1);
+        if ((lengthField & MASK_BIT) == 0 || (flags & RESERVED_BITS) != 0) {
+            refuse(CLOSE_PROTOCOL_ERROR, "frame is not masked, or has a reserved bit set");
+            return;
+        }
+        int length = lengthField & ~MASK_BIT;
+        int maskIndex = start + 2;
+        if (length == LENGTH_16) {
+            length = input.getUnsignedShort(maskIndex);
+            maskIndex += 2;
+        } else if (length == LENGTH_64) {
+            length = Integer.MAX_VALUE;
+        }
+        byte[] payload = server.messageBuffer;
+        if (length > payload.length) {
+            refuseOversizedMessage();
+        } else if (input.writerIndex() >= maskIndex + MASK_BYTES + length) {
+            int mask = input.getIntLE(maskIndex);
+            input.readerIndex(maskIndex + MASK_BYTES).readBytes(payload, 0, length);
+            for (int index = 0; index < length; index++) {
+                payload[index] ^= (byte) (mask >> (index << 3));
+            }
+            onFrame(flags & ~FINAL_BIT, (flags & FINAL_BIT) != 0, payload, length);
+        }
+    }
+
+    private void onFrame(int opcode, boolean last, byte[] payload, int length) {
+        if (opcode >= OPCODE_CLOSE && (!last || length > MAX_SHORT_LENGTH)) {
+            refuse(CLOSE_PROTOCOL_ERROR, "control frame is fragmented or exceeds 125 bytes");
+            return;
+        }
+        switch (opcode) {
+            case OPCODE_BINARY, OPCODE_CONTINUATION -> onDataFrame(opcode == OPCODE_BINARY, last, payload, length);
+            case OPCODE_TEXT -> refuse(CLOSE_UNSUPPORTED_DATA, "only binary messages are accepted");
+            case OPCODE_CLOSE -> {
+                close(CLOSE_NORMAL, "");
+                var _ = channel.close();
+            }
+            case OPCODE_PING -> {
+                if (channel.isWritable()) {
+                    var _ = channel.writeAndFlush(encodeFrame(OPCODE_PONG, payload, 0, length));
+                }
+            }
+            case OPCODE_PONG -> {}
+            default -> refuse(CLOSE_PROTOCOL_ERROR, "unknown opcode=" + opcode);
+        }
+    }
+
+    private void onDataFrame(boolean first, boolean last, byte[] payload, int length) {
+        if (first != (fragments == null)) {
+            refuse(CLOSE_PROTOCOL_ERROR, "fragment is out of sequence");
+        } else if (first && last) {
+            deliver(payload, length);
+        } else {
+            ByteWriter message = Objects.requireNonNullElseGet(fragments, ByteWriter::new);
+            message.writeRaw(payload, 0, length);
+            fragments = last ? null : message;
+            if (message.size() > payload.length) {
+                refuseOversizedMessage();
+            } else if (last) {
+                deliver(message.array(), message.size());
+            }
+        }
+    }
+
+    private void deliver(byte[] message, int length) {
+        if (handler != null) {
+            try {
+                handler.onMessage(message, 0, length);
+            } catch (Throwable e) {
+                server.loop.fail(e);
+            }
+            server.loop.delayNextRead(READ_BATCH_NS);
+            server.loop.requestCycle();
+        }
+    }
+
+    private void refuseOversizedMessage() {
+        refuse(CLOSE_TOO_BIG, "message exceeds maxBytes=" + server.messageBuffer.length);
+    }
+
+    private void refuse(int code, String reason) {
+        server.counters.clientProtocolErrors.increment();
+        close(code, reason);
+        server.loop.execute(this::notifyClosed);
+    }
+
+    private void notifyClosed() {
+        closing = true;
+        Handler current = handler;
+        handler = null;
+        if (current != null) {
+            current.onClosed();
+        }
+    }
+
+    private ByteBuf encodeFrame(int opcode, byte[] bytes, int offset, int length) {
+        ByteBuf frame = channel.alloc().directBuffer(MAX_HEADER_BYTES + length).writeByte(FINAL_BIT | opcode);
+        if (length <= MAX_SHORT_LENGTH) {
+            frame.writeByte(length);
+        } else if (length <= 0xFFFF) {
+            frame.writeByte(LENGTH_16).writeShort(length);
+        } else {
+            frame.writeByte(LENGTH_64).writeLong(length);
+        }
+        return frame.writeBytes(bytes, offset, length);
+    }
+}

@@ -1,0 +1,69 @@
+package dev.throng.server.net;
+
+import dev.throng.gateway.ClientConnection;
+import dev.throng.gateway.Gateway;
+import dev.throng.server.security.TlsContexts;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.net.InetSocketAddress;
+import java.util.function.Function;
+
+/** Accepts clients on the gateway thread. */
+public final class WebSocketServer {
+    private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(32 << 10, 64 << 10);
+    /** Without a limit the kernel buffers megabytes for a client that does not read. */
+    private static final int SEND_BUFFER_BYTES = 128 << 10;
+
+    private static final int MAX_READS_PER_CYCLE = 2;
+
+    final ComponentLoop loop;
+    final NetworkCounters counters;
+    final Function<ClientConnection, ClientConnection.Handler> acceptor;
+    /** Holds the one message that is being delivered. */
+    final byte[] messageBuffer = new byte[Gateway.MAX_CLIENT_MESSAGE_BYTES];
+
+    private final int maxSocketCount;
+    private int socketCount;
+
+    /** {@code maxSocketCount} includes the sockets whose TLS or HTTP handshake has not completed. */
+    public WebSocketServer(
+            ComponentLoop loop,
+            NetworkCounters counters,
+            int maxSocketCount,
+            Function<ClientConnection, ClientConnection.Handler> acceptor) {
+        this.loop = loop;
+        this.counters = counters;
+        this.maxSocketCount = maxSocketCount;
+        this.acceptor = acceptor;
+    }
+
+    /** Starts listening, and returns the bound port. */
+    public int bind(Sockets sockets, InetSocketAddress address) {
+        ServerBootstrap bootstrap = sockets.createServer(
+                        loop.getEventLoop(), TlsContexts::gateway, this::initializeChannel)
+                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
+                .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
+                .childOption(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator(512, 512, 16 << 10).maxMessagesPerRead(MAX_READS_PER_CYCLE));
+        return ((InetSocketAddress)
+                        Sockets.bind(bootstrap, address, "--client-port").localAddress())
+                .getPort();
+    }
+
+    void initializeChannel(Channel channel) {
+        if (socketCount >= maxSocketCount) {
+            counters.clientConnectionsRefused.increment();
+            var _ = channel.close();
+            return;
+        }
+        socketCount++;
+        channel.closeFuture().addListener(_ -> socketCount--);
+        channel.pipeline().addLast(new HttpServerCodec(), new HttpObjectAggregator(0), new WebSocketUpgrade(this));
+    }
+}

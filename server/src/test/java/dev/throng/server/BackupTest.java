@@ -1,0 +1,58 @@
+package dev.throng.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void refusesRunningNodeAndLeavesNoArchive() throws IOException {
+        try (DataDirectory _ = DataDirectory.open(directory.resolve("data"), 1)) {
+            assertThatThrownBy(() -> Backup.create(directory.resolve("data"), directory.resolve("world.zip")))
+                    .hasMessageContaining("running node");
+        }
+        assertThat(directory.resolve("world.zip")).doesNotExist();
+    }
+
+    @Test
+    void restoresIdentityAndRefusesToOverwrite() throws IOException {
+        Path archive = createArchive();
+        Path restored = directory.resolve("restored");
+        Backup.restore(archive, restored);
+        assertThat(restored.resolve("replicas/1.wal")).hasSameBinaryContentAs(directory.resolve("data/replicas/1.wal"));
+        assertThatThrownBy(() -> DataDirectory.open(restored, 2)).hasMessageContaining("has nodeId=1");
+        assertThatThrownBy(() -> Backup.restore(archive, restored)).hasMessageContaining("already exists");
+        assertThatThrownBy(() -> Backup.create(restored, archive)).hasMessageContaining("already exists");
+    }
+
+    @Test
+    void refusesDamagedArchiveAndLeavesNoDirectory() throws IOException {
+        Path archive = createArchive();
+        byte[] bytes = Files.readAllBytes(archive);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(archive, bytes);
+        assertThatThrownBy(() -> Backup.restore(archive, directory.resolve("restored")))
+                .hasMessageContaining("checksum");
+        assertThat(directory.toFile().list()).containsExactlyInAnyOrder("data", "world.zip");
+    }
+
+    private Path createArchive() throws IOException {
+        Path data = directory.resolve("data");
+        DataDirectory.open(data, 1).close();
+        var segment = new byte[10_000];
+        new Random(1).nextBytes(segment);
+        Files.write(Files.createDirectory(data.resolve("replicas")).resolve("1.wal"), segment);
+        Path archive = directory.resolve("world.zip");
+        assertThat(Backup.create(data, archive)).isEqualTo(1);
+        return archive;
+    }
+}

@@ -1,0 +1,215 @@
+package dev.throng.server.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.throng.gateway.token.JwtTokens;
+import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.server.FreePorts;
+import dev.throng.server.Json;
+import dev.throng.server.security.Credentials;
+import dev.throng.server.security.TlsContexts;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AdminApiTest {
+    private static final NodeDescriptor NODE = new NodeDescriptor(1, 1, "domain", "", "ws://127.0.0.1:1", "", 3000);
+
+    private final RecordingControl control = new RecordingControl();
+    private Credentials credentials;
+    private JwtTokens tokens;
+    private Map<String, AdminServer.Route> routes;
+    private AdminServer server;
+    private HttpClient http;
+
+    private static final class RecordingControl implements NodeControl {
+        final List<String> calls = new CopyOnWriteArrayList<>();
+        volatile List<NodeDescriptor> knownNodes = List.of();
+        volatile boolean draining;
+
+        @Override
+        public NodeStatus getStatus() {
+            var world = new WorldStatus(
+                    NODE,
+                    true,
+                    draining,
+                    12,
+                    List.of(),
+                    Map.of(WorldStatus.TICK_OVERRUNS, 3L),
+                    0,
+                    0,
+                    List.of(),
+                    List.of());
+            return new NodeStatus(world, 4, false, 1, 2, 3, false, Map.of("peerConnects", 5L));
+        }
+
+        @Override
+        public void checkHealth() {}
+
+        @Override
+        public List<NodeDescriptor> listKnownNodes() {
+            return knownNodes;
+        }
+
+        @Override
+        public List<NodeDescriptor> listAvailableNodes() {
+            return List.of(NODE);
+        }
+
+        @Override
+        public void setDraining(boolean value) {
+            calls.add("drain");
+            draining = value;
+        }
+
+        @Override
+        public boolean grantItem(long avatarId, long itemId) {
+            return calls.add("grant " + avatarId);
+        }
+
+        @Override
+        public void setPartition(AdminMessages.Partition request) {
+            calls.add("partition");
+        }
+
+        @Override
+        public void setClockSkew(AdminMessages.ClockSkew request) {
+            calls.add("clock");
+        }
+    }
+
+    @BeforeEach
+    void startServer(@TempDir Path directory) throws IOException {
+        credentials = Credentials.generate(directory.resolve("credentials"), List.of());
+        tokens = new JwtTokens(credentials.readTokenKey(), InstantSource.system());
+        routes = new AdminApi(control, tokens, credentials).createRoutes(false);
+        server = AdminServer.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                TlsContexts.create(credentials).admin(),
+                credentials.readAdminToken(),
+                routes);
+        http = HttpClient.newBuilder()
+                .sslContext(credentials.createTrustingContext())
+                .build();
+    }
+
+    @AfterEach
+    void stopServer() {
+        http.shutdownNow();
+        server.close();
+    }
+
+    @Test
+    void refusesEveryRouteButProbesWithoutAdminToken() throws Exception {
+        for (String route : routes.keySet()) {
+            int expectedStatus = route.equals("GET /health") || route.equals("GET /ready") ? 200 : 401;
+            for (String token :
+                    List.of("", "0".repeat(64), credentials.readAdminToken().substring(1))) {
+                assertThat(send(route, token, "{}").statusCode()).as(route).isEqualTo(expectedStatus);
+            }
+        }
+        assertThat(control.calls).isEmpty();
+    }
+
+    @Test
+    void hasNoFaultRoutesByDefault() throws Exception {
+        assertThat(sendAsAdmin("POST /api/faults/partition", "{}").statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void drainingNodeIsHealthyButNotReady() throws Exception {
+        assertThat(sendAsAdmin("POST /api/drain", "").statusCode()).isEqualTo(200);
+        assertThat(send("GET /ready", "", "").statusCode()).isEqualTo(503);
+        assertThat(send("GET /health", "", "").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void issuesVerifiableToken() throws Exception {
+        JsonNode answer = Json.MAPPER.readTree(sendAsAdmin("POST /api/tokens", "{\"avatarId\":9,\"performer\":true}")
+                .body());
+        assertThat(tokens.verifyToken(answer.get("token").asText())).isEqualTo(new Identity(9, true, Roster.NONE));
+    }
+
+    @Test
+    void refusesInvalidGrantBeforeItReachesWorld() throws Exception {
+        for (String body : List.of(
+                "",
+                "null",
+                "[]",
+                "{\"avatarId\":1,\"itemId\":5}",
+                "{\"avatarId\":1.5,\"itemId\":17592186044416}",
+                "{\"avatar\":1}")) {
+            assertThat(sendAsAdmin("POST /api/items", body).statusCode())
+                    .as(body)
+                    .isEqualTo(400);
+        }
+        assertThat(sendAsAdmin("POST /api/items", " ".repeat(5000)).statusCode())
+                .isEqualTo(413);
+        assertThat(control.calls).isEmpty();
+    }
+
+    @Test
+    void exportsPrometheusMetrics() throws Exception {
+        assertThat(sendAsAdmin("GET /metrics", "").body())
+                .contains(
+                        "throng_load_avatars 12.0",
+                        "throng_world_tick_overruns_total 3.0",
+                        "throng_statistic{name=\"peerConnects\"} 5.0",
+                        "process_cpu_seconds_total");
+    }
+
+    @Test
+    void clusterStatusListsUnreachableNodes() throws Exception {
+        var stopped = new NodeDescriptor(2, 1, "domain", "", "", "https://127.0.0.1:" + FreePorts.findRange(1), 3000);
+        control.knownNodes = List.of(new NodeDescriptor(1, 1, "domain", "", "", getAddress(), 3000), stopped);
+        try (var client = new AdminClient(credentials)) {
+            AdminMessages.ClusterStatus status = client.fetchClusterStatus(getAddress());
+            assertThat(status.nodes()).containsExactly(control.getStatus());
+            assertThat(status.unreachableNodes()).containsExactly(stopped);
+        }
+    }
+
+    @Test
+    void servesNoResourceOutsideWebRoot() throws Exception {
+        assertThat(send("GET /../outside.html", "", "").statusCode()).isEqualTo(404);
+        assertThat(send("GET /%2e%2e/outside.html", "", "").statusCode()).isEqualTo(404);
+        assertThat(send("GET /inside.html", "", "").body()).isEqualTo("inside\n");
+    }
+
+    private HttpResponse<String> sendAsAdmin(String route, String body) throws Exception {
+        return send(route, credentials.readAdminToken(), body);
+    }
+
+    private HttpResponse<String> send(String route, String token, String body) throws Exception {
+        String[] methodAndPath = route.split(" ", 2);
+        var request = HttpRequest.newBuilder(URI.create(getAddress() + methodAndPath[1]));
+        if (methodAndPath[0].equals("POST")) {
+            request.POST(HttpRequest.BodyPublishers.ofString(body));
+        }
+        if (!token.isEmpty()) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    private String getAddress() {
+        return "https://127.0.0.1:" + server.getPort();
+    }
+}

@@ -1,0 +1,58 @@
+package dev.throng.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.throng.protocol.node.Component;
+import dev.throng.protocol.node.Service;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ComponentLoopTest {
+    private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
+    private final ComponentLoop loop = new ComponentLoop("test", System::nanoTime, failures::add);
+
+    private record PollingComponent(LongSupplier poller) implements Component {
+        @Override
+        public void onMessage(int senderNodeId, Service service, byte[] message) {}
+
+        @Override
+        public long poll() {
+            return poller.getAsLong();
+        }
+    }
+
+    @AfterEach
+    void closeLoop() {
+        loop.close();
+    }
+
+    @Test
+    void runsTasksWhileComponentIsAlwaysDue() {
+        var pollCount = new AtomicInteger();
+        loop.start(() -> new PollingComponent(() -> pollCount.incrementAndGet() + Long.MIN_VALUE), () -> {});
+        await().until(() -> pollCount.get() > 1000);
+        assertThat(loop.call(() -> "result").join()).isEqualTo("result");
+    }
+
+    @Test
+    void reportsExceptionOnceAndNeverCallsComponentAgain() {
+        var pollCount = new AtomicInteger();
+        var violation = new IllegalStateException("violated invariant");
+        loop.start(
+                () -> new PollingComponent(() -> {
+                    pollCount.incrementAndGet();
+                    throw violation;
+                }),
+                () -> {});
+        await().until(() -> !failures.isEmpty());
+        loop.enqueue(1, Service.WORLD, new byte[1]);
+        loop.call(() -> true).join();
+        assertThat(failures).containsExactly(violation);
+        assertThat(pollCount).hasValue(1);
+    }
+}

@@ -1,0 +1,274 @@
+package dev.throng.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.throng.protocol.node.Component;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.Service;
+import dev.throng.protocol.node.Transport;
+import dev.throng.server.FreePorts;
+import dev.throng.server.fault.NetworkPartition;
+import dev.throng.server.security.Credentials;
+import dev.throng.server.security.TlsContexts;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PeerNetworkTest {
+    private static final long CLUSTER_ID = 7;
+
+    private record Received(int senderNodeId, Service service, byte[] message, String threadName) {}
+
+    @TempDir
+    Path directory;
+
+    private final List<TestNode> nodes = new ArrayList<>();
+    private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
+
+    private final class TestNode implements Component {
+        final NetworkCounters counters = new NetworkCounters();
+        final PeerAddresses addresses = new PeerAddresses();
+        final NetworkPartition partition = new NetworkPartition();
+        final BlockingQueue<Received> received = new LinkedBlockingQueue<>();
+        final ComponentLoop worldLoop = new ComponentLoop("world", System::nanoTime, failures::add);
+        final ComponentLoop gatewayLoop = new ComponentLoop("gateway", System::nanoTime, failures::add);
+        final NodeDescriptor descriptor;
+        final PeerNetwork network;
+        final int port;
+
+        TestNode(int nodeId, long clusterId, @Nullable TlsContexts tls, int port) {
+            this.port = port;
+            descriptor = new NodeDescriptor(nodeId, nodes.size() + 1, "domain", "127.0.0.1:" + port, "", "", 100);
+            var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+            network = new PeerNetwork(
+                    descriptor, address, new Sockets(tls, partition), addresses, counters, worldLoop, gatewayLoop);
+            network.setClusterId(clusterId);
+            worldLoop.start(() -> this, network.getWorldTransport()::flush);
+            gatewayLoop.start(() -> this, network.getGatewayTransport()::flush);
+            network.startAccepting();
+            nodes.forEach(other -> addresses.update(other.descriptor));
+            nodes.forEach(other -> other.addresses.update(descriptor));
+            nodes.add(this);
+        }
+
+        @Override
+        public void onMessage(int senderNodeId, Service service, byte[] message) {
+            received.add(new Received(
+                    senderNodeId, service, message, Thread.currentThread().getName()));
+        }
+
+        @Override
+        public long poll() {
+            return Long.MAX_VALUE;
+        }
+
+        void send(int nodeId, Service service, byte[] message) {
+            worldLoop
+                    .call(() -> {
+                        network.getWorldTransport().send(nodeId, service, message);
+                        return true;
+                    })
+                    .join();
+        }
+
+        Received take() throws InterruptedException {
+            return Objects.requireNonNull(received.poll(20, TimeUnit.SECONDS), "no message arrived");
+        }
+
+        void stop() {
+            worldLoop.close();
+            gatewayLoop.close();
+        }
+    }
+
+    @AfterEach
+    void stopNodes() {
+        nodes.forEach(TestNode::stop);
+        assertThat(failures).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deliversMessagesOfEverySizeInOrder(boolean useTls) throws Exception {
+        TlsContexts tls = useTls ? createTls("cluster") : null;
+        TestNode sender = startNode(1, tls);
+        TestNode receiver = startNode(2, tls);
+        var random = new Random(1);
+        List<byte[]> messages = new ArrayList<>();
+        for (int index = 0; index < 300; index++) {
+            var message =
+                    new byte[index == 150 ? Transport.MAX_MESSAGE_BYTES : random.nextInt(1 << random.nextInt(17))];
+            random.nextBytes(message);
+            messages.add(message);
+            sender.send(2, Service.REPLICATION, message);
+        }
+        for (byte[] expected : messages) {
+            assertThat(Arrays.equals(receiver.take().message(), expected)).isTrue();
+        }
+    }
+
+    @Test
+    void deliversEachServiceOnItsComponentThread() throws Exception {
+        TestNode sender = startNode(1, null);
+        for (TestNode receiver : List.of(sender, startNode(2, null))) {
+            for (Service service : Service.values()) {
+                sender.send(receiver.descriptor.nodeId(), service, new byte[0]);
+                Received received = receiver.take();
+                assertThat(received.senderNodeId()).isEqualTo(1);
+                assertThat(received.service()).isEqualTo(service);
+                assertThat(received.threadName()).startsWith(service.isGatewayService() ? "gateway" : "world");
+            }
+        }
+    }
+
+    @Test
+    void reconnectsAfterPeerRestarts() throws Exception {
+        TestNode sender = startNode(1, null);
+        TestNode first = startNode(2, null);
+        sender.send(2, Service.WORLD, new byte[] {1});
+        first.take();
+        first.stop();
+        var second = new TestNode(2, CLUSTER_ID, null, first.port);
+        await().until(() -> {
+            sender.send(2, Service.WORLD, new byte[] {2});
+            return !second.received.isEmpty();
+        });
+        assertThat(second.take().message()).containsExactly(2);
+    }
+
+    @Test
+    void dropsMessagesBeyondQueueLimitAndDeliversTheRestAfterHealing() throws Exception {
+        TestNode sender = startNode(1, null);
+        TestNode receiver = startNode(2, null);
+        sender.partition.setBlocked(false, true);
+        for (int index = 0; index < 40; index++) {
+            var message = new byte[1 << 20];
+            message[0] = (byte) index;
+            sender.send(2, Service.WORLD, message);
+        }
+        assertThat(sender.counters.peerMessagesDropped.sum()).isEqualTo(9);
+        assertThat(receiver.received).isEmpty();
+        sender.partition.setBlocked(false, false);
+        for (int index = 0; index < 31; index++) {
+            assertThat(receiver.take().message()[0]).isEqualTo((byte) index);
+        }
+    }
+
+    @Test
+    void inboundPartitionDelaysOnlyReceivedMessages() throws Exception {
+        TestNode partitioned = startNode(1, null);
+        TestNode other = startNode(2, null);
+        partitioned.partition.setBlocked(true, false);
+        other.send(1, Service.WORLD, new byte[] {1});
+        partitioned.send(2, Service.WORLD, new byte[] {2});
+        assertThat(other.take().message()).containsExactly(2);
+        assertThat(partitioned.received.poll(200, TimeUnit.MILLISECONDS)).isNull();
+        partitioned.partition.setBlocked(false, false);
+        assertThat(partitioned.take().message()).containsExactly(1);
+    }
+
+    @Test
+    void refusesPeerOfAnotherCluster() {
+        TestNode receiver = startNode(2, null);
+        assertRefused(new TestNode(1, CLUSTER_ID + 1, null, FreePorts.findRange(2)), receiver);
+    }
+
+    @Test
+    void refusesPlaintextPeer() throws Exception {
+        TestNode receiver = startNode(2, createTls("cluster"));
+        assertRefused(startNode(1, null), receiver);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesPeerWithoutClusterCertificate(boolean presentsOtherCertificate) throws Exception {
+        TlsContexts tls = createTls("cluster");
+        TestNode receiver = startNode(2, tls);
+        // The sender trusts the receiver, so only the receiver's check can end the connection.
+        var client = SslContextBuilder.forClient()
+                .trustManager(new Credentials(directory.resolve("cluster"))
+                        .getAuthorityFile()
+                        .toFile())
+                .endpointIdentificationAlgorithm(null);
+        if (presentsOtherCertificate) {
+            File other = Credentials.generate(directory.resolve("other"), List.of())
+                    .getNodeFile()
+                    .toFile();
+            client.keyManager(other, other);
+        }
+        assertRefused(
+                startNode(1, new TlsContexts(tls.peerServer(), client.build(), tls.gateway(), tls.admin())), receiver);
+    }
+
+    @Test
+    void refusesOversizedFrameBeforeItsPayload() throws Exception {
+        TestNode receiver = startNode(2, null);
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), receiver.port)) {
+            socket.getOutputStream().write(new byte[] {0x7F, 0, 0, 0, PeerHandshake.VERSION});
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+        assertThat(receiver.counters.peerConnectionsRefused.sum()).isEqualTo(1);
+    }
+
+    @Test
+    void closesOlderConnectionThatArrivesAfterNewerOne() throws Exception {
+        TestNode receiver = startNode(2, null);
+        try (Socket older = new Socket(InetAddress.getLoopbackAddress(), receiver.port);
+                Socket newer = new Socket(InetAddress.getLoopbackAddress(), receiver.port)) {
+            writeHandshakeAndMessage(newer, 2);
+            assertThat(receiver.take().message()).containsExactly(2);
+            writeHandshakeAndMessage(older, 1);
+            assertThat(older.getInputStream().read()).isEqualTo(-1);
+        }
+        assertThat(receiver.received).isEmpty();
+    }
+
+    private static void writeHandshakeAndMessage(Socket socket, int connectionNumber) throws IOException {
+        var sender = new NodeDescriptor(1, 1, "domain", "127.0.0.1:" + socket.getLocalPort(), "", "", 100);
+        ByteBuf bytes = Unpooled.buffer();
+        PeerHandshake.writeFrame(
+                bytes,
+                PeerHandshake.VERSION,
+                PeerHandshake.CODEC.encode(new PeerHandshake(CLUSTER_ID, 2, sender, false, connectionNumber)));
+        PeerHandshake.writeFrame(bytes, 0, new byte[] {(byte) connectionNumber});
+        socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));
+    }
+
+    private static void assertRefused(TestNode sender, TestNode receiver) {
+        sender.send(2, Service.WORLD, new byte[] {1});
+        await().until(() -> receiver.counters.peerConnectionsRefused.sum() > 0);
+        assertThat(receiver.received).isEmpty();
+    }
+
+    private TestNode startNode(int nodeId, @Nullable TlsContexts tls) {
+        return new TestNode(nodeId, CLUSTER_ID, tls, FreePorts.findRange(2));
+    }
+
+    private TlsContexts createTls(String name) throws IOException {
+        return TlsContexts.create(Credentials.generate(directory.resolve(name), List.of()));
+    }
+}

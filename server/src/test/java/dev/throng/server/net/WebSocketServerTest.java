@@ -1,0 +1,268 @@
+package dev.throng.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.throng.gateway.ClientConnection;
+import dev.throng.gateway.Gateway;
+import dev.throng.server.security.Credentials;
+import dev.throng.server.security.TlsContexts;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WebSocketServerTest {
+    private static final int MAX_SOCKET_COUNT = 20;
+    private static final String UPGRADE_REQUEST = """
+            GET / HTTP/1.1\r
+            Host: localhost\r
+            Upgrade: websocket\r
+            Connection: Upgrade\r
+            Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+            Sec-WebSocket-Version: 13\r
+            \r
+            """;
+
+    private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
+    private final ComponentLoop loop = new ComponentLoop("gateway", System::nanoTime, failures::add);
+    private final BlockingQueue<ClientConnection> accepted = new LinkedBlockingQueue<>();
+    private final AtomicInteger closedCount = new AtomicInteger();
+    private final WebSocketServer server =
+            new WebSocketServer(loop, new NetworkCounters(), MAX_SOCKET_COUNT, this::acceptEcho);
+    private final int port =
+            server.bind(new Sockets(null, null), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    private final HttpClient http = HttpClient.newHttpClient();
+
+    /** The JDK's WebSocket client, an implementation independent of ours. */
+    private static final class Client implements WebSocket.Listener {
+        final BlockingQueue<byte[]> messages = new LinkedBlockingQueue<>();
+        final CompletableFuture<String> closure = new CompletableFuture<>();
+        final CompletableFuture<Integer> pongLength = new CompletableFuture<>();
+        final ByteArrayOutputStream parts = new ByteArrayOutputStream();
+
+        @Override
+        public CompletionStage<?> onBinary(WebSocket socket, ByteBuffer data, boolean last) {
+            while (data.hasRemaining()) {
+                parts.write(data.get());
+            }
+            if (last) {
+                messages.add(parts.toByteArray());
+                parts.reset();
+            }
+            socket.request(1);
+            return null;
+        }
+
+        @Override
+        public CompletionStage<?> onPong(WebSocket socket, ByteBuffer data) {
+            pongLength.complete(data.remaining());
+            socket.request(1);
+            return null;
+        }
+
+        @Override
+        public CompletionStage<?> onClose(WebSocket socket, int code, String reason) {
+            closure.complete(code + " " + reason);
+            return null;
+        }
+
+        byte[] take() throws InterruptedException {
+            return messages.poll(20, TimeUnit.SECONDS);
+        }
+
+        String waitForClosure() throws Exception {
+            return closure.get(20, TimeUnit.SECONDS);
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        http.shutdownNow();
+        loop.close();
+        assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void echoesMessagesAtEachLengthBoundary() throws Exception {
+        var client = new Client();
+        WebSocket socket = connect(client);
+        for (int length : new int[] {0, 1, 125, 126, 127, 4000, Gateway.MAX_CLIENT_MESSAGE_BYTES}) {
+            var message = new byte[length];
+            new Random(length).nextBytes(message);
+            socket.sendBinary(ByteBuffer.wrap(message), true).join();
+            assertThat(client.take()).isEqualTo(message);
+        }
+        ClientConnection connection = accepted.take();
+        for (int length : new int[] {0xFFFF, 0x10000, 1 << 20}) {
+            loop.execute(() -> connection.send(new byte[length + 1], 1, length));
+            assertThat(client.take()).hasSize(length);
+        }
+    }
+
+    @Test
+    void joinsFragmentsAroundPing() throws Exception {
+        var client = new Client();
+        WebSocket socket = connect(client);
+        socket.sendBinary(ByteBuffer.wrap(new byte[] {1, 2}), false).join();
+        socket.sendPing(ByteBuffer.allocate(3)).join();
+        socket.sendBinary(ByteBuffer.wrap(new byte[] {3}), true).join();
+        assertThat(client.take()).containsExactly(1, 2, 3);
+        assertThat(client.pongLength).isCompletedWithValue(3);
+    }
+
+    @Test
+    void closesOnlyTheClientThatSendsOversizedOrTextMessage() throws Exception {
+        var healthy = new Client();
+        WebSocket healthySocket = connect(healthy);
+        var oversized = new Client();
+        var _ = connect(oversized).sendBinary(ByteBuffer.allocate(Gateway.MAX_CLIENT_MESSAGE_BYTES + 1), true);
+        var text = new Client();
+        var _ = connect(text).sendText("text", true);
+        assertThat(oversized.waitForClosure())
+                .isEqualTo("1009 message exceeds maxBytes=" + Gateway.MAX_CLIENT_MESSAGE_BYTES);
+        assertThat(text.waitForClosure()).startsWith("1003 ");
+        await().until(() -> closedCount.get() == 2);
+        healthySocket.sendBinary(ByteBuffer.wrap(new byte[] {9}), true).join();
+        assertThat(healthy.take()).containsExactly(9);
+    }
+
+    @Test
+    void truncatesCloseReasonAtCharacterBoundary() throws Exception {
+        var client = new Client();
+        connect(client);
+        ClientConnection connection = accepted.take();
+        loop.execute(() -> connection.close(4000, "é".repeat(100)));
+        assertThat(client.waitForClosure()).isEqualTo("4000 " + "é".repeat(61));
+    }
+
+    @Test
+    void servesTlsWithClusterCertificate(@TempDir Path directory) throws Exception {
+        Credentials credentials = Credentials.generate(directory.resolve("credentials"), List.of());
+        int tlsPort = server.bind(
+                new Sockets(TlsContexts.create(credentials), null),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        var client = new Client();
+        try (HttpClient secure = HttpClient.newBuilder()
+                .sslContext(credentials.createTrustingContext())
+                .build()) {
+            WebSocket socket = secure.newWebSocketBuilder()
+                    .buildAsync(URI.create("wss://127.0.0.1:" + tlsPort), client)
+                    .join();
+            socket.sendBinary(ByteBuffer.wrap(new byte[] {5}), true).join();
+            assertThat(client.take()).containsExactly(5);
+            socket.abort();
+        }
+    }
+
+    @Test
+    void reportsBackpressureThenDisconnectsClientThatNeverReads() throws Exception {
+        try (Socket _ = connectRaw()) {
+            ClientConnection connection = accepted.take();
+            var frame = new byte[1 << 20];
+            boolean writable = loop.call(() -> {
+                        connection.send(frame, 0, frame.length);
+                        return connection.isWritable();
+                    })
+                    .join();
+            assertThat(writable).isFalse();
+            for (int index = 0; index < 10; index++) {
+                loop.execute(() -> connection.send(frame, 0, frame.length));
+            }
+            await().until(() -> closedCount.get() == 1);
+        }
+    }
+
+    @Test
+    void refusesSocketsBeyondLimit() throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        for (int index = 0; index < MAX_SOCKET_COUNT; index++) {
+            sockets.add(connectRaw());
+            accepted.take();
+        }
+        try (var extra = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            assertThat(extra.getInputStream().read()).isEqualTo(-1);
+        }
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        await().until(() -> closedCount.get() == MAX_SOCKET_COUNT);
+        connect(new Client());
+    }
+
+    @Test
+    void decodesRandomBytesWithoutException() {
+        var random = new Random(1);
+        for (int round = 0; round < 3000; round++) {
+            var channel = new EmbeddedChannel();
+            var errors = new ArrayList<Throwable>();
+            var connection = new WebSocketConnection(server, channel);
+            for (int frame = 0; frame < 6; frame++) {
+                var bytes = new byte[6 + random.nextInt(140)];
+                random.nextBytes(bytes);
+                if (random.nextInt(8) > 0) {
+                    bytes[0] &= (byte) 0x8A;
+                    bytes[1] = (byte) (0x80 | (bytes.length - 6));
+                }
+                try {
+                    connection.decode(null, Unpooled.wrappedBuffer(bytes), List.of());
+                } catch (RuntimeException e) {
+                    errors.add(e);
+                }
+            }
+            channel.finishAndReleaseAll();
+            assertThat(errors).as("round=%d", round).isEmpty();
+        }
+        assertThat(server.counters.clientProtocolErrors.sum()).isPositive();
+    }
+
+    private ClientConnection.Handler acceptEcho(ClientConnection connection) {
+        accepted.add(connection);
+        return new ClientConnection.Handler() {
+            @Override
+            public void onMessage(byte[] bytes, int offset, int length) {
+                connection.send(bytes, offset, length);
+            }
+
+            @Override
+            public void onClosed() {
+                closedCount.incrementAndGet();
+            }
+        };
+    }
+
+    private WebSocket connect(Client client) {
+        return http.newWebSocketBuilder()
+                .buildAsync(URI.create("ws://127.0.0.1:" + port), client)
+                .join();
+    }
+
+    private Socket connectRaw() throws IOException {
+        var socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.getOutputStream().write(UPGRADE_REQUEST.getBytes(StandardCharsets.US_ASCII));
+        return socket;
+    }
+}

@@ -1,0 +1,91 @@
+package dev.throng.server.registry;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.server.FreePorts;
+import dev.throng.server.UsageException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.curator.test.InstanceSpec;
+import org.apache.curator.test.TestingServer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the registry against an external ZooKeeper server. */
+class NodeRegistryTest {
+    private static final int FOUNDER_COUNT = 5;
+
+    private final List<NodeRegistry> registries = new ArrayList<>();
+    private TestingServer zooKeeper;
+
+    @BeforeEach
+    void startZooKeeper(@TempDir Path directory) throws Exception {
+        var settings = Map.<String, Object>of("clientPortAddress", "127.0.0.1", "admin.enableServer", "false");
+        zooKeeper = new TestingServer(
+                new InstanceSpec(
+                        directory.toFile(), FreePorts.findRange(1), -1, -1, false, -1, -1, -1, settings, "127.0.0.1"),
+                true);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        registries.parallelStream().forEach(NodeRegistry::close);
+        zooKeeper.close();
+    }
+
+    @Test
+    void createsOneDefinitionOnceAllFoundersHaveRegistered() {
+        for (int nodeId : List.of(1, 2, 3, 4, 9)) {
+            startRegistry(nodeId, "domain-" + nodeId, null);
+        }
+        await().until(() -> registries.stream().allMatch(NodeRegistry::isRegistered));
+        assertThat(registries).allMatch(registry -> registry.findDefinition() == null);
+        ClusterDefinition definition = startRegistry(5, "domain-5", null).waitForDefinition();
+        assertThat(definition.founders()).map(NodeDescriptor::nodeId).containsExactly(1, 2, 3, 4, 5);
+        assertThat(registries).map(NodeRegistry::waitForDefinition).containsOnly(definition);
+    }
+
+    @Test
+    void oneFounderWithDiskPreventsSecondClusterOnEmptyZooKeeper() {
+        var stored = new ClusterDefinition(42, List.of(createDescriptor(1, "domain-1")));
+        for (int nodeId = 1; nodeId <= FOUNDER_COUNT; nodeId++) {
+            startRegistry(nodeId, "domain-" + nodeId, nodeId == FOUNDER_COUNT ? stored : null);
+        }
+        assertThat(registries).map(NodeRegistry::waitForDefinition).containsOnly(stored);
+    }
+
+    @Test
+    void refusesFoundersInTooFewFailureDomains() {
+        for (int nodeId = 1; nodeId <= FOUNDER_COUNT; nodeId++) {
+            startRegistry(nodeId, "domain-" + nodeId % 4, null);
+        }
+        assertThatThrownBy(registries.getFirst()::waitForDefinition)
+                .isInstanceOf(UsageException.class)
+                .hasMessageContaining("4 distinct --failure-domain");
+    }
+
+    private NodeRegistry startRegistry(int nodeId, String failureDomain, @Nullable ClusterDefinition stored) {
+        var registry = new NodeRegistry(
+                Ensemble.parseExternal(zooKeeper.getConnectString(), null),
+                createDescriptor(nodeId, failureDomain),
+                FOUNDER_COUNT,
+                stored);
+        registries.add(registry);
+        registry.start();
+        return registry;
+    }
+
+    private static NodeDescriptor createDescriptor(int nodeId, String failureDomain) {
+        return new NodeDescriptor(nodeId, nodeId, failureDomain, "peer-" + nodeId, "", "", 3000);
+    }
+}
