@@ -1,0 +1,66 @@
+# Example alerts. Each names its section of docs/runbook.md.
+groups:
+  - name: throng
+    rules:
+      - alert: ThrongNodeDown
+        expr: up{job="throng"} == 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} is down or stalled"
+          runbook: A lost node
+      - alert: ThrongWorldNotReady
+        expr: max(throng_ready) == 0
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: "A shard has no leader"
+          runbook: More than two lost nodes
+      - alert: ThrongUnderReplicated
+        expr: sum(throng_under_replicated_shards) > 0
+        for: 3m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value }} shards have fewer than five healthy replicas"
+          runbook: A lost node
+      - alert: ThrongTickOverruns
+        expr: rate(throng_world_tick_overruns_total[2m]) > 0.2
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} overruns its ticks"
+          runbook: Slow ticks
+      - alert: ThrongNearCapacity
+        expr: sum(throng_load_avatars) / sum(throng_capacity_avatars) > 0.7
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The cluster is over 70% full"
+          runbook: A full hotspot
+      - alert: ThrongRefusals
+        expr: sum(increase(throng_world_refusals_total[1m])) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "Logins or teleports are being refused"
+          runbook: A full hotspot
+      - alert: ThrongStateDivergence
+        expr: throng_world_state_divergences_total > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "Replicas of a shard disagree on {{ $labels.instance }}"
+          runbook: Diverging replicas
+      - alert: ThrongZooKeeperDown
+        expr: max(throng_statistic{name="zookeeperRegistered"}) == 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "No node reaches ZooKeeper, so no new node can join"
+          runbook: ZooKeeper is down
