@@ -1,0 +1,104 @@
+package dev.throng.replication.channel;
+
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * The replicated half of one shard's channels to other shards: FIFO and exactly once. The outboxes and the high-water
+ * marks are state, so a new leader resends the same sequence numbers. Sequence numbers start at 1.
+ */
+public final class Channels {
+    /** Consecutive messages, of which the first has {@code firstSequence}. */
+    public record Batch(int sourceShardId, long firstSequence, List<byte[]> payloads) {}
+
+    /** {@code targetShardId} has committed every message up to {@code sequence}. */
+    public record Acknowledgement(int targetShardId, long sequence) {}
+
+    static final class Channel {
+        final ArrayDeque<byte[]> outbox = new ArrayDeque<>(2);
+        long acknowledgedSequence;
+        long receivedSequence;
+    }
+
+    private final Map<Integer, Channel> channels = new TreeMap<>();
+    private final Map<Integer, Channel> nonEmptyChannels = new TreeMap<>();
+
+    public void send(int targetShardId, byte[] payload) {
+        Channel channel = getChannel(targetShardId);
+        channel.outbox.add(payload);
+        nonEmptyChannels.put(targetShardId, channel);
+    }
+
+    /** Passes each message that is next in its channel to {@code receiver}. */
+    public void deliver(Batch batch, Consumer<byte[]> receiver) {
+        Channel channel = getChannel(batch.sourceShardId);
+        long sequence = batch.firstSequence;
+        for (byte[] payload : batch.payloads) {
+            if (sequence++ == channel.receivedSequence + 1) {
+                channel.receivedSequence++;
+                receiver.accept(payload);
+            }
+        }
+    }
+
+    public void acknowledge(Acknowledgement acknowledgement) {
+        Channel channel = getChannel(acknowledgement.targetShardId);
+        while (channel.acknowledgedSequence < acknowledgement.sequence) {
+            channel.outbox.remove();
+            channel.acknowledgedSequence++;
+        }
+        if (channel.outbox.isEmpty()) {
+            nonEmptyChannels.remove(acknowledgement.targetShardId);
+        }
+    }
+
+    public int countOutboxMessages() {
+        return nonEmptyChannels.values().stream()
+                .mapToInt(channel -> channel.outbox.size())
+                .sum();
+    }
+
+    public void write(ByteWriter writer) {
+        writer.writeVarint(channels.size());
+        channels.forEach((shardId, channel) -> {
+            writer.writeVarint(shardId);
+            writer.writeVarint(channel.acknowledgedSequence);
+            writer.writeVarint(channel.receivedSequence);
+            writer.writeVarint(channel.outbox.size());
+            channel.outbox.forEach(writer::writeBytes);
+        });
+    }
+
+    /** Replaces the state with what {@link #write} wrote. */
+    public void read(ByteReader reader) {
+        channels.clear();
+        nonEmptyChannels.clear();
+        for (int remaining = reader.readLength(); remaining > 0; remaining--) {
+            int shardId = (int) reader.readVarint();
+            Channel channel = getChannel(shardId);
+            channel.acknowledgedSequence = reader.readVarint();
+            channel.receivedSequence = reader.readVarint();
+            for (int messageCount = reader.readLength(); messageCount > 0; messageCount--) {
+                send(shardId, reader.readBytes());
+            }
+        }
+    }
+
+    long getReceivedSequence(int sourceShardId) {
+        Channel channel = channels.get(sourceShardId);
+        return channel == null ? 0 : channel.receivedSequence;
+    }
+
+    Map<Integer, Channel> getNonEmptyChannels() {
+        return nonEmptyChannels;
+    }
+
+    private Channel getChannel(int shardId) {
+        return channels.computeIfAbsent(shardId, _ -> new Channel());
+    }
+}

@@ -1,0 +1,259 @@
+package dev.throng.world;
+
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.Component;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.RegionStreams;
+import dev.throng.protocol.node.Service;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.node.WorldNotice;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.replication.Replica;
+import dev.throng.replication.ShardHost;
+import dev.throng.replication.StateMachine;
+import dev.throng.rules.GameRules;
+import dev.throng.world.cluster.Advertiser;
+import dev.throng.world.cluster.Gossip;
+import dev.throng.world.cluster.InitialLayout;
+import dev.throng.world.cluster.LogicalClock;
+import dev.throng.world.home.HomeLeader;
+import dev.throng.world.home.HomeState;
+import dev.throng.world.partition.Partitioner;
+import dev.throng.world.region.NodeLoad;
+import dev.throng.world.region.RegionLeader;
+import dev.throng.world.region.RegionState;
+import dev.throng.world.shard.Leadership;
+import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.Outbox;
+import dev.throng.world.shard.ShardReplica;
+import dev.throng.world.shard.WorldMessage;
+import dev.throng.world.shard.WorldMetrics;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** The world component of one node: its replicas, the shards that it leads, gossip and the tick. */
+public final class WorldNode implements Component {
+    private final NodeContext context;
+    private final RegionStreams streams;
+    private final GameRules rules;
+    private final InitialLayout layout;
+    private final LogicalClock clock;
+    private final Gossip gossip;
+    private final NodeLoad nodeLoad = new NodeLoad();
+    private final Advertiser advertiser;
+    private final Partitioner partitioner;
+    private final ItemGrants itemGrants;
+    private final Map<Integer, Leadership> leaderships = new TreeMap<>();
+    private final ShardHost host;
+    private boolean started;
+    private long lastTickNs;
+
+    public WorldNode(
+            NodeEnvironment environment,
+            NodeDescriptor node,
+            ClusterDefinition cluster,
+            ShardHost.Factory hostFactory,
+            RegionStreams streams,
+            GameRules rules) {
+        this.context = new NodeContext(environment, node, cluster);
+        this.streams = streams;
+        this.rules = rules;
+        this.layout = new InitialLayout(cluster);
+        this.clock = new LogicalClock(environment.clock());
+        this.gossip = new Gossip(context, clock);
+        this.advertiser = new Advertiser(context, gossip, nodeLoad);
+        this.partitioner = new Partitioner(context, nodeLoad);
+        this.itemGrants = new ItemGrants(context);
+        this.lastTickNs = context.nanoTime() - Limits.TICK_NS;
+        cluster.founders().forEach(gossip::addPeer);
+        advertiser.advertiseNode();
+        this.host = hostFactory.start(environment, node, context.getDirectory(), this::createStateMachine);
+    }
+
+    @Override
+    public void onMessage(int senderNodeId, Service service, byte[] message) {
+        switch (service) {
+            case REPLICATION -> host.onMessage(senderNodeId, service, message);
+            case STREAM -> streams.onMessage(senderNodeId, service, message);
+            case WORLD -> onWorldMessage(senderNodeId, WorldMessage.CODEC.decode(message));
+            case GATEWAY_REQUEST -> {
+                GatewayRequest request = GatewayRequest.CODEC.decode(message);
+                Leadership leadership = leaderships.get(request.shardId());
+                if (leadership != null) {
+                    leadership.getLeader().onRequest(senderNodeId, request);
+                }
+            }
+            default -> throw new IllegalArgumentException("service=%s belongs to the gateway".formatted(service));
+        }
+    }
+
+    @Override
+    public long poll() {
+        long hostDeadlineNs = host.poll();
+        if (!started) {
+            started = true;
+            layout.listDefinitions(context.getNodeId()).forEach(host::createShard);
+            hostDeadlineNs = host.poll();
+        }
+        long logicalNs = clock.getTimeNs();
+        long nowNs = context.nanoTime();
+        long tickNs = nowNs - Math.floorMod(logicalNs, Limits.TICK_NS);
+        // A step of the logical clock adds whole ticks, which is not a reason to tick twice.
+        boolean tickDue = tickNs - lastTickNs > Limits.TICK_NS / 2;
+        if (tickDue) {
+            leaderships.values().forEach(leadership -> leadership.onTick(tickNs));
+            lastTickNs = tickNs;
+        } else if (gossip.takeLeaderChanged()) {
+            leaderships.values().forEach(Leadership::flushChannels);
+        }
+        long delayNs = tickNs + Limits.TICK_NS - nowNs;
+        boolean proposed = false;
+        for (Leadership leadership : leaderships.values()) {
+            leadership.getLeader().poll();
+            proposed |= leadership.proposeIfDue(nowNs);
+            delayNs = Math.min(delayNs, leadership.getProposalDelayNs(nowNs));
+        }
+        if (proposed) {
+            hostDeadlineNs = host.poll();
+        }
+        if (tickDue) {
+            context.sendToGateway(context.getNodeId(), new WorldNotice.TickPhase(tickNs));
+            partitioner.onTick(leaderships.values());
+            advertiser.onTick(leaderships.values());
+            itemGrants.onTick();
+        }
+        advertiser.advertiseTreeChanges(leaderships.values());
+        delayNs = Math.min(delayNs, gossip.poll(nowNs));
+        return nowNs
+                + Math.min(delayNs, Math.min(Math.min(hostDeadlineNs, streams.poll()), nowNs + Limits.TICK_NS) - nowNs);
+    }
+
+    public Directory getDirectory() {
+        return context.getDirectory();
+    }
+
+    /** Adds a node that the registry lists. */
+    public void addPeer(NodeDescriptor node) {
+        gossip.addPeer(node);
+    }
+
+    /** A draining node gives up its leaderships and accepts no region. */
+    public void setDraining(boolean draining) {
+        advertiser.setDraining(draining);
+    }
+
+    public boolean isDrained() {
+        return advertiser.isDraining() && leaderships.isEmpty();
+    }
+
+    /**
+     * Gives an avatar a new item, exactly once however often it is called. {@code done} gets false if an identifier is
+     * outside its range in {@link Ids} or the item was granted to another avatar. It is not called if the item's home
+     * shard has not answered within 30 s.
+     */
+    public void grantItem(long avatarId, long itemId, Consumer<Boolean> done) {
+        itemGrants.add(avatarId, itemId, done);
+    }
+
+    /** Returns the counters and gauges of the world and of replication. */
+    public Map<String, Long> getCounters() {
+        Map<String, Long> counters = context.getMetrics().copyCounters();
+        counters.put(
+                "outboxMessages",
+                leaderships.values().stream()
+                        .mapToLong(Leadership::countOutboxMessages)
+                        .sum());
+        counters.put(
+                "forwardingHints",
+                nodeLoad.getLeaders().stream()
+                        .mapToLong(RegionLeader::countHints)
+                        .sum());
+        counters.putAll(host.getCounters());
+        return counters;
+    }
+
+    public WorldStatus getStatus() {
+        WorldMetrics metrics = context.getMetrics();
+        return new WorldStatus(
+                context.getNode(),
+                isReady(),
+                advertiser.isDraining(),
+                nodeLoad.getLoad(),
+                leaderships.values().stream()
+                        .map(leadership -> leadership.getLeader().getStatus(leadership.getReplica()))
+                        .toList(),
+                getCounters(),
+                metrics.getMaxTickMicros(),
+                metrics.getMaxSkewMicros(),
+                metrics.listChanges(),
+                metrics.listRefusals());
+    }
+
+    private boolean isReady() {
+        ClusterDefinition cluster = context.getCluster();
+        return isSubtreeLed(cluster.getRootRegionId(), 0)
+                && IntStream.range(0, cluster.getHomeCount())
+                        .allMatch(index -> isSubtreeLed(cluster.getHomeShardId(index), 0));
+    }
+
+    private boolean isSubtreeLed(int shardId, int parentId) {
+        Advertisement.Shard shard = getDirectory().findShard(shardId);
+        return shard != null
+                && getDirectory().isLive(shard.leaderNodeId())
+                && (shard.parentId() != parentId
+                        || shard.leaves().stream()
+                                .allMatch(
+                                        leaf -> leaf.regionId() == shardId || isSubtreeLed(leaf.regionId(), shardId)));
+    }
+
+    private void onWorldMessage(int senderNodeId, WorldMessage message) {
+        switch (message) {
+            case WorldMessage.ForShard forShard -> {
+                Leadership leadership = leaderships.get(forShard.shardId());
+                if (leadership != null) {
+                    leadership.onMessage(senderNodeId, forShard);
+                }
+            }
+            case WorldMessage.GossipBatch batch -> gossip.onGossipBatch(senderNodeId, batch);
+            case WorldMessage.ClaimRequest request -> {
+                partitioner.getSplitPlanner().onClaimRequest(senderNodeId, request, advertiser.isDraining());
+                advertiser.advertiseNode();
+            }
+            case WorldMessage.ClaimReply reply -> partitioner.getSplitPlanner().onClaimReply(senderNodeId, reply);
+            case WorldMessage.CreateShard create -> host.createShard(create.definition());
+            case WorldMessage.GrantReply reply -> itemGrants.onReply(reply);
+        }
+    }
+
+    private StateMachine createStateMachine(Replica replica) {
+        var outbox = new Outbox(replica.getShardId(), context.getCluster());
+        var listener = new LeadershipListener();
+        if (ShardIds.isHome(replica.getShardId())) {
+            var home = new HomeState(outbox, rules, context.getMetrics());
+            return new ShardReplica(context, replica, outbox, home, () -> new HomeLeader(context, home), listener);
+        }
+        var region = new RegionState(layout.getArea(replica.getShardId()), outbox, streams, rules);
+        return new ShardReplica(
+                context, replica, outbox, region, () -> new RegionLeader(context, nodeLoad, region), listener);
+    }
+
+    private final class LeadershipListener implements ShardReplica.Listener {
+        @Override
+        public void onLeadershipStarted(Leadership leadership) {
+            leaderships.put(leadership.getShardId(), leadership);
+            gossip.advertiseShard(leadership.createAdvertisement());
+        }
+
+        @Override
+        public void onLeadershipEnded(Leadership leadership) {
+            leaderships.remove(leadership.getShardId());
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package dev.throng.world.entity;
+
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.InputRecords;
+import dev.throng.rules.GameRules;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies the action of an avatar's latest input. */
+public final class Actions {
+    private static final Logger LOG = LoggerFactory.getLogger(Actions.class);
+
+    /** What actions need from the region. */
+    public interface Host {
+        long allocateId();
+
+        void addObject(GroundObject object);
+
+        ActionStatus teleport(Avatar actor, Action.Teleport action, boolean straggler);
+
+        void logOut(Avatar avatar);
+    }
+
+    private final Host host;
+    private final MessageSender sender;
+    private final Trades trades;
+    private final Memberships memberships;
+    private final GameRules rules;
+    private boolean rulesFailureLogged;
+
+    public Actions(Host host, Interactions interactions, GameRules rules) {
+        this.host = host;
+        this.sender = interactions.getSender();
+        this.trades = interactions.getTrades();
+        this.memberships = interactions.getMemberships();
+        this.rules = rules;
+    }
+
+    /** Returns the state of a new avatar. Failing rules give an empty one, since an exception would stop every replica. */
+    public static byte[] createCustomState(GameRules rules, long avatarId) {
+        try {
+            return copyState(rules.createState(avatarId));
+        } catch (RuntimeException e) {
+            LOG.error("Game rules failed to create the state of avatarId={}", avatarId, e);
+            return new byte[0];
+        }
+    }
+
+    private static byte[] copyState(byte[] state) {
+        Limits.requireRange("stateBytes", state.length, 0, GameRules.MAX_BYTES);
+        return state.clone();
+    }
+
+    /** Applies {@code action}; {@code hint} is described in {@link InputRecords}. */
+    public void apply(Avatar actor, Action action, int hint) {
+        actor.actionRate += 0.2f;
+        ActionStatus status = execute(actor, action, hint);
+        if (status != ActionStatus.PENDING) {
+            actor.complete(actor.lastInputSequence(), status);
+        }
+    }
+
+    /** Returns the final status, or PENDING if a message or a command completes the action. */
+    private ActionStatus execute(Avatar actor, Action action, int hint) {
+        if (action instanceof Action.Targeted targeted
+                && (targeted.targetId() == actor.id || targeted.targetId() <= 0)) {
+            return ActionStatus.NOT_FOUND;
+        }
+        return switch (action) {
+            case Action.Emote emote -> {
+                actor.emit(new EntityEvent.Emoted(emote.emoteId()));
+                yield ActionStatus.OK;
+            }
+            case Action.Chat chat -> chat(actor, chat);
+            case Action.Teleport teleport -> host.teleport(actor, teleport, hint == InputRecords.STRAGGLER_HINT);
+            case Action.Push push ->
+                sendRequest(push, hint, new EntityMessage.Push(EntityMessage.Origin.of(actor), push.dx(), push.dy()));
+            case Action.Pickup pickup ->
+                actor.isInventoryFull()
+                        ? ActionStatus.INVENTORY_FULL
+                        : sendRequest(pickup, hint, new EntityMessage.Pickup(EntityMessage.Origin.of(actor)));
+            case Action.Drop drop -> drop(actor, drop.itemId());
+            case Action.OfferTrade offer -> trades.offer(actor, offer, hint);
+            case Action.AcceptTrade accept -> trades.accept(actor, accept);
+            case Action.DeclineTrade decline -> trades.decline(actor, decline);
+            case Action.CancelTrade cancel -> trades.cancel(actor, cancel, hint);
+            case Action.CreateGroup _ -> memberships.join(actor, host.allocateId(), true);
+            case Action.JoinGroup join -> memberships.join(actor, join.groupId(), false);
+            case Action.InviteToGroup invite -> memberships.invite(actor, invite.targetId(), hint);
+            case Action.LeaveGroup _ -> memberships.leave(actor);
+            case Action.Logout _ -> {
+                host.logOut(actor);
+                yield ActionStatus.OK;
+            }
+            case Action.Custom custom -> applyRules(actor, custom.payload());
+        };
+    }
+
+    private ActionStatus sendRequest(Action.Targeted action, int regionHint, EntityMessage.Request request) {
+        sender.sendToEntity(action.targetId(), regionHint, request);
+        return ActionStatus.PENDING;
+    }
+
+    private static ActionStatus chat(Avatar speaker, Action.Chat chat) {
+        if (chat.groupOnly() && speaker.groupId() == 0) {
+            return ActionStatus.NOT_IN_GROUP;
+        }
+        long audienceGroupId = chat.groupOnly() ? speaker.groupId() : 0;
+        speaker.emit(new EntityEvent.Chatted(speaker.lastInputSequence(), audienceGroupId, chat.text()));
+        return ActionStatus.OK;
+    }
+
+    private ActionStatus drop(Avatar actor, long itemId) {
+        if (!actor.removeItem(itemId)) {
+            return ActionStatus.ITEM_NOT_OWNED;
+        }
+        var object = new GroundObject(host.allocateId(), itemId);
+        host.addObject(object);
+        object.move(actor.x, actor.y, actor.z);
+        return ActionStatus.OK;
+    }
+
+    private ActionStatus applyRules(Avatar actor, byte[] payload) {
+        var view = new GameRules.Actor(
+                actor.id,
+                actor.lastInputSequence(),
+                actor.x,
+                actor.y,
+                actor.z,
+                actor.performer(),
+                actor.listItemIds(),
+                actor.customState().clone());
+        try {
+            Optional<byte[]> state = rules.applyAction(view, payload);
+            if (state.isPresent()) {
+                actor.setCustomState(copyState(state.get()));
+                return ActionStatus.OK;
+            }
+        } catch (RuntimeException | StackOverflowError e) {
+            if (!rulesFailureLogged) {
+                rulesFailureLogged = true;
+                LOG.error("Game rules failed for avatarId={}; such actions are rejected", actor.id, e);
+            }
+        }
+        return ActionStatus.REJECTED_BY_RULES;
+    }
+}

@@ -1,0 +1,266 @@
+package dev.throng.world.entity;
+
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Input;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.game.Trade;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** A player's replicated state. All of it travels in a handoff, so durations are stored and times are not. */
+public final class Avatar extends Entity {
+    /** An open trade. The receiver counts down {@code remainingMs}; the offerer remembers its cancel action. */
+    static final class OpenTrade {
+        final Trade trade;
+        int remainingMs = Limits.TRADE_TIMEOUT_MS;
+        long cancelSequence;
+
+        OpenTrade(Trade trade) {
+            this.trade = trade;
+        }
+    }
+
+    /** A teleport that waits for seats at its destination. */
+    public record PendingTeleport(long sequence, Action.Teleport action, int ageMs) {}
+
+    private static final RecordCodec<Trade> TRADE_CODEC = RecordCodec.of(Trade.class);
+    private static final RecordCodec<Roster> ROSTER_CODEC = RecordCodec.of(Roster.class);
+    private static final RecordCodec<PendingTeleport> TELEPORT_CODEC = RecordCodec.of(PendingTeleport.class);
+    private static final int MAX_MOVEMENT_BUDGET = Limits.MAX_INPUT_BURST * Limits.MAX_STEP;
+    private static final int MOVEMENT_BUDGET_PER_SECOND = 21 * Limits.MAX_STEP;
+    private static final int MIN_INPUT_COST = 10;
+
+    private int heading;
+    private long lastInputSequence;
+    private int movementBudget = MAX_MOVEMENT_BUDGET;
+    private int idleMs;
+    private long sessionId;
+    private int sessionEpoch;
+    private boolean performer;
+    private byte[] customState = new byte[0];
+    private final LongArrayList itemIds = new LongArrayList(0, -1);
+    private final ResultHistory results = new ResultHistory();
+
+    final List<OpenTrade> trades = new ArrayList<>(0);
+    final LongArrayList invitedGroupIds = new LongArrayList(0, -1);
+    Roster roster = Roster.NONE;
+
+    /** While a group change is unanswered, the newest known roster of that group; otherwise {@link Roster#NONE}. */
+    Roster pendingRoster = Roster.NONE;
+
+    public @Nullable PendingTeleport pendingTeleport;
+
+    /** Actions a second, smoothed, for the load estimate. Not replicated. */
+    public float actionRate;
+
+    Avatar(long id) {
+        super(id);
+    }
+
+    /** Returns a new offline avatar with its starter items. */
+    public static Avatar create(long id, byte[] customState) {
+        var avatar = new Avatar(id);
+        avatar.customState = customState;
+        for (int index = 0; index < Ids.STARTER_ITEM_COUNT; index++) {
+            avatar.itemIds.addLong(Ids.getStarterItemId(id, index));
+        }
+        return avatar;
+    }
+
+    @Override
+    public int heading() {
+        return heading;
+    }
+
+    @Override
+    public long lastInputSequence() {
+        return lastInputSequence;
+    }
+
+    @Override
+    public long groupId() {
+        return roster.groupId();
+    }
+
+    @Override
+    public boolean performer() {
+        return performer;
+    }
+
+    @Override
+    public long itemId() {
+        return 0;
+    }
+
+    @Override
+    public byte[] customState() {
+        return customState;
+    }
+
+    public Roster getRoster() {
+        return roster;
+    }
+
+    public long getSessionId() {
+        return sessionId;
+    }
+
+    public int getSessionEpoch() {
+        return sessionEpoch;
+    }
+
+    /** Fences the current session. {@code newSessionId} is 0 for a logout. */
+    public void replaceSession(long newSessionId) {
+        sessionId = newSessionId;
+        sessionEpoch++;
+        idleMs = 0;
+    }
+
+    /** Prepares an offline avatar for its handoff to a region. */
+    public void spawn(Position position, boolean asPerformer) {
+        move(position.x() - x, position.y() - y, position.z() - z);
+        performer = asPerformer;
+        movementBudget = MAX_MOVEMENT_BUDGET;
+        idleMs = 0;
+    }
+
+    /** Applies the movement of the next input, or returns false if the movement budget does not cover it yet. */
+    public boolean applyMovement(Input input) {
+        int squaredLength = input.dx() * input.dx() + input.dy() * input.dy() + input.dz() * input.dz();
+        int cost = input.action() != null ? Limits.MAX_STEP : Math.max(MIN_INPUT_COST, (int) Math.sqrt(squaredLength));
+        if (cost > movementBudget) {
+            return false;
+        }
+        movementBudget -= cost;
+        idleMs = 0;
+        lastInputSequence++;
+        heading = input.heading();
+        move(input.dx(), input.dy(), input.dz());
+        return true;
+    }
+
+    /** Lets {@code elapsedMs} pass, and returns whether the avatar has had no input for the logout timeout. */
+    public boolean advanceTime(int elapsedMs) {
+        movementBudget = Math.min(MAX_MOVEMENT_BUDGET, movementBudget + elapsedMs * MOVEMENT_BUDGET_PER_SECOND / 1000);
+        if (actionRate != 0) {
+            actionRate = actionRate < 0.01f ? 0 : actionRate * (1 - elapsedMs / 5000f);
+        }
+        idleMs += elapsedMs;
+        return idleMs >= Limits.LOGOUT_TIMEOUT_MS;
+    }
+
+    /** Records the final result of the action with {@code sequence}. */
+    public void complete(long sequence, ActionStatus status) {
+        results.add(sequence, status);
+        emit(new EntityEvent.ActionResult(sequence, status));
+    }
+
+    public void setCustomState(byte[] state) {
+        if (!Arrays.equals(state, customState)) {
+            customState = state;
+            emit(new EntityEvent.CustomStateChanged(state));
+        }
+    }
+
+    public List<Long> listItemIds() {
+        return List.copyOf(itemIds);
+    }
+
+    public boolean isInventoryFull() {
+        return itemIds.size() >= Limits.MAX_INVENTORY_SIZE;
+    }
+
+    /** Adds the item, unless {@code itemId} is 0. */
+    public void addItem(long itemId) {
+        if (itemId != 0) {
+            itemIds.addLong(itemId);
+            emit(new EntityEvent.ItemAdded(itemId));
+        }
+    }
+
+    /** Removes the item, or returns false if the inventory lacks it. */
+    public boolean removeItem(long itemId) {
+        if (!itemIds.removeLong(itemId)) {
+            return false;
+        }
+        emit(new EntityEvent.ItemRemoved(itemId));
+        return true;
+    }
+
+    public AvatarState getState() {
+        return new AvatarState(
+                id,
+                version,
+                lastInputSequence,
+                new Position(x, y, z),
+                heading,
+                roster,
+                listItemIds(),
+                trades.stream().map(open -> open.trade).toList(),
+                results.list(),
+                customState);
+    }
+
+    @Override
+    void writeDetails(ByteWriter writer) {
+        writer.writeByte(heading);
+        writer.writeVarint(lastInputSequence);
+        writer.writeVarint(movementBudget);
+        writer.writeVarint(idleMs);
+        writer.writeVarint(sessionId);
+        writer.writeVarint(sessionEpoch);
+        writer.writeByte(performer ? 1 : 0);
+        writer.writeBytes(customState);
+        LongLists.write(writer, itemIds);
+        LongLists.write(writer, invitedGroupIds);
+        results.write(writer);
+        ROSTER_CODEC.write(writer, roster);
+        ROSTER_CODEC.write(writer, pendingRoster);
+        writer.writeVarint(trades.size());
+        for (OpenTrade open : trades) {
+            TRADE_CODEC.write(writer, open.trade);
+            writer.writeSigned(open.remainingMs);
+            writer.writeVarint(open.cancelSequence);
+        }
+        writer.writeByte(pendingTeleport == null ? 0 : 1);
+        if (pendingTeleport != null) {
+            TELEPORT_CODEC.write(writer, pendingTeleport);
+        }
+    }
+
+    @Override
+    void readDetails(ByteReader reader) {
+        heading = reader.readUnsignedByte();
+        lastInputSequence = reader.readVarint();
+        movementBudget = (int) reader.readVarint();
+        idleMs = (int) reader.readVarint();
+        sessionId = reader.readVarint();
+        sessionEpoch = (int) reader.readVarint();
+        performer = reader.readByte() == 1;
+        customState = reader.readBytes();
+        LongLists.read(reader, itemIds);
+        LongLists.read(reader, invitedGroupIds);
+        results.read(reader);
+        roster = ROSTER_CODEC.read(reader);
+        pendingRoster = ROSTER_CODEC.read(reader);
+        for (int remaining = reader.readLength(); remaining > 0; remaining--) {
+            var open = new OpenTrade(TRADE_CODEC.read(reader));
+            open.remainingMs = reader.readSignedInt();
+            open.cancelSequence = reader.readVarint();
+            trades.add(open);
+        }
+        pendingTeleport = reader.readByte() == 1 ? TELEPORT_CODEC.read(reader) : null;
+    }
+}

@@ -1,0 +1,59 @@
+package dev.throng.world.entity;
+
+import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.game.Trade;
+
+/** A message for an entity, which reaches its owner exactly once wherever the entity moves. */
+public sealed interface EntityMessage {
+    /** An action of another avatar, which stood at ({@code x}, {@code y}). */
+    record Origin(long actorId, long sequence, int x, int y) {
+        static Origin of(Avatar actor) {
+            return new Origin(actor.id(), actor.lastInputSequence(), actor.x(), actor.y());
+        }
+    }
+
+    /** A message that is answered with a {@link Result}. */
+    sealed interface Request extends EntityMessage {
+        Origin origin();
+    }
+
+    @Tag(1)
+    record Push(Origin origin, int dx, int dy) implements Request {}
+
+    @Tag(2)
+    record Pickup(Origin origin) implements Request {}
+
+    @Tag(3)
+    record Invite(Origin origin, long groupId) implements Request {}
+
+    /** The final result of a request, with the item that it gained, or 0. */
+    @Tag(4)
+    record Result(long sequence, ActionStatus status, long itemId) implements EntityMessage {}
+
+    /** Carries the offered item into escrow. */
+    @Tag(5)
+    record Offer(Trade trade, int x, int y) implements EntityMessage {}
+
+    @Tag(6)
+    record CancelOffer(long offererId, long offerSequence) implements EntityMessage {}
+
+    /** A cancel found no offer: the trade has closed, or the cancel overtook the offer on another route. */
+    @Tag(7)
+    record CancelMissed(long offerSequence) implements EntityMessage {}
+
+    /** Closes a trade at the offerer, and carries the price, the returned item or 0. */
+    @Tag(8)
+    record TradeOutcome(long offerSequence, ActionStatus status, long itemId) implements EntityMessage {}
+
+    /** The answer to a {@link GroupMessage.Join} or {@link GroupMessage.Leave}. */
+    @Tag(9)
+    record GroupReply(long sequence, ActionStatus status, Roster roster) implements EntityMessage {}
+
+    @Tag(10)
+    record RosterChanged(Roster roster) implements EntityMessage {}
+
+    @Tag(11)
+    record ItemGrant(long itemId) implements EntityMessage {}
+}

@@ -1,0 +1,100 @@
+package dev.throng.world.entity;
+
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.FrameReference;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a message to its entity: online in a region, offline in a home shard, or missing. */
+public final class Interactions {
+    private final MessageSender sender;
+    private final Trades trades;
+    private final Memberships memberships;
+
+    public Interactions(MessageSender sender) {
+        this.sender = sender;
+        this.trades = new Trades(sender);
+        this.memberships = new Memberships(sender);
+    }
+
+    public Trades getTrades() {
+        return trades;
+    }
+
+    public Memberships getMemberships() {
+        return memberships;
+    }
+
+    MessageSender getSender() {
+        return sender;
+    }
+
+    /** Applies {@code message}; {@code replyHint} is the region that sent it, or 0. */
+    public void receive(@Nullable Entity entity, EntityMessage message, int replyHint) {
+        Avatar onlineAvatar = entity instanceof Avatar avatar && avatar.isOnline() ? avatar : null;
+        switch (message) {
+            case EntityMessage.Request request -> {
+                ActionStatus status =
+                        entity != null && entity.isOnline() ? applyRequest(entity, request) : ActionStatus.NOT_FOUND;
+                long itemId = entity != null && status == ActionStatus.OK ? entity.itemId() : 0;
+                sender.sendToEntity(
+                        request.origin().actorId(),
+                        replyHint,
+                        new EntityMessage.Result(request.origin().sequence(), status, itemId));
+            }
+            case EntityMessage.Offer offer -> trades.onOffer(onlineAvatar, offer, replyHint);
+            case EntityMessage.CancelOffer cancel -> {
+                if (onlineAvatar != null) {
+                    trades.onCancel(onlineAvatar, cancel, replyHint);
+                }
+            }
+            case EntityMessage.RosterChanged changed -> {
+                // A party lists members that have never logged in.
+                if (entity instanceof Avatar member) {
+                    memberships.onRosterChanged(member, changed.roster());
+                }
+            }
+            case EntityMessage.Result result -> {
+                requireAvatar(entity, message).addItem(result.itemId());
+                requireAvatar(entity, message).complete(result.sequence(), result.status());
+            }
+            case EntityMessage.CancelMissed missed ->
+                trades.onCancelMissed(requireAvatar(entity, message), missed.offerSequence(), replyHint);
+            case EntityMessage.TradeOutcome outcome -> trades.onOutcome(requireAvatar(entity, message), outcome);
+            case EntityMessage.GroupReply reply -> memberships.onReply(requireAvatar(entity, message), reply);
+            case EntityMessage.ItemGrant grant -> requireAvatar(entity, message).addItem(grant.itemId());
+        }
+    }
+
+    private ActionStatus applyRequest(Entity target, EntityMessage.Request request) {
+        EntityMessage.Origin origin = request.origin();
+        if ((request instanceof EntityMessage.Pickup) != (target instanceof GroundObject)) {
+            return ActionStatus.NOT_FOUND;
+        }
+        switch (request) {
+            case EntityMessage.Push push -> {
+                if (!target.isWithin(origin.x(), origin.y(), Limits.PUSH_REACH)) {
+                    return ActionStatus.OUT_OF_REACH;
+                }
+                target.move(push.dx(), push.dy(), 0);
+                target.emit(new EntityEvent.Pushed(origin.actorId(), origin.sequence(), push.dx(), push.dy()));
+            }
+            case EntityMessage.Pickup _ -> {
+                if (!target.isWithin(origin.x(), origin.y(), Limits.PICKUP_REACH)) {
+                    return ActionStatus.OUT_OF_REACH;
+                }
+                target.markDeparted(new FrameReference(0, 0));
+            }
+            case EntityMessage.Invite invite -> memberships.onInvite((Avatar) target, invite);
+        }
+        return ActionStatus.OK;
+    }
+
+    private static Avatar requireAvatar(@Nullable Entity entity, EntityMessage message) {
+        if (entity instanceof Avatar avatar) {
+            return avatar;
+        }
+        throw new IllegalStateException("message=%s is addressed to an avatar that does not exist".formatted(message));
+    }
+}

@@ -1,0 +1,112 @@
+package dev.throng.world.entity;
+
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Roster;
+import java.util.List;
+
+/** An avatar's side of friend groups. The group's home shard decides every change, one at a time per avatar. */
+public final class Memberships {
+    private static final int MAX_INVITATIONS = 16;
+
+    private final MessageSender sender;
+
+    Memberships(MessageSender sender) {
+        this.sender = sender;
+    }
+
+    /** Puts an offline avatar into the group that admitted its login, if the roster lists it. */
+    public void adoptAtLogin(Avatar avatar, Roster roster) {
+        if (roster.groupId() == avatar.groupId()) {
+            onRosterChanged(avatar, roster);
+        } else if (avatar.pendingRoster.groupId() == 0 && roster.memberIds().contains(avatar.id)) {
+            if (avatar.groupId() != 0) {
+                sender.sendToGroup(new GroupMessage.Leave(avatar.groupId(), avatar.id, 0));
+            }
+            avatar.roster = roster;
+        }
+    }
+
+    public void reportPresence(Avatar avatar, boolean online) {
+        if (avatar.groupId() != 0) {
+            sender.sendToGroup(new GroupMessage.Presence(avatar.groupId(), avatar.id, online, avatar.roster.version()));
+        }
+    }
+
+    ActionStatus join(Avatar avatar, long groupId, boolean create) {
+        if (avatar.groupId() != 0) {
+            return ActionStatus.ALREADY_IN_GROUP;
+        }
+        if (!create && !avatar.invitedGroupIds.containsLong(groupId)) {
+            return ActionStatus.NOT_INVITED;
+        }
+        return requestChange(avatar, new GroupMessage.Join(groupId, avatar.id, avatar.lastInputSequence(), create));
+    }
+
+    ActionStatus leave(Avatar avatar) {
+        return avatar.groupId() == 0
+                ? ActionStatus.NOT_IN_GROUP
+                : requestChange(
+                        avatar, new GroupMessage.Leave(avatar.groupId(), avatar.id, avatar.lastInputSequence()));
+    }
+
+    ActionStatus invite(Avatar inviter, long targetId, int regionHint) {
+        if (inviter.groupId() == 0) {
+            return ActionStatus.NOT_IN_GROUP;
+        }
+        sender.sendToEntity(
+                targetId, regionHint, new EntityMessage.Invite(EntityMessage.Origin.of(inviter), inviter.groupId()));
+        return ActionStatus.PENDING;
+    }
+
+    void onInvite(Avatar avatar, EntityMessage.Invite invite) {
+        avatar.invitedGroupIds.removeLong(invite.groupId());
+        if (avatar.invitedGroupIds.size() == MAX_INVITATIONS) {
+            avatar.invitedGroupIds.removeAt(0);
+        }
+        avatar.invitedGroupIds.addLong(invite.groupId());
+        avatar.emit(new EntityEvent.Invited(invite.groupId(), invite.origin().actorId()));
+    }
+
+    void onReply(Avatar avatar, EntityMessage.GroupReply reply) {
+        if (reply.status() == ActionStatus.OK) {
+            Roster roster = reply.roster();
+            if (!roster.memberIds().contains(avatar.id)) {
+                roster = Roster.NONE;
+            } else if (avatar.pendingRoster.version() > roster.version()) {
+                roster = avatar.pendingRoster;
+            }
+            avatar.invitedGroupIds.removeLong(roster.groupId());
+            setRoster(avatar, roster);
+        }
+        avatar.pendingRoster = Roster.NONE;
+        avatar.complete(reply.sequence(), reply.status());
+    }
+
+    void onRosterChanged(Avatar avatar, Roster roster) {
+        if (isNewer(roster, avatar.roster) && roster.memberIds().contains(avatar.id)) {
+            setRoster(avatar, roster);
+        } else if (isNewer(roster, avatar.pendingRoster)) {
+            // It overtook the reply to the join on another route.
+            avatar.pendingRoster = roster;
+        }
+    }
+
+    private ActionStatus requestChange(Avatar avatar, GroupMessage message) {
+        if (avatar.pendingRoster.groupId() != 0) {
+            return ActionStatus.BUSY;
+        }
+        avatar.pendingRoster = new Roster(message.groupId(), 0, List.of());
+        sender.sendToGroup(message);
+        return ActionStatus.PENDING;
+    }
+
+    private static boolean isNewer(Roster candidate, Roster known) {
+        return candidate.groupId() == known.groupId() && candidate.version() > known.version();
+    }
+
+    private static void setRoster(Avatar avatar, Roster roster) {
+        avatar.roster = roster;
+        avatar.emit(new EntityEvent.GroupChanged(roster));
+    }
+}

@@ -1,0 +1,174 @@
+package dev.throng.world.home;
+
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.replication.Replica;
+import dev.throng.replication.ShardDefinition;
+import dev.throng.world.cluster.InitialLayout;
+import dev.throng.world.cluster.ReplicaPlacement;
+import dev.throng.world.shard.Command;
+import dev.throng.world.shard.Entry;
+import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.SeatClient;
+import dev.throng.world.shard.ShardLeader;
+import dev.throng.world.shard.WorldMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** The leader of a home shard: it decides logins, grants items, and on the first home shard defines new regions. */
+public final class HomeLeader implements ShardLeader {
+    private final NodeContext context;
+    private final HomeState state;
+    private final SeatClient seats;
+    private final Logins logins;
+    private final GroupAdmissions admissions;
+    private final List<Command> pendingCommands = new ArrayList<>();
+    private final List<Runnable> pendingReplies = new ArrayList<>();
+    private final List<Runnable> proposedReplies = new ArrayList<>();
+    private boolean answersArrived;
+
+    public HomeLeader(NodeContext context, HomeState state) {
+        this.context = context;
+        this.state = state;
+        this.seats = new SeatClient(context, state.getShardId());
+        this.logins = new Logins(context, state, seats, pendingCommands::add);
+        this.admissions = new GroupAdmissions(context, state.getGroups(), seats, pendingCommands::add);
+    }
+
+    @Override
+    public void onRequest(int gatewayNodeId, GatewayRequest request) {
+        switch (request) {
+            case GatewayRequest.Login login -> logins.onRequest(gatewayNodeId, login);
+            case GatewayRequest.Locate locate ->
+                locate.avatarIds().forEach(id -> logins.sendLocation(gatewayNodeId, id));
+            case GatewayRequest.Attach attach -> logins.sendLocation(gatewayNodeId, attach.avatarId());
+            // A gateway can still relay these when it learns of a logout.
+            case GatewayRequest.Inputs _, GatewayRequest.Gather _ -> {}
+        }
+    }
+
+    @Override
+    public void onMessage(int senderNodeId, WorldMessage.ForShard message) {
+        switch (message) {
+            case WorldMessage.SeatReply reply -> {
+                seats.onReply(reply);
+                answersArrived = true;
+            }
+            case WorldMessage.AdmissionRequest request -> admissions.onRequest(request);
+            case WorldMessage.AdmissionReply reply -> logins.onAdmission(reply);
+            case WorldMessage.GrantRequest request -> onGrantRequest(senderNodeId, request);
+            case WorldMessage.SpareRequest request -> onSpareRequest(senderNodeId, request.knownShardId());
+            default ->
+                throw new IllegalStateException(
+                        "homeShardId=%d received message=%s".formatted(state.getShardId(), message));
+        }
+    }
+
+    @Override
+    public void poll() {
+        if (answersArrived) {
+            advanceLogins();
+        }
+        seats.flush();
+    }
+
+    @Override
+    public boolean hasPendingWork() {
+        return !pendingCommands.isEmpty();
+    }
+
+    @Override
+    public void collect(List<Command> commands, List<Entry.InputBatch> inputs) {
+        commands.addAll(pendingCommands);
+        pendingCommands.clear();
+        proposedReplies.addAll(pendingReplies);
+        pendingReplies.clear();
+    }
+
+    @Override
+    public void onCommitted() {
+        proposedReplies.forEach(Runnable::run);
+        proposedReplies.clear();
+        advanceLogins();
+    }
+
+    @Override
+    public void onTick() {
+        seats.removeExpired();
+        advanceLogins();
+    }
+
+    @Override
+    public Advertisement.Shard createAdvertisement(long term, long sequence) {
+        return new Advertisement.Shard(
+                state.getShardId(), term, sequence, context.getNodeId(), 0, List.of(), List.of(), List.of(), 0, 0);
+    }
+
+    @Override
+    public WorldStatus.ShardStatus getStatus(Replica replica) {
+        return new WorldStatus.ShardStatus(
+                state.getShardId(),
+                true,
+                0,
+                List.of(),
+                List.of(),
+                0,
+                0,
+                replica.getMemberNodeIds(),
+                replica.getHealthyNodeIds());
+    }
+
+    private void advanceLogins() {
+        answersArrived = false;
+        admissions.advanceAll();
+        logins.advanceAll();
+    }
+
+    private void onGrantRequest(int senderNodeId, WorldMessage.GrantRequest request) {
+        pendingCommands.add(new Command.GrantItem(request.avatarId(), request.itemId()));
+        pendingReplies.add(() -> context.sendToNode(
+                senderNodeId, new WorldMessage.GrantReply(request.itemId(), state.findGrantee(request.itemId()))));
+    }
+
+    /** Commits a definition before any replica is created, so an identifier never has two memberships. */
+    private void onSpareRequest(int nodeId, int knownShardId) {
+        ShardDefinition newest = state.findNewestDefinition(nodeId);
+        if (newest != null && newest.shardId() > knownShardId && canBeCreated(newest)) {
+            sendNewestDefinition(nodeId);
+            return;
+        }
+        int shardId =
+                newest == null ? ShardIds.of(nodeId, InitialLayout.REGIONS_PER_FOUNDER + 1) : newest.shardId() + 1;
+        List<NodeDescriptor> nodes = context.getDirectory().listAvailableNodes().stream()
+                .map(Advertisement.Node::descriptor)
+                .toList();
+        List<ShardDefinition.Member> members = new ReplicaPlacement(nodes).chooseMembers(nodeId);
+        if (ShardIds.getPreferredNodeId(shardId) == nodeId && members.size() == ReplicaPlacement.REPLICA_COUNT) {
+            pendingCommands.add(new Command.DefineShard(new ShardDefinition(shardId, members)));
+            pendingReplies.add(() -> sendNewestDefinition(nodeId));
+        }
+    }
+
+    private boolean canBeCreated(ShardDefinition definition) {
+        Directory directory = context.getDirectory();
+        return definition.members().stream().allMatch(member -> {
+            Advertisement.Node node = directory.findNode(member.nodeId());
+            return node != null
+                    && node.descriptor().bootNonce() == member.bootNonce()
+                    && directory.isLive(member.nodeId());
+        });
+    }
+
+    private void sendNewestDefinition(int nodeId) {
+        ShardDefinition definition = Objects.requireNonNull(state.findNewestDefinition(nodeId));
+        definition
+                .members()
+                .reversed()
+                .forEach(member -> context.sendToNode(member.nodeId(), new WorldMessage.CreateShard(definition)));
+    }
+}

@@ -1,0 +1,170 @@
+package dev.throng.world.home;
+
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.protocol.node.WorldNotice;
+import dev.throng.world.shard.Command;
+import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.Seat;
+import dev.throng.world.shard.SeatClient;
+import dev.throng.world.shard.WorldMessage;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The logins that a home shard's leader is deciding: first the group's admission, then a seat, then the release. */
+final class Logins {
+    private static final int MAX_PENDING_COUNT = 65_536;
+    private static final long ADMISSION_REPEAT_NS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    /** A login that no gateway has repeated for this long was abandoned. */
+    private static final long ABANDON_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final class Login {
+        final GatewayRequest.Login request;
+        final Set<Integer> gatewayNodeIds = new TreeSet<>();
+        Roster roster = Roster.NONE;
+
+        @Nullable
+        SeatSearch search;
+
+        long requestNs;
+        long admissionRequestNs;
+        boolean proposed;
+        boolean refused;
+
+        Login(GatewayRequest.Login request) {
+            this.request = request;
+        }
+
+        long getAvatarId() {
+            return request.identity().avatarId();
+        }
+    }
+
+    private final NodeContext context;
+    private final HomeState state;
+    private final SeatClient seats;
+    private final Consumer<Command> proposer;
+    private final Map<Long, Login> logins = new LinkedHashMap<>();
+
+    Logins(NodeContext context, HomeState state, SeatClient seats, Consumer<Command> proposer) {
+        this.context = context;
+        this.state = state;
+        this.seats = seats;
+        this.proposer = proposer;
+    }
+
+    void onRequest(int gatewayNodeId, GatewayRequest.Login request) {
+        long avatarId = request.identity().avatarId();
+        if (state.findLocation(avatarId) != null) {
+            sendLocation(gatewayNodeId, avatarId);
+            return;
+        }
+        Login login = logins.get(avatarId);
+        if (login == null) {
+            if (logins.size() == MAX_PENDING_COUNT) {
+                return;
+            }
+            login = new Login(request);
+            Roster party = request.identity().party();
+            login.roster = party.groupId() != 0 ? party : state.getStoredRoster(avatarId);
+            login.admissionRequestNs = context.nanoTime() - ADMISSION_REPEAT_NS;
+            if (login.roster.groupId() == 0) {
+                startSearch(login, Seat.Kind.ENTRY);
+            }
+            logins.put(avatarId, login);
+        }
+        login.gatewayNodeIds.add(gatewayNodeId);
+        login.requestNs = context.nanoTime();
+        advance(login);
+    }
+
+    void onAdmission(WorldMessage.AdmissionReply reply) {
+        Login login = logins.get(reply.avatarId());
+        if (login == null || login.proposed || login.search != null) {
+            return;
+        }
+        login.roster = reply.roster();
+        if (!reply.admitted()) {
+            login.refused = true;
+        } else if (reply.regionId() != 0) {
+            propose(login, reply.regionId(), Seat.getGroupKey(reply.roster().groupId()));
+        } else {
+            startSearch(
+                    login,
+                    reply.roster().memberIds().contains(reply.avatarId()) ? Seat.Kind.STRAGGLER : Seat.Kind.ENTRY);
+        }
+    }
+
+    void sendLocation(int gatewayNodeId, long avatarId) {
+        HomeState.Location location = state.findLocation(avatarId);
+        context.sendToGateway(
+                gatewayNodeId,
+                location == null
+                        ? new WorldNotice.Located(state.getShardId(), avatarId, 0, 0)
+                        : new WorldNotice.Located(
+                                state.getShardId(), avatarId, location.regionId(), location.ownershipEpoch()));
+    }
+
+    void advanceAll() {
+        logins.values().forEach(this::advance);
+        logins.values().removeIf(this::finish);
+    }
+
+    private void advance(Login login) {
+        if (login.proposed || login.refused) {
+            return;
+        }
+        SeatSearch search = login.search;
+        if (search != null) {
+            search.advance();
+            login.refused = search.isRefused();
+            if (search.getGrantedRegionId() != 0) {
+                propose(login, search.getGrantedRegionId(), login.getAvatarId());
+            }
+        } else if (context.nanoTime() - login.admissionRequestNs >= ADMISSION_REPEAT_NS) {
+            login.admissionRequestNs = context.nanoTime();
+            context.sendToShard(new WorldMessage.AdmissionRequest(
+                    context.getCluster().findHomeShardId(login.roster.groupId()),
+                    state.getShardId(),
+                    login.getAvatarId(),
+                    login.roster,
+                    login.request.spawn()));
+        }
+    }
+
+    /** Answers the gateways if the login has an outcome, and returns whether it has ended. */
+    private boolean finish(Login login) {
+        long avatarId = login.getAvatarId();
+        if (state.findLocation(avatarId) != null) {
+            login.gatewayNodeIds.forEach(gatewayNodeId -> sendLocation(gatewayNodeId, avatarId));
+            return true;
+        }
+        if (login.refused) {
+            login.gatewayNodeIds.forEach(
+                    gatewayNodeId -> context.sendToGateway(gatewayNodeId, new WorldNotice.LoginRefused(avatarId)));
+            return true;
+        }
+        return !login.proposed && context.nanoTime() - login.requestNs >= ABANDON_TIMEOUT_NS;
+    }
+
+    private void startSearch(Login login, Seat.Kind kind) {
+        login.search = new SeatSearch(context, seats, login.getAvatarId(), login.request.spawn(), 1, kind);
+    }
+
+    private void propose(Login login, int regionId, long seatKey) {
+        login.proposed = true;
+        proposer.accept(new Command.LogIn(
+                login.getAvatarId(),
+                login.request.identity().performer(),
+                login.roster,
+                login.request.spawn(),
+                regionId,
+                seatKey));
+    }
+}

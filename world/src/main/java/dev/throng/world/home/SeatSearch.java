@@ -1,0 +1,96 @@
+package dev.throng.world.home;
+
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.FrameReference;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.world.shard.Capacity;
+import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.Seat;
+import dev.throng.world.shard.SeatClient;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finds a region for a login. It asks the owner of the spawn point, and if that region cannot make room in time, the
+ * node with the most free seats: ownership need not match geometry.
+ */
+final class SeatSearch {
+    private static final long FALLBACK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
+    private static final long STRAGGLER_FALLBACK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long FALLBACK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(4_000);
+
+    private final NodeContext context;
+    private final SeatClient seats;
+    private final Seat seat;
+    private final long deadlineNs;
+    private long fallbackNs;
+    private int fallbackRegionId;
+    private int grantedRegionId;
+    private boolean refused;
+
+    SeatSearch(NodeContext context, SeatClient seats, long key, Position spawn, int count, Seat.Kind kind) {
+        this.context = context;
+        this.seats = seats;
+        this.seat = new Seat(key, spawn.x(), spawn.y(), count, kind, false);
+        this.deadlineNs = context.nanoTime() + TIMEOUT_NS;
+        this.fallbackNs =
+                context.nanoTime() + (kind == Seat.Kind.STRAGGLER ? STRAGGLER_FALLBACK_DELAY_NS : FALLBACK_DELAY_NS);
+    }
+
+    /** Returns the region that granted the seats, or 0. */
+    int getGrantedRegionId() {
+        return grantedRegionId;
+    }
+
+    boolean isRefused() {
+        return refused;
+    }
+
+    /** Reads an answer or repeats the request, unless the search has ended. */
+    void advance() {
+        if (refused || grantedRegionId != 0) {
+            return;
+        }
+        long nowNs = context.nanoTime();
+        if (nowNs - fallbackNs >= 0) {
+            fallbackNs = nowNs + FALLBACK_INTERVAL_NS;
+            fallbackRegionId = chooseFallbackRegionId();
+            context.getMetrics().increment("loginFallbacks");
+        }
+        SeatClient.Request request = fallbackRegionId == 0
+                ? seats.request(context.getDirectory().findRegionId(seat.x(), seat.y()), seat)
+                : seats.request(
+                        fallbackRegionId, new Seat(seat.key(), seat.x(), seat.y(), seat.count(), seat.kind(), true));
+        FrameReference target = request.getTarget();
+        if (target != null) {
+            grantedRegionId = target.shardId();
+        } else if (request.isRefused() || (nowNs - deadlineNs >= 0 && fallbackRegionId == 0)) {
+            refused = true;
+            context.getMetrics().recordRefusal(seat.count());
+        }
+    }
+
+    /** Returns the busiest region of a random node with room, or 0. */
+    private int chooseFallbackRegionId() {
+        double fraction = seat.kind() == Seat.Kind.STRAGGLER ? 1 : Capacity.HOTSPOT_ENTRY;
+        Directory directory = context.getDirectory();
+        List<Advertisement.Node> nodes = directory.listAvailableNodes().stream()
+                .filter(node -> Capacity.countFreeSeats(node, fraction) >= seat.count())
+                .toList();
+        if (nodes.isEmpty()) {
+            return 0;
+        }
+        int nodeId = nodes.get(context.getRandom().nextInt(nodes.size()))
+                .descriptor()
+                .nodeId();
+        return directory.getShards().stream()
+                .filter(shard -> shard.leaderNodeId() == nodeId && !ShardIds.isHome(shard.shardId()))
+                .max(Comparator.comparingInt(Advertisement.Shard::avatarCount))
+                .map(Advertisement.Shard::shardId)
+                .orElse(0);
+    }
+}

@@ -1,0 +1,68 @@
+package dev.throng.world.region;
+
+import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.protocol.node.Leaf;
+import dev.throng.protocol.node.Rectangle;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A region's node of the split tree: the rectangle that its parent assigned, cut into leaves that it owns and leaves
+ * that its children own. A spare region has no leaves.
+ *
+ * @param mergeWindowMs how long demand must stay low before a merge
+ */
+public record Area(int regionId, int parentId, List<Leaf> leaves, int mergeWindowMs) {
+    public static final int MIN_MERGE_WINDOW_MS = 70_000;
+
+    static final RecordCodec<Area> CODEC = RecordCodec.of(Area.class);
+
+    public static Area createSpare(int regionId) {
+        return new Area(regionId, 0, List.of(), MIN_MERGE_WINDOW_MS);
+    }
+
+    public List<Rectangle> listOwnBounds() {
+        return leaves.stream()
+                .filter(leaf -> leaf.regionId() == regionId)
+                .map(Leaf::bounds)
+                .toList();
+    }
+
+    public List<Leaf> listChildren() {
+        return leaves.stream().filter(leaf -> leaf.regionId() != regionId).toList();
+    }
+
+    /** Returns this area with {@code leaf} replaced by {@code parts}, and own leaves joined where they form a rectangle. */
+    Area replace(Leaf leaf, List<Leaf> parts, int newMergeWindowMs) {
+        List<Leaf> replaced = new ArrayList<>(leaves);
+        replaced.remove(leaf);
+        replaced.addAll(parts);
+        var area = new Area(regionId, parentId, replaced, newMergeWindowMs);
+        List<Leaf> joined = new ArrayList<>(area.listChildren());
+        List<Rectangle> ownBounds = joined.isEmpty()
+                ? area.listOwnBounds().stream().reduce(Rectangle::union).stream()
+                        .toList()
+                : join(area.listOwnBounds());
+        ownBounds.forEach(bounds -> joined.add(new Leaf(bounds, regionId)));
+        return new Area(regionId, parentId, List.copyOf(joined), newMergeWindowMs);
+    }
+
+    private static List<Rectangle> join(List<Rectangle> rectangles) {
+        for (Rectangle first : rectangles) {
+            for (Rectangle second : rectangles) {
+                Rectangle union = first.union(second);
+                if (!first.equals(second) && getSize(union) == getSize(first) + getSize(second)) {
+                    List<Rectangle> joined = new ArrayList<>(rectangles);
+                    joined.removeAll(List.of(first, second));
+                    joined.add(union);
+                    return join(joined);
+                }
+            }
+        }
+        return rectangles;
+    }
+
+    private static long getSize(Rectangle rectangle) {
+        return (long) (rectangle.maxX() - rectangle.minX()) * (rectangle.maxY() - rectangle.minY());
+    }
+}

@@ -1,0 +1,98 @@
+package dev.throng.world.region;
+
+import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.node.WorldNotice;
+import dev.throng.world.entity.Avatar;
+import dev.throng.world.shard.Command;
+import dev.throng.world.shard.NodeContext;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Answers gateways' requests for the sessions and locations of a region's avatars. */
+final class Attachments {
+    private static final int MAX_PENDING_COUNT = 16_384;
+
+    private record Pending(int gatewayNodeId, GatewayRequest.Attach attach) {}
+
+    private final NodeContext context;
+    private final RegionState state;
+    private final List<Pending> unproposed = new ArrayList<>();
+    private final List<Pending> proposed = new ArrayList<>();
+
+    Attachments(NodeContext context, RegionState state) {
+        this.context = context;
+        this.state = state;
+    }
+
+    boolean hasPendingWork() {
+        return !unproposed.isEmpty();
+    }
+
+    /** Answers at once if nothing needs to change and {@code stateIsCurrent}; otherwise after the next commit. */
+    void onAttach(int gatewayNodeId, GatewayRequest.Attach attach, boolean stateIsCurrent) {
+        Avatar avatar = state.getEntities().findAvatar(attach.avatarId());
+        boolean settled = avatar == null
+                ? state.getHints().find(attach.avatarId()) != null
+                : avatar.getSessionId() == attach.sessionId();
+        if (stateIsCurrent && settled) {
+            answer(new Pending(gatewayNodeId, attach));
+        } else if (unproposed.size() < MAX_PENDING_COUNT) {
+            unproposed.add(new Pending(gatewayNodeId, attach));
+        }
+    }
+
+    void sendLocation(int gatewayNodeId, long avatarId) {
+        Avatar avatar = state.getEntities().findAvatar(avatarId);
+        ForwardingHints.Hint hint = state.getHints().find(avatarId);
+        int regionId = state.getRegionId();
+        WorldNotice.Located located;
+        if (avatar != null) {
+            located = new WorldNotice.Located(regionId, avatarId, regionId, avatar.ownershipEpoch());
+        } else if (hint != null && !ShardIds.isHome(hint.shardId())) {
+            located = new WorldNotice.Located(regionId, avatarId, hint.shardId(), hint.ownershipEpoch());
+        } else {
+            located = new WorldNotice.Located(regionId, avatarId, 0, 0);
+        }
+        context.sendToGateway(gatewayNodeId, located);
+    }
+
+    void sendFenced(int gatewayNodeId, Avatar avatar) {
+        context.sendToGateway(
+                gatewayNodeId, new WorldNotice.Fenced(avatar.id(), avatar.getSessionId(), avatar.getSessionEpoch()));
+    }
+
+    void collect(List<Command> commands) {
+        for (Pending pending : unproposed) {
+            if (!pending.attach.resume()) {
+                commands.add(new Command.ReplaceSession(pending.attach.avatarId(), pending.attach.sessionId()));
+            }
+        }
+        proposed.addAll(unproposed);
+        unproposed.clear();
+    }
+
+    void onCommitted() {
+        proposed.forEach(this::answer);
+        proposed.clear();
+    }
+
+    private void answer(Pending pending) {
+        GatewayRequest.Attach attach = pending.attach;
+        Avatar avatar = state.getEntities().findAvatar(attach.avatarId());
+        if (avatar == null) {
+            sendLocation(pending.gatewayNodeId, attach.avatarId());
+        } else if (avatar.getSessionId() != attach.sessionId()) {
+            sendFenced(pending.gatewayNodeId, avatar);
+        } else {
+            context.sendToGateway(
+                    pending.gatewayNodeId,
+                    new WorldNotice.Attached(
+                            state.getRegionId(),
+                            state.getLatestFrame().frameNumber(),
+                            attach.sessionId(),
+                            avatar.getSessionEpoch(),
+                            avatar.getState()));
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package dev.throng.world.region;
+
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.node.FrameReference;
+import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.world.entity.Avatar;
+import dev.throng.world.entity.Entity;
+import dev.throng.world.entity.GroundObject;
+import dev.throng.world.shard.Command;
+import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.Seat;
+import dev.throng.world.shard.SeatClient;
+import dev.throng.world.shard.WorldMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which entities leave a region, and releases them against credit. Without credit an entity stays, and is
+ * simulated wherever it stands. Group members standing together move as one unit, by the position of the lowest
+ * identifier among them.
+ */
+final class MovePlanner {
+    private static final int BORDER_MARGIN = 200;
+    private static final int MIN_STAY_MS = 1_000;
+
+    /** Beyond this distance from the area, after a teleport, the minimum stay does not apply. */
+    private static final int DISTANT = 10_000;
+
+    private static final int MAX_RELEASES_PER_TICK = 300;
+    private static final long GATHER_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A teleport without an answer lands with its current owner, which already has seats for it. */
+    private static final int TELEPORT_TIMEOUT_MS = 3_000;
+
+    private record Gathering(int regionId, long expiryNs) {}
+
+    private final NodeContext context;
+    private final RegionState state;
+    private final SeatClient seats;
+    private final Long2ObjectHashMap<Gathering> gatherings = new Long2ObjectHashMap<>();
+    private int releaseCount;
+
+    MovePlanner(NodeContext context, RegionState state) {
+        this.context = context;
+        this.state = state;
+        this.seats = new SeatClient(context, state.getRegionId());
+    }
+
+    void onSeatReply(WorldMessage.SeatReply reply) {
+        seats.onReply(reply);
+    }
+
+    void onGather(GatewayRequest.Gather gather) {
+        if (gather.anchorRegionId() != state.getRegionId()
+                && state.getEntities().find(gather.avatarId()) != null) {
+            gatherings.put(
+                    gather.avatarId(), new Gathering(gather.anchorRegionId(), context.nanoTime() + GATHER_LIFETIME_NS));
+        }
+    }
+
+    void collect(List<Command> commands) {
+        long nowNs = context.nanoTime();
+        seats.removeExpired();
+        gatherings.values().removeIf(gathering -> nowNs - gathering.expiryNs >= 0);
+        releaseCount = 0;
+        Territory territory = state.getTerritory();
+        for (Entity entity : state.getEntities().getAll()) {
+            Gathering gathering = gatherings.isEmpty() ? null : gatherings.get(entity.id());
+            if (entity instanceof Avatar avatar && avatar.pendingTeleport != null) {
+                planTeleport(avatar, avatar.pendingTeleport, commands);
+            } else if (gathering != null && findAnchorId(entity) == entity.id()) {
+                planRelease(entity, gathering.regionId, Seat.Kind.STRAGGLER, commands);
+            } else if (territory.contains(entity.x(), entity.y())) {
+                entity.displaced = false;
+            } else if (releaseCount < MAX_RELEASES_PER_TICK
+                    && isDueToCross(entity)
+                    && findAnchorId(entity) == entity.id()) {
+                int regionId = context.getDirectory().findRegionId(entity.x(), entity.y());
+                planRelease(entity, regionId, Seat.Kind.CROSSING, commands);
+            }
+        }
+        seats.flush();
+    }
+
+    private boolean isDueToCross(Entity entity) {
+        int margin = entity instanceof GroundObject
+                ? 0
+                : state.getNowMs() - entity.arrivalMs >= MIN_STAY_MS ? BORDER_MARGIN : DISTANT;
+        return !state.getTerritory().isWithin(entity.x(), entity.y(), margin);
+    }
+
+    /** Returns the identifier of the entity whose position decides where {@code entity} belongs. */
+    private long findAnchorId(Entity entity) {
+        if (!(entity instanceof Avatar avatar) || avatar.groupId() == 0) {
+            return entity.id();
+        }
+        List<Avatar> anchors = new ArrayList<>(2);
+        for (long memberId : avatar.getRoster().memberIds()) {
+            Avatar member = state.getEntities().findAvatar(memberId);
+            if (memberId < avatar.id()
+                    && member != null
+                    && member.groupId() == avatar.groupId()
+                    && findNear(anchors, member) == null) {
+                if (avatar.isWithin(member.x(), member.y(), Teleports.UNIT_RADIUS)) {
+                    return memberId;
+                }
+                anchors.add(member);
+            }
+        }
+        return avatar.id();
+    }
+
+    private static @Nullable Avatar findNear(List<Avatar> anchors, Avatar member) {
+        for (Avatar anchor : anchors) {
+            if (member.isWithin(anchor.x(), anchor.y(), Teleports.UNIT_RADIUS)) {
+                return anchor;
+            }
+        }
+        return null;
+    }
+
+    private void planRelease(Entity anchor, int regionId, Seat.Kind kind, List<Command> commands) {
+        if (regionId == state.getRegionId()) {
+            return;
+        }
+        List<Long> entityIds = anchor instanceof Avatar avatar
+                ? state.getTeleports().listUnit(avatar).stream()
+                        .map(Avatar::id)
+                        .filter(id -> id == anchor.id()
+                                || findAnchorId(Objects.requireNonNull(
+                                                state.getEntities().find(id)))
+                                        == anchor.id())
+                        .toList()
+                : List.of(anchor.id());
+        int seatCount = anchor instanceof Avatar ? entityIds.size() : 0;
+        var seat = new Seat(anchor.id(), anchor.x(), anchor.y(), seatCount, kind, kind == Seat.Kind.STRAGGLER);
+        FrameReference target = seats.request(regionId, seat).getTarget();
+        if (target != null) {
+            commands.add(new Command.Release(entityIds, target, seat.key()));
+            releaseCount += entityIds.size();
+            if (gatherings.remove(anchor.id()) != null) {
+                context.getMetrics().increment("groupGatherings");
+            }
+        }
+    }
+
+    private void planTeleport(Avatar actor, Avatar.PendingTeleport pending, List<Command> commands) {
+        Position destination = pending.action().destination();
+        int regionId = context.getDirectory().findRegionId(destination.x(), destination.y());
+        if (regionId == state.getRegionId() || pending.ageMs() >= TELEPORT_TIMEOUT_MS) {
+            commands.add(new Command.LandTeleport(actor.id(), state.getLatestFrame(), 0));
+            context.getMetrics().increment("teleportsLandedWithoutHandoff");
+            return;
+        }
+        int seatCount =
+                state.getTeleports().listTravellers(actor, pending.action()).size();
+        var seat = new Seat(
+                Seat.getTeleportKey(actor.id()), destination.x(), destination.y(), seatCount, Seat.Kind.ENTRY, false);
+        SeatClient.Request request = seats.request(regionId, seat);
+        FrameReference target = request.getTarget();
+        if (target != null) {
+            commands.add(new Command.LandTeleport(actor.id(), target, seat.key()));
+            releaseCount += seatCount;
+        } else if (request.isRefused()) {
+            commands.add(new Command.RefuseTeleport(actor.id()));
+            context.getMetrics().recordRefusal(seatCount);
+        }
+    }
+}

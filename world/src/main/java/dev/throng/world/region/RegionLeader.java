@@ -1,0 +1,327 @@
+package dev.throng.world.region;
+
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.protocol.node.Leaf;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.replication.Replica;
+import dev.throng.world.entity.Avatar;
+import dev.throng.world.entity.Entity;
+import dev.throng.world.entity.EntityTable;
+import dev.throng.world.shard.Command;
+import dev.throng.world.shard.Entry;
+import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.PeakWindow;
+import dev.throng.world.shard.ShardLeader;
+import dev.throng.world.shard.WorldMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** The leader of a region: it fills each tick's entry, grants credit and measures demand. */
+public final class RegionLeader implements ShardLeader {
+    private static final int MAX_INPUT_BYTES_PER_TICK = 1 << 20;
+    private static final long PROMISE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /** This many actions a second cost as much as one more avatar. */
+    private static final float ACTIONS_PER_AVATAR_LOAD = 3;
+
+    private final NodeContext context;
+    private final NodeLoad nodeLoad;
+    private final RegionState state;
+    private final SeatLedger ledger;
+    private final MovePlanner moves;
+    private final Attachments attachments;
+    private final PeakWindow peakDemand = new PeakWindow(TimeUnit.SECONDS.toNanos(1));
+    private final List<Entry.InputBatch> inputs = new ArrayList<>();
+    private final ByteWriter deferredInputs = new ByteWriter();
+    private final List<Command> treeCommands = new ArrayList<>();
+    private String treeChangeReason = "";
+    private int inputBytes;
+    private float demand;
+    private int promisedSeatCount;
+    private long promiseExpiryNs;
+    private long lastMergeNs;
+    private boolean hasMerged;
+    private boolean treeCommandInFlight;
+
+    public RegionLeader(NodeContext context, NodeLoad nodeLoad, RegionState state) {
+        this.context = context;
+        this.nodeLoad = nodeLoad;
+        this.state = state;
+        this.ledger = new SeatLedger(context, nodeLoad, state);
+        this.moves = new MovePlanner(context, state);
+        this.attachments = new Attachments(context, state);
+        this.promiseExpiryNs = context.nanoTime();
+        Advertisement.Shard previous = context.getDirectory().findShard(state.getRegionId());
+        // Without the previous leader's history, the peak is unknown for one merge window.
+        boolean hasHistory =
+                previous != null && previous.parentId() == getArea().parentId();
+        peakDemand.record(
+                context.nanoTime(), previous != null && hasHistory ? previous.peakLoad() : context.getCapacity());
+        state.setLeader(new Observer());
+        nodeLoad.add(this);
+    }
+
+    @Override
+    public void onRequest(int gatewayNodeId, GatewayRequest request) {
+        switch (request) {
+            case GatewayRequest.Inputs batch -> {
+                if (inputBytes < MAX_INPUT_BYTES_PER_TICK) {
+                    inputs.add(new Entry.InputBatch(gatewayNodeId, batch.records()));
+                    inputBytes += batch.records().length;
+                }
+            }
+            case GatewayRequest.Attach attach -> attachments.onAttach(gatewayNodeId, attach, ledger.hasRecentCommit());
+            case GatewayRequest.Locate locate ->
+                locate.avatarIds().forEach(id -> attachments.sendLocation(gatewayNodeId, id));
+            case GatewayRequest.Gather gather -> moves.onGather(gather);
+            case GatewayRequest.Login _ ->
+                throw new IllegalStateException("regionId=%d received a login".formatted(getRegionId()));
+        }
+    }
+
+    @Override
+    public void onMessage(int senderNodeId, WorldMessage.ForShard message) {
+        switch (message) {
+            case WorldMessage.SeatRequest request -> ledger.onRequest(request);
+            case WorldMessage.SeatReply reply -> moves.onSeatReply(reply);
+            default ->
+                throw new IllegalStateException("regionId=%d received message=%s".formatted(getRegionId(), message));
+        }
+    }
+
+    @Override
+    public boolean hasPendingWork() {
+        return !state.getEntities().getAll().isEmpty()
+                || !inputs.isEmpty()
+                || !treeCommands.isEmpty()
+                || ledger.hasDeferredRequests()
+                || attachments.hasPendingWork();
+    }
+
+    @Override
+    public void collect(List<Command> commands, List<Entry.InputBatch> entryInputs) {
+        attachments.collect(commands);
+        moves.collect(commands);
+        treeCommandInFlight = !treeCommands.isEmpty();
+        commands.addAll(treeCommands);
+        treeCommands.clear();
+        if (deferredInputs.size() > 0) {
+            entryInputs.add(new Entry.InputBatch(0, deferredInputs.toByteArray()));
+            deferredInputs.clear();
+        }
+        entryInputs.addAll(inputs);
+        inputs.clear();
+        inputBytes = 0;
+    }
+
+    @Override
+    public void onCommitted() {
+        treeCommandInFlight = false;
+        ledger.onCommitted();
+        attachments.onCommitted();
+    }
+
+    @Override
+    public void onTick() {
+        ledger.removeExpired();
+    }
+
+    @Override
+    public Advertisement.Shard createAdvertisement(long term, long sequence) {
+        List<Entity> entities = state.getEntities().getAll();
+        List<Advertisement.Performer> performers = new ArrayList<>();
+        for (Entity entity : entities) {
+            if (entity.performer()) {
+                performers.add(new Advertisement.Performer(entity.id(), entity.x(), entity.y()));
+            }
+        }
+        return new Advertisement.Shard(
+                getRegionId(),
+                term,
+                sequence,
+                context.getNodeId(),
+                getArea().parentId(),
+                getArea().leaves(),
+                Coverage.compute(state.getTerritory(), entities),
+                performers,
+                state.getEntities().getAvatarCount(),
+                getPeakDemand());
+    }
+
+    @Override
+    public void close() {
+        state.setLeader(null);
+        nodeLoad.remove(this);
+    }
+
+    public int getRegionId() {
+        return state.getRegionId();
+    }
+
+    public Area getArea() {
+        return state.getTerritory().getArea();
+    }
+
+    public boolean isSpare() {
+        return getArea().leaves().isEmpty() && state.getEntities().getAll().isEmpty() && getLoad() == 0;
+    }
+
+    /** Counts {@code seatCount} as load until the split that claimed this region has filled it. */
+    public void promise(int seatCount) {
+        promisedSeatCount = Math.max(1, seatCount);
+        promiseExpiryNs = context.nanoTime() + PROMISE_LIFETIME_NS;
+    }
+
+    /** Reports the avatars, reservations and waiting requests within the region's own area. */
+    public void forEachDemand(DemandSink sink) {
+        Territory territory = state.getTerritory();
+        DemandSink withinArea = (x, y, weight) -> {
+            if (territory.contains(x, y)) {
+                sink.add(x, y, weight);
+            }
+        };
+        for (Entity entity : state.getEntities().getAll()) {
+            if (entity instanceof Avatar avatar) {
+                withinArea.add(
+                        avatar.x(), avatar.y(), 1 + Math.max(0, avatar.actionRate - 1) / ACTIONS_PER_AVATAR_LOAD);
+            }
+        }
+        ledger.forEachDemand(withinArea);
+    }
+
+    /** Measures the demand that {@link #getDemand} and {@link #getPeakDemand} return. */
+    public void measureDemand() {
+        demand = 0;
+        forEachDemand((_, _, weight) -> demand += weight);
+        peakDemand.record(
+                context.nanoTime(), Math.max(getDemand(), state.getEntities().getAvatarCount()));
+    }
+
+    public int getDemand() {
+        return Math.round(demand);
+    }
+
+    public int getPeakDemand() {
+        return (int) peakDemand.getPeak(
+                context.nanoTime(), TimeUnit.MILLISECONDS.toNanos(getArea().mergeWindowMs()));
+    }
+
+    /** Adds a child's peak to this region's, since the child's history does not come with its area. */
+    public void addToPeakDemand(int childPeak) {
+        if (childPeak > 0) {
+            peakDemand.record(context.nanoTime(), (long) getPeakDemand() + childPeak);
+        }
+    }
+
+    /** Returns whether a child merged into this region within the last {@code durationNs}. */
+    public boolean hasMergedWithin(long durationNs) {
+        return hasMerged && context.nanoTime() - lastMergeNs < durationNs;
+    }
+
+    /** Returns whether the area has changed since the last call. */
+    public boolean takeAreaChanged() {
+        return state.getTerritory().takeChanged();
+    }
+
+    public boolean isChangingTree() {
+        return treeCommandInFlight || !treeCommands.isEmpty();
+    }
+
+    /** Proposes a split or merge in the next tick. */
+    public void changeTree(Command.ForRegion command, String reason) {
+        treeCommands.add(command);
+        treeChangeReason = reason;
+    }
+
+    @Override
+    public WorldStatus.ShardStatus getStatus(Replica replica) {
+        EntityTable entities = state.getEntities();
+        return new WorldStatus.ShardStatus(
+                getRegionId(),
+                false,
+                getArea().parentId(),
+                getArea().listOwnBounds(),
+                Coverage.computeBoxes(entities.getAll().stream()
+                        .filter(Avatar.class::isInstance)
+                        .toList()),
+                entities.getAvatarCount(),
+                entities.getAll().size() - entities.getAvatarCount(),
+                replica.getMemberNodeIds(),
+                replica.getHealthyNodeIds());
+    }
+
+    public int countHints() {
+        return state.getHints().size();
+    }
+
+    int countSeats() {
+        return state.getEntities().getAvatarCount() + ledger.getReservedCount();
+    }
+
+    int getLoad() {
+        return Math.max(countSeats(), context.nanoTime() - promiseExpiryNs < 0 ? promisedSeatCount : 0);
+    }
+
+    int countAvatarsWithin(int x, int y, int distance) {
+        int count = 0;
+        for (Entity entity : state.getEntities().getAll()) {
+            count += entity instanceof Avatar && entity.isWithin(x, y, distance) ? 1 : 0;
+        }
+        return count;
+    }
+
+    private final class Observer implements RegionObserver {
+        @Override
+        public void onInstalled(Entity entity, long seatKey) {
+            ledger.onInstalled(seatKey);
+        }
+
+        @Override
+        public void onReleased(Entity entity) {
+            if (entity instanceof Avatar) {
+                count(WorldStatus.HANDOFFS);
+                if (entity.displaced) {
+                    count(WorldStatus.REPARTITION_MOVES);
+                }
+            }
+        }
+
+        @Override
+        public void onInputDeferred(byte[] records, int offset, int length) {
+            deferredInputs.writeRaw(records, offset, length);
+        }
+
+        @Override
+        public void onInputFenced(int gatewayNodeId, Avatar avatar) {
+            if (gatewayNodeId != 0) {
+                attachments.sendFenced(gatewayNodeId, avatar);
+            }
+        }
+
+        @Override
+        public void onAssigned() {
+            // A new child has no history, which also keeps it from merging within one window of its split.
+            peakDemand.record(context.nanoTime(), context.getCapacity());
+        }
+
+        @Override
+        public void onSplit(Leaf child) {
+            context.getMetrics().recordTreeChange(false, getRegionId(), child, treeChangeReason);
+        }
+
+        @Override
+        public void onMerged(Leaf child) {
+            hasMerged = true;
+            lastMergeNs = context.nanoTime();
+            context.getMetrics().recordTreeChange(true, getRegionId(), child, treeChangeReason);
+        }
+
+        @Override
+        public void count(String name) {
+            context.getMetrics().increment(name);
+        }
+    }
+}

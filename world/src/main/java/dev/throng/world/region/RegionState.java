@@ -1,0 +1,297 @@
+package dev.throng.world.region;
+
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Input;
+import dev.throng.protocol.node.FrameReference;
+import dev.throng.protocol.node.RegionStreams;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.rules.GameRules;
+import dev.throng.world.entity.Actions;
+import dev.throng.world.entity.Avatar;
+import dev.throng.world.entity.Entity;
+import dev.throng.world.entity.EntityTable;
+import dev.throng.world.entity.GroundObject;
+import dev.throng.world.entity.Interactions;
+import dev.throng.world.shard.ChannelMessage;
+import dev.throng.world.shard.Command;
+import dev.throng.world.shard.Entry;
+import dev.throng.world.shard.Outbox;
+import dev.throng.world.shard.ShardState;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of a region. An entry applies, in this order: channel messages, session changes, inputs, timers,
+ * and the remaining commands. So a source writes tick T with that tick's inputs, and the target writes T + 1 with the
+ * next ones.
+ */
+public final class RegionState implements ShardState {
+    private static final int ALLOCATION_COUNTER_BITS = 34;
+
+    private final int regionId;
+    private final Outbox outbox;
+    private final EntityTable entities = new EntityTable();
+    private final ForwardingHints hints = new ForwardingHints();
+    private final Territory territory;
+    private final Teleports teleports;
+    private final Interactions interactions;
+    private final Actions actions;
+    private final RegionStreams.Stream stream;
+    private final ByteReader inputReader = new ByteReader(new byte[0]);
+
+    /** The reservations of the entities that the current entry releases. */
+    private final Long2LongHashMap seatKeys = new Long2LongHashMap(0);
+
+    private RegionObserver observer = RegionObserver.NONE;
+    private long frameNumber;
+    private long nowMs;
+    private long allocatedIdCount;
+
+    public RegionState(Area initialArea, Outbox outbox, RegionStreams streams, GameRules rules) {
+        this.regionId = initialArea.regionId();
+        this.outbox = outbox;
+        this.territory = new Territory(initialArea, outbox, entities, () -> observer);
+        this.teleports = new Teleports(entities, territory);
+        this.interactions = new Interactions(outbox);
+        this.actions = new Actions(new ActionHost(), interactions, rules);
+        this.stream = streams.openStream(regionId, entities.getAll());
+    }
+
+    @Override
+    public void applyMessage(int sourceShardId, ChannelMessage message) {
+        switch (message) {
+            case ChannelMessage.Handoff handoff -> install(sourceShardId, handoff);
+            case ChannelMessage.ToEntity routed -> route(routed);
+            case ChannelMessage.AssignArea assign -> territory.onAssign(sourceShardId, assign);
+            case ChannelMessage.RecallArea recall -> territory.onRecall(sourceShardId, recall.bounds());
+            case ChannelMessage.ReturnArea returned -> territory.onReturn(sourceShardId, returned.bounds());
+            case ChannelMessage.Installed _, ChannelMessage.ToGroup _ ->
+                throw new IllegalStateException("regionId=%d received message=%s".formatted(regionId, message));
+        }
+    }
+
+    @Override
+    public void finishEntry(Entry entry) {
+        nowMs += entry.elapsedMs();
+        for (Command command : entry.commands()) {
+            if (command instanceof Command.ReplaceSession replace
+                    && entities.find(replace.avatarId()) instanceof Avatar avatar
+                    && avatar.getSessionId() != replace.sessionId()) {
+                avatar.replaceSession(replace.sessionId());
+            }
+        }
+        entry.inputs().forEach(this::applyInputs);
+        advanceTimers(entry.elapsedMs());
+        entry.commands().forEach(command -> applyCommand((Command.ForRegion) command));
+        frameNumber++;
+        sendDepartedEntities();
+        stream.publishFrame(frameNumber, entry.ownerNodeId(), entities.getChanged());
+        entities.endTick();
+    }
+
+    @Override
+    public long computeHash() {
+        return entities.computeHash() * 31 + frameNumber;
+    }
+
+    @Override
+    public List<byte[]> write(ByteWriter writer) {
+        writer.writeVarint(frameNumber);
+        writer.writeVarint(nowMs);
+        writer.writeVarint(allocatedIdCount);
+        Area.CODEC.write(writer, territory.getArea());
+        hints.write(writer);
+        entities.write(writer);
+        return stream.exportFrames();
+    }
+
+    @Override
+    public void read(ByteReader reader, List<byte[]> chunks) {
+        frameNumber = reader.readVarint();
+        nowMs = reader.readVarint();
+        allocatedIdCount = reader.readVarint();
+        territory.setArea(Area.CODEC.read(reader));
+        hints.read(reader);
+        entities.read(reader);
+        stream.importFrames(frameNumber, chunks);
+    }
+
+    @Override
+    public void close() {
+        stream.close();
+    }
+
+    int getRegionId() {
+        return regionId;
+    }
+
+    EntityTable getEntities() {
+        return entities;
+    }
+
+    ForwardingHints getHints() {
+        return hints;
+    }
+
+    Territory getTerritory() {
+        return territory;
+    }
+
+    Teleports getTeleports() {
+        return teleports;
+    }
+
+    long getNowMs() {
+        return nowMs;
+    }
+
+    FrameReference getLatestFrame() {
+        return new FrameReference(regionId, frameNumber);
+    }
+
+    /** Sets the leader's observer, or null on a follower. */
+    void setLeader(@Nullable RegionObserver leader) {
+        observer = leader == null ? RegionObserver.NONE : leader;
+        stream.setLeader(leader != null);
+    }
+
+    private void install(int sourceShardId, ChannelMessage.Handoff handoff) {
+        Entity entity = Entity.read(new ByteReader(handoff.entity()));
+        entities.add(entity);
+        entity.markArrived(new FrameReference(sourceShardId, handoff.frameNumber()));
+        entity.arrivalMs = nowMs;
+        hints.remove(entity.id());
+        if (entity instanceof Avatar && !ShardIds.isHome(sourceShardId)) {
+            outbox.send(
+                    outbox.findHomeShardId(entity.id()),
+                    new ChannelMessage.Installed(entity.id(), entity.ownershipEpoch()));
+        }
+        observer.onInstalled(entity, handoff.seatKey());
+    }
+
+    private void route(ChannelMessage.ToEntity routed) {
+        Entity entity = entities.find(routed.entityId());
+        ForwardingHints.Hint hint = entity == null ? hints.find(routed.entityId()) : null;
+        if (hint != null && hint.ownershipEpoch() > routed.followedEpoch()) {
+            outbox.send(hint.shardId(), routed.follow(hint.ownershipEpoch()));
+            observer.count("messagesForwardedByHint");
+        } else if (entity == null && Ids.isAvatar(routed.entityId())) {
+            outbox.send(outbox.findHomeShardId(routed.entityId()), routed);
+            observer.count("messagesForwardedToHome");
+        } else {
+            interactions.receive(entity, routed.message(), routed.replyHint());
+        }
+    }
+
+    private void applyInputs(Entry.InputBatch batch) {
+        ByteReader reader = inputReader;
+        reader.wrap(batch.records(), 0, batch.records().length);
+        while (reader.hasRemaining()) {
+            int offset = reader.position();
+            Avatar avatar = entities.findAvatar(reader.readVarint());
+            long sessionEpoch = reader.readVarint();
+            long sequence = reader.readVarint();
+            Input input = Input.read(reader);
+            Action action = input.action();
+            int hint = action == null ? 0 : (int) reader.readVarint();
+            if (avatar != null && sessionEpoch != avatar.getSessionEpoch()) {
+                observer.onInputFenced(batch.gatewayNodeId(), avatar);
+            } else if (avatar != null && sequence == avatar.lastInputSequence() + 1 && avatar.applyMovement(input)) {
+                if (action != null) {
+                    actions.apply(avatar, action, hint);
+                }
+            } else if ((avatar == null || sequence > avatar.lastInputSequence()) && batch.gatewayNodeId() != 0) {
+                observer.onInputDeferred(batch.records(), offset, reader.position() - offset);
+            }
+        }
+    }
+
+    private void advanceTimers(int elapsedMs) {
+        hints.removeExpired(nowMs);
+        for (Entity entity : entities.getAll()) {
+            if (entity instanceof Avatar avatar && avatar.departure() == null) {
+                interactions.getTrades().advanceTime(avatar, elapsedMs);
+                teleports.advanceTime(avatar, elapsedMs);
+                if (avatar.advanceTime(elapsedMs)) {
+                    releaseToHome(avatar);
+                }
+            }
+        }
+    }
+
+    private void applyCommand(Command.ForRegion command) {
+        switch (command) {
+            case Command.ReplaceSession _ -> {}
+            case Command.Release release ->
+                release.entityIds().forEach(id -> release(entities.find(id), release.target(), release.seatKey()));
+            case Command.LandTeleport land ->
+                teleports
+                        .finish(entities.findAvatar(land.avatarId()), ActionStatus.OK)
+                        .forEach(traveller -> release(traveller, land.target(), land.seatKey()));
+            case Command.RefuseTeleport refuse ->
+                teleports.finish(entities.findAvatar(refuse.avatarId()), ActionStatus.REFUSED);
+            case Command.Split split -> territory.split(split);
+            case Command.Merge merge -> territory.recall(merge.child());
+        }
+    }
+
+    private void release(@Nullable Entity entity, FrameReference target, long seatKey) {
+        if (entity != null && target.shardId() != regionId) {
+            entity.markDeparted(target);
+            if (seatKey != 0) {
+                seatKeys.put(entity.id(), seatKey);
+            }
+        }
+    }
+
+    private void releaseToHome(Avatar avatar) {
+        interactions.getTrades().expireAll(avatar);
+        teleports.finish(avatar, ActionStatus.CANCELLED);
+        avatar.replaceSession(0);
+        release(avatar, new FrameReference(outbox.findHomeShardId(avatar.id()), 0), 0);
+    }
+
+    /** Encodes the departed entities last, when nothing else in the entry can change them. */
+    private void sendDepartedEntities() {
+        for (Entity entity : entities.getChanged()) {
+            FrameReference target = entity.departure();
+            if (target != null && target.shardId() != 0) {
+                outbox.send(
+                        target.shardId(),
+                        new ChannelMessage.Handoff(
+                                frameNumber, seatKeys.remove(entity.id()), entity.encodeForHandoff()));
+                hints.add(entity.id(), target.shardId(), entity.ownershipEpoch() + 1, nowMs);
+                if (!ShardIds.isHome(target.shardId())) {
+                    observer.onReleased(entity);
+                }
+            }
+        }
+    }
+
+    private final class ActionHost implements Actions.Host {
+        @Override
+        public long allocateId() {
+            return Ids.MIN_ALLOCATED_ID | ((long) regionId << ALLOCATION_COUNTER_BITS) | ++allocatedIdCount;
+        }
+
+        @Override
+        public void addObject(GroundObject object) {
+            entities.add(object);
+        }
+
+        @Override
+        public ActionStatus teleport(Avatar actor, Action.Teleport action, boolean straggler) {
+            return teleports.start(actor, action, straggler);
+        }
+
+        @Override
+        public void logOut(Avatar avatar) {
+            releaseToHome(avatar);
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package dev.throng.world.region;
+
+import dev.throng.world.shard.Capacity;
+import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.Seat;
+import dev.throng.world.shard.WorldMessage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The credit that a region's leader grants. Reservations expire, so none can leak, and one thread decides for all the
+ * regions of a node, so two requests cannot race for its last seats. Requests that must wait count as demand.
+ */
+final class SeatLedger {
+    /** Paces bulk moves: 4,000 avatars a second. */
+    private static final int MAX_SEATS_PER_TICK = 200;
+
+    private static final int MAX_DEFERRED_REQUESTS = 4096;
+    private static final long CREDIT_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(120);
+    private static final long WAITING_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long RESERVATION_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(600);
+
+    /** The members of a group log in one by one. */
+    private static final long GROUP_RESERVATION_LIFETIME_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final class Claim {
+        final Seat seat;
+        final long expiryNs;
+        int remainingCount;
+
+        Claim(Seat seat, long expiryNs) {
+            this.seat = seat;
+            this.expiryNs = expiryNs;
+            this.remainingCount = seat.count();
+        }
+    }
+
+    private final NodeContext context;
+    private final NodeLoad nodeLoad;
+    private final RegionState state;
+    private final Map<Long, Claim> reservations = new LinkedHashMap<>();
+    private final Map<Long, Claim> waiting = new LinkedHashMap<>();
+    private final List<WorldMessage.SeatRequest> deferredRequests = new ArrayList<>();
+    private int reservedCount;
+    private int grantedInTickCount;
+    private long lastCommitNs;
+
+    SeatLedger(NodeContext context, NodeLoad nodeLoad, RegionState state) {
+        this.context = context;
+        this.nodeLoad = nodeLoad;
+        this.state = state;
+        this.lastCommitNs = context.nanoTime();
+    }
+
+    int getReservedCount() {
+        return reservedCount;
+    }
+
+    boolean hasDeferredRequests() {
+        return !deferredRequests.isEmpty();
+    }
+
+    /** Returns whether a recent commit shows that the region has a quorum and that its state is current. */
+    boolean hasRecentCommit() {
+        return context.nanoTime() - lastCommitNs < CREDIT_WINDOW_NS;
+    }
+
+    void onRequest(WorldMessage.SeatRequest request) {
+        if (hasRecentCommit()) {
+            answer(request);
+        } else if (deferredRequests.size() < MAX_DEFERRED_REQUESTS) {
+            deferredRequests.add(request);
+        }
+    }
+
+    void onCommitted() {
+        lastCommitNs = context.nanoTime();
+        grantedInTickCount = 0;
+        deferredRequests.forEach(this::answer);
+        deferredRequests.clear();
+    }
+
+    void onInstalled(long seatKey) {
+        Claim reservation = reservations.get(seatKey);
+        if (reservation != null && reservation.remainingCount > 0) {
+            reservedCount--;
+            if (--reservation.remainingCount == 0) {
+                reservations.remove(seatKey);
+            }
+        }
+    }
+
+    void removeExpired() {
+        long nowNs = context.nanoTime();
+        waiting.values().removeIf(claim -> nowNs - claim.expiryNs >= 0);
+        reservations.values().removeIf(claim -> nowNs - claim.expiryNs >= 0);
+        reservedCount = reservations.values().stream()
+                .mapToInt(claim -> claim.remainingCount)
+                .sum();
+    }
+
+    /** Reports the reserved and waiting seats. */
+    void forEachDemand(DemandSink sink) {
+        reservations.values().forEach(claim -> sink.add(claim.seat.x(), claim.seat.y(), claim.remainingCount));
+        waiting.values().forEach(claim -> sink.add(claim.seat.x(), claim.seat.y(), claim.remainingCount));
+    }
+
+    private void answer(WorldMessage.SeatRequest request) {
+        List<Long> grantedKeys = new ArrayList<>();
+        List<Long> refusedKeys = new ArrayList<>();
+        var admission = new Admission();
+        for (Seat seat : request.seats()) {
+            if (!seat.anywhere() && !state.getTerritory().contains(seat.x(), seat.y())) {
+                continue;
+            }
+            Claim previous = reservations.remove(seat.key());
+            reservedCount -= previous == null ? 0 : previous.remainingCount;
+            waiting.remove(seat.key());
+            boolean paced = seat.kind() != Seat.Kind.STRAGGLER && grantedInTickCount >= MAX_SEATS_PER_TICK;
+            if (!paced && admission.hasRoom(seat)) {
+                long lifetimeNs = seat.key() < 0 ? GROUP_RESERVATION_LIFETIME_NS : RESERVATION_LIFETIME_NS;
+                reservations.put(seat.key(), new Claim(seat, context.nanoTime() + lifetimeNs));
+                reservedCount += seat.count();
+                grantedInTickCount += Math.max(1, seat.count());
+                grantedKeys.add(seat.key());
+            } else if (!paced && seat.kind() == Seat.Kind.ENTRY && admission.isClusterFull(seat)) {
+                refusedKeys.add(seat.key());
+            } else {
+                waiting.put(seat.key(), new Claim(seat, context.nanoTime() + WAITING_LIFETIME_NS));
+            }
+        }
+        if (!grantedKeys.isEmpty() || !refusedKeys.isEmpty()) {
+            context.sendToShard(new WorldMessage.SeatReply(
+                    request.sourceShardId(), state.getLatestFrame(), grantedKeys, refusedKeys));
+        }
+    }
+
+    /** The capacity checks of one request, which share what is expensive to compute. */
+    private final class Admission {
+        private final int otherSeatCount = nodeLoad.countSeats() - reservedCount;
+        private final Map<Long, Double> entryFractionByCell = new HashMap<>();
+        private final Map<Double, Integer> maxFreeSeatsByFraction = new HashMap<>();
+
+        boolean hasRoom(Seat seat) {
+            double fraction = (double) (otherSeatCount + reservedCount + seat.count()) / context.getCapacity();
+            return seat.count() == 0
+                    || switch (seat.kind()) {
+                        case ENTRY -> fraction <= Capacity.HOTSPOT_ENTRY || fraction <= getEntryFraction(seat);
+                        case CROSSING -> fraction <= Capacity.CROSSING;
+                        case STRAGGLER -> fraction <= 1;
+                    };
+        }
+
+        boolean isClusterFull(Seat seat) {
+            return seat.count()
+                    > maxFreeSeatsByFraction.computeIfAbsent(getEntryFraction(seat), this::findMaxFreeSeats);
+        }
+
+        private int findMaxFreeSeats(double fraction) {
+            return context.getDirectory().listAvailableNodes().stream()
+                    .filter(node -> node.descriptor().nodeId() != context.getNodeId())
+                    .mapToInt(node -> Capacity.countFreeSeats(node, fraction))
+                    .max()
+                    .orElse(0);
+        }
+
+        private double getEntryFraction(Seat seat) {
+            long cell = ((long) (seat.x() >> 14) << 32) | (seat.y() >> 14);
+            return entryFractionByCell.computeIfAbsent(
+                    cell,
+                    _ -> seat.anywhere() || nodeLoad.isHotspot(seat.x(), seat.y(), context.getCapacity())
+                            ? Capacity.HOTSPOT_ENTRY
+                            : Capacity.ENTRY);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package dev.throng.world.region;
+
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Position;
+import dev.throng.world.entity.Avatar;
+import dev.throng.world.entity.EntityTable;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Teleports in a region's replicated state. One that is a new entry somewhere waits until the leader has seats. */
+final class Teleports {
+    /** A teleport this short is movement within the same crowd. */
+    private static final int LOCAL_DISTANCE = 20_000;
+
+    /** Wider than {@link Limits#GROUP_RADIUS}, so that a member at the limit is not handed back and forth. */
+    static final int UNIT_RADIUS = Limits.GROUP_RADIUS + 500;
+
+    private final EntityTable entities;
+    private final Territory territory;
+
+    Teleports(EntityTable entities, Territory territory) {
+        this.entities = entities;
+        this.territory = territory;
+    }
+
+    ActionStatus start(Avatar actor, Action.Teleport action, boolean straggler) {
+        if (actor.pendingTeleport != null) {
+            return ActionStatus.BUSY;
+        }
+        Position destination = action.destination();
+        if (straggler
+                || actor.isWithin(destination.x(), destination.y(), LOCAL_DISTANCE)
+                || territory.contains(destination.x(), destination.y())) {
+            moveTravellers(actor, actor.lastInputSequence(), action);
+            return ActionStatus.OK;
+        }
+        actor.pendingTeleport = new Avatar.PendingTeleport(actor.lastInputSequence(), action, 0);
+        actor.emit(new EntityEvent.ActionResult(actor.lastInputSequence(), ActionStatus.PENDING));
+        return ActionStatus.PENDING;
+    }
+
+    void advanceTime(Avatar avatar, int elapsedMs) {
+        Avatar.PendingTeleport pending = avatar.pendingTeleport;
+        if (pending != null) {
+            avatar.pendingTeleport =
+                    new Avatar.PendingTeleport(pending.sequence(), pending.action(), pending.ageMs() + elapsedMs);
+        }
+    }
+
+    /** Ends the actor's pending teleport, if any, with {@code status}, and returns the avatars that it moved. */
+    List<Avatar> finish(@Nullable Avatar actor, ActionStatus status) {
+        Avatar.PendingTeleport pending = actor == null ? null : actor.pendingTeleport;
+        if (actor == null || pending == null) {
+            return List.of();
+        }
+        actor.pendingTeleport = null;
+        List<Avatar> travellers =
+                status == ActionStatus.OK ? moveTravellers(actor, pending.sequence(), pending.action()) : List.of();
+        actor.complete(pending.sequence(), status);
+        return travellers;
+    }
+
+    /** Returns the avatars that the teleport would move. */
+    List<Avatar> listTravellers(Avatar actor, Action.Teleport action) {
+        return action.withGroup() ? listUnit(actor) : List.of(actor);
+    }
+
+    /** Returns {@code anchor} and the members of its group that stand with it in this region. */
+    List<Avatar> listUnit(Avatar anchor) {
+        List<Avatar> unit = new ArrayList<>(List.of(anchor));
+        for (long memberId : anchor.getRoster().memberIds()) {
+            Avatar member = entities.findAvatar(memberId);
+            if (member != null
+                    && memberId != anchor.id()
+                    && member.groupId() == anchor.groupId()
+                    && member.isWithin(anchor.x(), anchor.y(), UNIT_RADIUS)) {
+                unit.add(member);
+            }
+        }
+        return unit;
+    }
+
+    private List<Avatar> moveTravellers(Avatar actor, long sequence, Action.Teleport action) {
+        Position destination = action.destination();
+        var event = new EntityEvent.Teleported(
+                actor.id(),
+                sequence,
+                destination.x() - actor.x(),
+                destination.y() - actor.y(),
+                destination.z() - actor.z());
+        List<Avatar> travellers = listTravellers(actor, action);
+        for (Avatar traveller : travellers) {
+            traveller.move(event.dx(), event.dy(), event.dz());
+            traveller.emit(event);
+        }
+        return travellers;
+    }
+}

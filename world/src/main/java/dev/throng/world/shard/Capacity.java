@@ -1,0 +1,33 @@
+package dev.throng.world.shard;
+
+import dev.throng.protocol.node.Advertisement;
+
+/** The load thresholds, as fractions of a node's capacity. */
+public final class Capacity {
+    /** A region merges a child only if their peaks together stay below this. */
+    public static final double MERGE = 0.35;
+
+    /** A split aims to fill each node to this. */
+    public static final double TARGET = 0.5;
+
+    /** A merge or a leadership transfer may fill a node to this. */
+    public static final double MOVE = 0.6;
+
+    public static final double SPLIT = 0.7;
+
+    /** Logins and teleports into a dense crowd may fill a node to this. */
+    public static final double HOTSPOT_ENTRY = 0.85;
+
+    /** Logins and teleports elsewhere may fill it further, so that a full hotspot does not starve the world. */
+    public static final double ENTRY = 0.9;
+
+    /** Crossings may fill it to this; the remainder is for stragglers. */
+    public static final double CROSSING = 0.95;
+
+    private Capacity() {}
+
+    /** Returns the seats that {@code node} has left below {@code fraction} of its capacity. */
+    public static int countFreeSeats(Advertisement.Node node, double fraction) {
+        return (int) (node.descriptor().capacity() * fraction) - node.load();
+    }
+}

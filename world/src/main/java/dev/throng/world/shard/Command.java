@@ -1,0 +1,54 @@
+package dev.throng.world.shard;
+
+import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.FrameReference;
+import dev.throng.protocol.node.Leaf;
+import dev.throng.protocol.node.Rectangle;
+import dev.throng.replication.ShardDefinition;
+import java.util.List;
+
+/** A leader's decision, which takes effect when its entry commits. Applying it checks again that it still holds. */
+public sealed interface Command {
+    /** A command of a region. */
+    sealed interface ForRegion extends Command {}
+
+    /** A command of a home shard. */
+    sealed interface ForHome extends Command {}
+
+    @Tag(1)
+    record ReplaceSession(long avatarId, long sessionId) implements ForRegion {}
+
+    /** Hands entities to the region of {@code target}, which granted {@code seatKey} at that frame. */
+    @Tag(2)
+    record Release(List<Long> entityIds, FrameReference target, long seatKey) implements ForRegion {}
+
+    /** Completes a pending teleport, and releases everyone that it moves unless {@code target} is this region. */
+    @Tag(3)
+    record LandTeleport(long avatarId, FrameReference target, long seatKey) implements ForRegion {}
+
+    @Tag(4)
+    record RefuseTeleport(long avatarId) implements ForRegion {}
+
+    /** Replaces the region's own leaf {@code bounds} with {@code parts}. */
+    @Tag(5)
+    record Split(Rectangle bounds, List<Leaf> parts, int mergeWindowMs) implements ForRegion {}
+
+    @Tag(6)
+    record Merge(Leaf child) implements ForRegion {}
+
+    /** Hands an offline avatar to {@code regionId}. {@code roster} is the group that admitted it, or none. */
+    @Tag(7)
+    record LogIn(long avatarId, boolean performer, Roster roster, Position spawn, int regionId, long seatKey)
+            implements ForHome {}
+
+    @Tag(8)
+    record CreateParty(Roster party) implements ForHome {}
+
+    @Tag(9)
+    record GrantItem(long avatarId, long itemId) implements ForHome {}
+
+    @Tag(10)
+    record DefineShard(ShardDefinition definition) implements ForHome {}
+}

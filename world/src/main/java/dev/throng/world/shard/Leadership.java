@@ -1,0 +1,180 @@
+package dev.throng.world.shard;
+
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.replication.Replica;
+import dev.throng.replication.channel.ChannelPump;
+import dev.throng.replication.channel.Channels;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term as leader of a shard. It keeps one entry in flight: a region proposes on the node's ticks, a home shard
+ * whenever it has work, and an idle shard never.
+ */
+public final class Leadership {
+    private static final int HASH_INTERVAL_ENTRIES = 20;
+    private static final long HOME_ENTRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** An outage counts as at most this long, so that it neither expires every trade nor logs everybody out. */
+    private static final int MAX_ELAPSED_MS = 2_000;
+
+    private final NodeContext context;
+    private final Replica replica;
+    private final long term;
+    private final Channels channels;
+    private final ShardState state;
+    private final ShardLeader leader;
+    private final ChannelPump pump;
+    private final boolean home;
+    private final long startNs;
+
+    /** An entry that the replica declined during a leadership transfer, to propose again if the transfer fails. */
+    private byte @Nullable [] declinedEntry;
+
+    private boolean inFlight;
+    private boolean tickDue = true;
+    private long dueNs;
+    private long proposalDelayNs;
+    private long stateTimeNs;
+    private long entryCount;
+    private long advertisementCount;
+
+    Leadership(
+            NodeContext context,
+            Replica replica,
+            long term,
+            Channels channels,
+            ShardState state,
+            ShardLeader leader,
+            long lastApplyNs) {
+        this.context = context;
+        this.replica = replica;
+        this.term = term;
+        this.channels = channels;
+        this.state = state;
+        this.leader = leader;
+        this.pump = new ChannelPump(replica.getShardId(), channels, new DirectoryLink(context));
+        this.home = ShardIds.isHome(replica.getShardId());
+        this.startNs = context.nanoTime();
+        this.dueNs = startNs;
+        this.stateTimeNs = lastApplyNs;
+    }
+
+    public int getShardId() {
+        return replica.getShardId();
+    }
+
+    public Replica getReplica() {
+        return replica;
+    }
+
+    public ShardLeader getLeader() {
+        return leader;
+    }
+
+    public long getStartNs() {
+        return startNs;
+    }
+
+    public int countOutboxMessages() {
+        return channels.countOutboxMessages();
+    }
+
+    public Advertisement.Shard createAdvertisement() {
+        return leader.createAdvertisement(term, ++advertisementCount);
+    }
+
+    public void onMessage(int senderNodeId, WorldMessage.ForShard message) {
+        switch (message) {
+            case WorldMessage.ChannelBatch batch -> pump.onBatch(batch.batch());
+            case WorldMessage.ChannelAcknowledgement acknowledgement ->
+                pump.onAcknowledgement(acknowledgement.acknowledgement(), context.nanoTime());
+            default -> leader.onMessage(senderNodeId, message);
+        }
+    }
+
+    public void onTick(long tickNs) {
+        tickDue = true;
+        dueNs = tickNs;
+        leader.onTick();
+        flushChannels();
+        if (declinedEntry != null && replica.propose(declinedEntry)) {
+            declinedEntry = null;
+        }
+    }
+
+    public void flushChannels() {
+        pump.flush(context.nanoTime());
+    }
+
+    /** Proposes an entry if one is due, and returns whether it did. */
+    public boolean proposeIfDue(long nowNs) {
+        if (inFlight || !(home ? nowNs - stateTimeNs >= HOME_ENTRY_INTERVAL_NS : tickDue)) {
+            return false;
+        }
+        tickDue = false;
+        if (hasPendingWork()) {
+            propose(nowNs);
+        }
+        return inFlight;
+    }
+
+    /** Returns the time until an entry is due, apart from ticks. */
+    public long getProposalDelayNs(long nowNs) {
+        return home && !inFlight && hasPendingWork() ? stateTimeNs + HOME_ENTRY_INTERVAL_NS - nowNs : Limits.TICK_NS;
+    }
+
+    private boolean hasPendingWork() {
+        return leader.hasPendingWork() || pump.hasPendingWork();
+    }
+
+    void onCommitted(long applyStartNs) {
+        inFlight = false;
+        pump.onCommitted(context.nanoTime());
+        leader.onCommitted();
+        if (!home) {
+            context.getMetrics().recordTick(proposalDelayNs + context.nanoTime() - applyStartNs);
+        }
+    }
+
+    private void propose(long nowNs) {
+        long elapsedMs = Math.max(0, TimeUnit.NANOSECONDS.toMillis(nowNs - stateTimeNs));
+        stateTimeNs += TimeUnit.MILLISECONDS.toNanos(elapsedMs);
+        List<Command> commands = new ArrayList<>();
+        List<Entry.InputBatch> inputs = new ArrayList<>();
+        leader.collect(commands, inputs);
+        byte[] entry = Entry.CODEC.encode(new Entry(
+                Entry.FORMAT_VERSION,
+                context.getNodeId(),
+                (int) Math.min(elapsedMs, MAX_ELAPSED_MS),
+                entryCount++ % HASH_INTERVAL_ENTRIES == 0 ? state.computeHash() : 0,
+                pump.takeAcknowledgements(),
+                pump.takeBatches(),
+                commands,
+                inputs));
+        inFlight = true;
+        declinedEntry = replica.propose(entry) ? null : entry;
+        proposalDelayNs = context.nanoTime() - dueNs;
+    }
+
+    private record DirectoryLink(NodeContext context) implements ChannelPump.Link {
+        @Override
+        public int findLeaderNodeId(int shardId) {
+            return context.getDirectory().findLeaderNodeId(shardId);
+        }
+
+        @Override
+        public void sendBatch(int targetShardId, Channels.Batch batch) {
+            context.sendToShard(new WorldMessage.ChannelBatch(targetShardId, batch));
+        }
+
+        @Override
+        public void sendAcknowledgement(int sourceShardId, Channels.Acknowledgement acknowledgement) {
+            context.sendToShard(new WorldMessage.ChannelAcknowledgement(sourceShardId, acknowledgement));
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package dev.throng.world.shard;
+
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.Service;
+import dev.throng.protocol.node.WorldNotice;
+import java.util.random.RandomGenerator;
+
+/** What the shards of one node share. */
+public final class NodeContext {
+    private final NodeEnvironment environment;
+    private final NodeDescriptor node;
+    private final Directory directory;
+    private final WorldMetrics metrics;
+
+    public NodeContext(NodeEnvironment environment, NodeDescriptor node, ClusterDefinition cluster) {
+        this.environment = environment;
+        this.node = node;
+        this.directory = new Directory(cluster, environment.clock());
+        this.metrics = new WorldMetrics(environment.clock(), directory);
+    }
+
+    public int getNodeId() {
+        return node.nodeId();
+    }
+
+    public NodeDescriptor getNode() {
+        return node;
+    }
+
+    public int getCapacity() {
+        return node.capacity();
+    }
+
+    public long nanoTime() {
+        return environment.clock().nanoTime();
+    }
+
+    public RandomGenerator getRandom() {
+        return environment.random();
+    }
+
+    public Directory getDirectory() {
+        return directory;
+    }
+
+    public ClusterDefinition getCluster() {
+        return directory.getCluster();
+    }
+
+    public WorldMetrics getMetrics() {
+        return metrics;
+    }
+
+    public void sendToNode(int nodeId, WorldMessage message) {
+        environment.transport().send(nodeId, Service.WORLD, WorldMessage.CODEC.encode(message));
+    }
+
+    /** Sends to the shard's advertised leader, if one is known. */
+    public void sendToShard(WorldMessage.ForShard message) {
+        int leaderNodeId = directory.findLeaderNodeId(message.shardId());
+        if (leaderNodeId != 0) {
+            sendToNode(leaderNodeId, message);
+        }
+    }
+
+    public void sendToGateway(int nodeId, WorldNotice notice) {
+        environment.transport().send(nodeId, Service.WORLD_NOTICE, WorldNotice.CODEC.encode(notice));
+    }
+}

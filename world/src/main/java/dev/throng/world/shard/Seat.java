@@ -1,0 +1,29 @@
+package dev.throng.world.shard;
+
+import dev.throng.protocol.game.Ids;
+
+/**
+ * A request for credit: room for {@code count} avatars at a point.
+ *
+ * @param key identifies the request and its reservation; an entity identifier, or a value derived from one
+ * @param anywhere whether the region should grant it although the point lies outside its area
+ */
+public record Seat(long key, int x, int y, int count, Kind kind, boolean anywhere) {
+    /** Decides how full the target's node may be. */
+    public enum Kind {
+        /** A login or a teleport. It is the only kind that can be refused. */
+        ENTRY,
+        /** A border crossing, or a move after a split or merge. */
+        CROSSING,
+        /** A member whose group is already inside. It is not paced. */
+        STRAGGLER
+    }
+
+    public static long getGroupKey(long groupId) {
+        return -groupId;
+    }
+
+    public static long getTeleportKey(long avatarId) {
+        return Ids.MAX_STUDIO_ID + avatarId;
+    }
+}

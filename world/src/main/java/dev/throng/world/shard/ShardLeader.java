@@ -1,0 +1,35 @@
+package dev.throng.world.shard;
+
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.replication.Replica;
+import java.util.List;
+
+/** The soft state of one term as leader. It changes the shard only by adding commands and inputs to entries. */
+public interface ShardLeader {
+    void onRequest(int gatewayNodeId, GatewayRequest request);
+
+    void onMessage(int senderNodeId, WorldMessage.ForShard message);
+
+    /** Runs after each batch of messages. */
+    default void poll() {}
+
+    /** Returns whether there is a reason to propose an entry. */
+    boolean hasPendingWork();
+
+    /** Adds the content of the next entry. No entry is in flight, so the state is current. */
+    void collect(List<Command> commands, List<Entry.InputBatch> inputs);
+
+    void onCommitted();
+
+    /** Runs once a tick, whether or not the shard proposes. */
+    void onTick();
+
+    /** Returns the shard's advertisement, with the given position in the order of advertisements. */
+    Advertisement.Shard createAdvertisement(long term, long sequence);
+
+    WorldStatus.ShardStatus getStatus(Replica replica);
+
+    default void close() {}
+}

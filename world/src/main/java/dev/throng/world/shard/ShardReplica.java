@@ -1,0 +1,112 @@
+package dev.throng.world.shard;
+
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.replication.Replica;
+import dev.throng.replication.StateMachine;
+import dev.throng.replication.channel.Channels;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica of a region or home shard: applies entries, and holds a {@link Leadership} while it leads. */
+public final class ShardReplica implements StateMachine {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
+
+    /** The node's set of led shards. */
+    public interface Listener {
+        void onLeadershipStarted(Leadership leadership);
+
+        void onLeadershipEnded(Leadership leadership);
+    }
+
+    private final NodeContext context;
+    private final Replica replica;
+    private final Channels channels;
+    private final ShardState state;
+    private final Supplier<ShardLeader> leaderFactory;
+    private final Listener listener;
+    private @Nullable Leadership leadership;
+    private long lastApplyNs;
+    private boolean diverged;
+
+    public ShardReplica(
+            NodeContext context,
+            Replica replica,
+            Outbox outbox,
+            ShardState state,
+            Supplier<ShardLeader> leaderFactory,
+            Listener listener) {
+        this.context = context;
+        this.replica = replica;
+        this.channels = outbox.getChannels();
+        this.state = state;
+        this.leaderFactory = leaderFactory;
+        this.listener = listener;
+        this.lastApplyNs = context.nanoTime();
+    }
+
+    @Override
+    public void apply(byte[] bytes) {
+        lastApplyNs = context.nanoTime();
+        Snapshots.requireFormatVersion(new ByteReader(bytes));
+        Entry entry = Entry.CODEC.decode(bytes);
+        if (entry.stateHash() != 0 && entry.stateHash() != state.computeHash()) {
+            reportDivergence(entry);
+        }
+        entry.acknowledgements().forEach(channels::acknowledge);
+        for (Channels.Batch batch : entry.batches()) {
+            channels.deliver(
+                    batch, payload -> state.applyMessage(batch.sourceShardId(), ChannelMessage.CODEC.decode(payload)));
+        }
+        state.finishEntry(entry);
+        if (leadership != null) {
+            leadership.onCommitted(lastApplyNs);
+        }
+    }
+
+    @Override
+    public List<byte[]> takeSnapshot() {
+        return Snapshots.write(channels, state);
+    }
+
+    @Override
+    public void restoreSnapshot(List<byte[]> chunks) {
+        Snapshots.read(chunks, channels, state);
+    }
+
+    @Override
+    public void onLeadershipAcquired(long term) {
+        context.getMetrics().increment("leadershipsAcquired");
+        leadership = new Leadership(context, replica, term, channels, state, leaderFactory.get(), lastApplyNs);
+        listener.onLeadershipStarted(leadership);
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        if (leadership != null) {
+            leadership.getLeader().close();
+            listener.onLeadershipEnded(leadership);
+            leadership = null;
+        }
+    }
+
+    @Override
+    public void onClosed() {
+        state.close();
+    }
+
+    private void reportDivergence(Entry entry) {
+        context.getMetrics().increment(WorldStatus.STATE_DIVERGENCES);
+        if (!diverged) {
+            diverged = true;
+            LOG.error(
+                    "shardId={} differs from its leader on nodeId={}: the game rules are not deterministic,"
+                            + " or the nodes run different rules",
+                    replica.getShardId(),
+                    entry.ownerNodeId());
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package dev.throng.world.shard;
+
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.ByteWriter;
+import java.util.List;
+
+/** The deterministic part of a region or home shard. It depends on committed entries alone. */
+public interface ShardState {
+    /** Applies a message of the current entry. Messages come before {@link #finishEntry}. */
+    void applyMessage(int sourceShardId, ChannelMessage message);
+
+    /** Applies the rest of the entry. */
+    void finishEntry(Entry entry);
+
+    long computeHash();
+
+    /** Writes the state, and returns further immutable chunks that belong to the snapshot. */
+    List<byte[]> write(ByteWriter writer);
+
+    void read(ByteReader reader, List<byte[]> chunks);
+
+    default void close() {}
+}

@@ -1,0 +1,72 @@
+package dev.throng.world.shard;
+
+import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.FrameReference;
+import dev.throng.replication.ShardDefinition;
+import dev.throng.replication.channel.Channels;
+import java.util.List;
+
+/** A message between world components. Any may be lost, so each request is repeated until it is answered. */
+public sealed interface WorldMessage {
+    RecordCodec<WorldMessage> CODEC = RecordCodec.of(WorldMessage.class);
+
+    /** A message for the leader of a shard; other nodes drop it. */
+    sealed interface ForShard extends WorldMessage {
+        int shardId();
+    }
+
+    /** Advertisements, possibly none, and the sender's logical clock. */
+    @Tag(1)
+    record GossipBatch(long clockNs, boolean clockSettled, List<Advertisement> advertisements)
+            implements WorldMessage {}
+
+    @Tag(2)
+    record ChannelBatch(int shardId, Channels.Batch batch) implements ForShard {}
+
+    @Tag(3)
+    record ChannelAcknowledgement(int shardId, Channels.Acknowledgement acknowledgement) implements ForShard {}
+
+    @Tag(4)
+    record SeatRequest(int shardId, int sourceShardId, List<Seat> seats) implements ForShard {}
+
+    /** Seats in neither list are waiting. {@code target} is the granting region's latest committed frame. */
+    @Tag(5)
+    record SeatReply(int shardId, FrameReference target, List<Long> grantedKeys, List<Long> refusedKeys)
+            implements ForShard {}
+
+    /** Asks a group's home shard whether a member may log in. {@code group} is the roster that the asker knows. */
+    @Tag(6)
+    record AdmissionRequest(int shardId, int sourceShardId, long avatarId, Roster group, Position spawn)
+            implements ForShard {}
+
+    /** {@code regionId} holds the group's reservation; it is 0 for a straggler, who needs a seat of its own. */
+    @Tag(7)
+    record AdmissionReply(int shardId, long avatarId, boolean admitted, Roster roster, int regionId)
+            implements ForShard {}
+
+    /** Asks a node for a spare region, provided that its load is at most {@code maxLoad}. */
+    @Tag(8)
+    record ClaimRequest(long claimId, int seatCount, int maxLoad) implements WorldMessage {}
+
+    /** {@code spareRegionId} 0 declines. */
+    @Tag(9)
+    record ClaimReply(long claimId, int spareRegionId) implements WorldMessage {}
+
+    /** Asks the first home shard for another region, beyond the sender's greatest advertised shard identifier. */
+    @Tag(10)
+    record SpareRequest(int shardId, int knownShardId) implements ForShard {}
+
+    @Tag(11)
+    record CreateShard(ShardDefinition definition) implements WorldMessage {}
+
+    @Tag(12)
+    record GrantRequest(int shardId, long avatarId, long itemId) implements ForShard {}
+
+    /** The item has been granted, now or earlier, to {@code avatarId}. */
+    @Tag(13)
+    record GrantReply(long itemId, long avatarId) implements WorldMessage {}
+}
