@@ -1,6 +1,7 @@
 package dev.throng.cli;
 
 import dev.throng.server.CommandLines;
+import dev.throng.server.NodeCommand;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Command;
             BotsCommand.class,
             CheckCommand.class,
             ClusterCommand.class,
+            NodeCommand.class,
             CredentialsCommand.class,
             TokenCommand.class,
             DrainCommand.class,

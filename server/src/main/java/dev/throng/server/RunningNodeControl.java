@@ -1,0 +1,118 @@
+package dev.throng.server;
+
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.server.admin.AdminMessages;
+import dev.throng.server.admin.ApiException;
+import dev.throng.server.admin.NodeControl;
+import dev.throng.server.admin.NodeStatus;
+import dev.throng.server.fault.NetworkPartition;
+import dev.throng.server.fault.SkewedClock;
+import dev.throng.server.net.NetworkCounters;
+import dev.throng.server.net.PeerAddresses;
+import dev.throng.server.registry.Coordination;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The admin API's access to a real node. */
+record RunningNodeControl(
+        Supplier<@Nullable Components> components,
+        Coordination coordination,
+        NetworkCounters networkCounters,
+        PeerAddresses addresses,
+        SkewedClock clock,
+        @Nullable NetworkPartition partition)
+        implements NodeControl {
+    private static final Path PROCESS_STATUS_FILE = Path.of("/proc/self/status");
+
+    @Override
+    public NodeStatus getStatus() {
+        Components running = requireStarted();
+        Components.Report report = running.createReport();
+        Map<String, Long> counters = new TreeMap<>(report.counters());
+        counters.putAll(networkCounters.getValues());
+        counters.put("zookeeperRegistered", coordination.registry().isRegistered() ? 1L : 0L);
+        counters.put("worldCycleMaxMicros", running.worldLoop().getRecentMaxCycleNs() / 1000);
+        counters.put("gatewayCycleMaxMicros", running.gatewayLoop().getRecentMaxCycleNs() / 1000);
+        return new NodeStatus(
+                report.world(),
+                report.sessionCount(),
+                report.drained(),
+                ProcessHandle.current()
+                                .info()
+                                .totalCpuDuration()
+                                .orElse(Duration.ZERO)
+                                .toMillis()
+                        / 1e3,
+                readResidentBytes(),
+                ManagementFactory.getRuntimeMXBean().getUptime() / 1e3,
+                coordination.isLeader(),
+                counters);
+    }
+
+    @Override
+    public void checkHealth() {
+        Components running = components.get();
+        if (running != null) {
+            var _ = running.createReport();
+        }
+    }
+
+    @Override
+    public List<NodeDescriptor> listKnownNodes() {
+        return addresses.listNodes();
+    }
+
+    @Override
+    public List<NodeDescriptor> listAvailableNodes() {
+        return requireStarted().listAvailableNodes();
+    }
+
+    @Override
+    public void setDraining(boolean draining) {
+        requireStarted().setDraining(draining);
+    }
+
+    @Override
+    public boolean grantItem(long avatarId, long itemId) {
+        return requireStarted().grantItem(avatarId, itemId);
+    }
+
+    @Override
+    public void setPartition(AdminMessages.Partition request) {
+        Objects.requireNonNull(partition).setBlocked(request.inbound(), request.outbound());
+        coordination.setSuspended(request.inbound() || request.outbound());
+    }
+
+    @Override
+    public void setClockSkew(AdminMessages.ClockSkew request) {
+        clock.setSkew(request.offsetMs(), request.driftPpm());
+    }
+
+    private Components requireStarted() {
+        Components running = components.get();
+        if (running == null) {
+            throw new ApiException(ApiException.UNAVAILABLE, "the node is waiting for the cluster definition");
+        }
+        return running;
+    }
+
+    private static long readResidentBytes() {
+        try (Stream<String> lines = Files.lines(PROCESS_STATUS_FILE)) {
+            return lines.filter(line -> line.startsWith("VmRSS:"))
+                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+                    .sum();
+        } catch (IOException e) {
+            return 0;
+        }
+    }
+}

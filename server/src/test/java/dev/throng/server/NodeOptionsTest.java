@@ -1,0 +1,91 @@
+package dev.throng.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeOptionsTest {
+    private static final String REQUIRED = "--node-id=1 --failure-domain=a --zookeeper=127.0.0.1:2181";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void commandLineOverridesEnvironmentWhichOverridesFile() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("node.properties"), "node-id=1\nclient-port=1001 \nadmin-port=1002\ntls=true\n");
+        var environment = Map.of("THRONG_NODE_ID", "2", "THRONG_ADMIN_PORT", "2002");
+        NodeOptions options = parse("--node-id=3 --config=" + file, environment);
+        assertThat(List.of(options.nodeId, options.adminPort, options.clientPort, options.capacity))
+                .containsExactly(3, 2002, 1001, 3000);
+        assertThat(options.tls).isTrue();
+        assertThat(parse("--node-id=3", Map.of("THRONG_CONFIG", file.toString())).adminPort)
+                .isEqualTo(1002);
+    }
+
+    @Test
+    void refusesUnknownKeyInFile() throws IOException {
+        Path file = Files.writeString(directory.resolve("node.properties"), "node-capcity=1\n");
+        assertThatThrownBy(() -> parse("--config=" + file, Map.of()))
+                .hasMessageContaining("unknown key 'node-capcity'");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--client-port=70000, --client-port",
+        "--node-capacity=x, --node-capacity",
+        "--founders=4, --founders",
+        "--unknown, --unknown",
+        "--ensemble=127.0.0.1:1, --ensemble",
+        "--data-directory=unused, --credentials is required"
+    })
+    void exitsWithStatus2AndNamesOption(String option, String expectedText) {
+        var errors = new StringWriter();
+        int exitStatus = NodeCommand.createCommandLine(new NodeCommand(), Map.of())
+                .setErr(new PrintWriter(errors))
+                .execute(Pattern.compile(" ").split(REQUIRED + " " + option));
+        assertThat(exitStatus).isEqualTo(2);
+        assertThat(errors.toString()).contains(expectedText);
+    }
+
+    /** These options are only parsed: nothing binds or contacts the documentation addresses. */
+    @ParameterizedTest
+    @CsvSource({
+        "--zookeeper=127.0.0.1:2181 --host=192.0.2.1",
+        "--zookeeper=127.0.0.1:2181 --bind-host=0.0.0.0",
+        "--zookeeper=192.0.2.1:2181"
+    })
+    void requiresTlsAndCredentialsOffLoopback(String addresses) {
+        NodeOptions options = parse(addresses, Map.of());
+        assertThat(options.isTlsEnabled()).isTrue();
+        assertThatThrownBy(options::getEnsemble).hasMessageContaining("--credentials is required");
+        assertThatThrownBy(parse(addresses + " --tls=false", Map.of())::isTlsEnabled)
+                .hasMessageContaining("--tls=false");
+    }
+
+    @Test
+    void defaultsToPlaintextOnLoopback() {
+        assertThat(parse(REQUIRED, Map.of()).createDescriptor().clientAddress()).isEqualTo("ws://127.0.0.1:7400");
+        assertThat(parse(REQUIRED + " --tls", Map.of()).createDescriptor().adminAddress())
+                .isEqualTo("https://127.0.0.1:7401");
+    }
+
+    private static NodeOptions parse(String arguments, Map<String, String> environment) {
+        var command = new NodeCommand();
+        NodeCommand.createCommandLine(command, environment)
+                .parseArgs(Pattern.compile(" ").split(arguments));
+        return command.options;
+    }
+}
