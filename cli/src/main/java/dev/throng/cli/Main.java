@@ -26,6 +26,7 @@ import picocli.CommandLine.Command;
             GrantCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            SimulateCommand.class,
         })
 public final class Main {
     private Main() {}

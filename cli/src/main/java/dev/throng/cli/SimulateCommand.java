@@ -1,0 +1,158 @@
+package dev.throng.cli;
+
+import dev.throng.loadtest.check.Report;
+import dev.throng.loadtest.scenario.Scenario;
+import dev.throng.loadtest.scenario.ScenarioException;
+import dev.throng.loadtest.scenario.ScenarioReader;
+import dev.throng.loadtest.scenario.ScenarioScaler;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.server.UsageException;
+import dev.throng.simulation.Campaign;
+import dev.throng.simulation.CampaignReport;
+import dev.throng.simulation.SeedResult;
+import dev.throng.simulation.Simulation;
+import dev.throng.simulation.SimulationSpec;
+import dev.throng.simulation.SpecGenerator;
+import dev.throng.simulation.Workload;
+import dev.throng.simulation.cluster.ClusterProfile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs generated seeds, or one scenario file, in the deterministic simulator. */
+@Command(
+        name = "simulate",
+        description = "Runs whole clusters with faults in virtual time, and checks every promise.",
+        showDefaultValues = true)
+final class SimulateCommand implements Callable<Integer> {
+    private static final int DEFAULT_SEED_COUNT = 20;
+    private static final int MAX_THREAD_COUNT = 1_024;
+
+    /** The options of a run of a scenario file. */
+    static final class ScenarioOptions {
+        @Option(names = "--scenario", paramLabel = "FILE", required = true, description = "Runs this scenario file.")
+        Path file = Path.of("");
+
+        @Option(names = "--nodes", paramLabel = "N", required = true, description = "The node count.")
+        int nodeCount;
+
+        @Option(names = "--scale", paramLabel = "S", description = "Multiplies the avatar counts.")
+        double scale = 1;
+
+        @Option(names = "--node-capacity", paramLabel = "AVATARS", description = "The most avatars of a node.")
+        int nodeCapacity = 1_000;
+    }
+
+    @Option(names = "--seed", paramLabel = "K", description = "The first seed. Default: 1, or the scenario file's.")
+    @Nullable
+    Long firstSeed;
+
+    @Option(names = "--seeds", paramLabel = "COUNT", description = "The seed count. Default: 1 with --seed, else 20.")
+    @Nullable
+    Integer seedCount;
+
+    @Option(names = "--workload", paramLabel = "NAME", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
+    List<Workload> workloads = List.of(Workload.values());
+
+    @Option(names = "--no-faults", description = "Omits the generated faults.")
+    boolean faultFree;
+
+    @Option(names = "--threads", paramLabel = "COUNT", description = "The seeds that run at once.")
+    int threadCount = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--report", paramLabel = "FILE", description = "Writes a JSON report.")
+    @Nullable
+    Path reportFile;
+
+    @ArgGroup(exclusive = false, heading = "Instead of generated seeds:%n")
+    @Nullable
+    ScenarioOptions scenarioOptions;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        if (reportFile != null && !Files.isDirectory(reportFile.toAbsolutePath().getParent())) {
+            throw new UsageException("--report=%s is not in an existing directory".formatted(reportFile));
+        }
+        return scenarioOptions == null ? runCampaign() : runScenario(scenarioOptions);
+    }
+
+    private int runCampaign() throws IOException, InterruptedException, ExecutionException {
+        int count = Objects.requireNonNullElse(seedCount, firstSeed == null ? DEFAULT_SEED_COUNT : 1);
+        UsageException.requireRange("--seeds", count, 1, Integer.MAX_VALUE);
+        UsageException.requireRange("--threads", threadCount, 1, MAX_THREAD_COUNT);
+        CampaignReport report = Campaign.runSeeds(
+                Objects.requireNonNullElse(firstSeed, 1L), count, threadCount, this::generateSpec, this::printSeed);
+        System.out.println(report.formatSummary());
+        writeReport(report.toJson());
+        return report.listFailedSeeds().isEmpty() ? 0 : 1;
+    }
+
+    private SimulationSpec generateSpec(long seed) {
+        SimulationSpec spec = SpecGenerator.generateSpec(seed, workloads);
+        return faultFree ? spec.withoutRandomFaults() : spec;
+    }
+
+    private void printSeed(SeedResult result) {
+        System.out.printf(
+                "seed %d %s: %s, %,d handoffs, %d faults, trace %016x%n",
+                result.seed(),
+                result.scenarioName(),
+                result.isPassed() ? "pass" : "FAIL",
+                result.handoffCount(),
+                result.faultLog().size(),
+                result.traceHash());
+        if (!result.isPassed()) {
+            printFailure(result);
+            System.out.printf(
+                    "  Replay: throng simulate --seed %d --workload %s%s%n",
+                    result.seed(), result.scenarioName().toUpperCase(Locale.ROOT), faultFree ? " --no-faults" : "");
+        }
+    }
+
+    private static void printFailure(SeedResult result) {
+        result.faultLog().forEach(line -> System.out.print(line.indent(2)));
+        result.failures().forEach(failure -> System.out.print(failure.indent(2)));
+    }
+
+    private int runScenario(ScenarioOptions options) throws IOException {
+        if (seedCount != null || faultFree) {
+            throw new UsageException("--seeds and --no-faults apply to generated seeds, not to --scenario");
+        }
+        UsageException.requireRange("--nodes", options.nodeCount, ClusterProfile.REPLICA_COUNT, ShardIds.MAX_NODE_ID);
+        UsageException.requireRange("--node-capacity", options.nodeCapacity, 1, Integer.MAX_VALUE);
+        var spec = SimulationSpec.ofScenario(readScenario(options), options.nodeCount, options.nodeCapacity);
+        SeedResult result = Simulation.runSpec(spec, cluster -> System.out.println(cluster.formatProgress()));
+        System.out.println("Counters: " + result.counters());
+        printFailure(result);
+        Report report = result.report();
+        if (report != null) {
+            System.out.println(report.formatSummary());
+            writeReport(report.toJson());
+        }
+        return result.isPassed() ? 0 : 1;
+    }
+
+    private Scenario readScenario(ScenarioOptions options) {
+        try {
+            Scenario scenario = ScenarioScaler.scale(ScenarioReader.read(options.file), options.scale);
+            return firstSeed == null ? scenario : scenario.withSeed(firstSeed);
+        } catch (ScenarioException e) {
+            throw new UsageException(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void writeReport(String json) throws IOException {
+        if (reportFile != null) {
+            Files.writeString(reportFile, json);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package dev.throng.simulation;
+
+import dev.throng.loadtest.scenario.Scenario;
+import dev.throng.simulation.cluster.ClusterProfile;
+import dev.throng.simulation.fault.RandomFaults;
+
+/**
+ * Everything that decides a run.
+ *
+ * @param timingChecked whether the checker also judges deadlines; without, it judges safety and final progress
+ * @param churnPopulationIndex the population that {@link ChurnBot} plays, or {@link #NO_POPULATION}
+ */
+public record SimulationSpec(
+        Scenario scenario,
+        ClusterProfile cluster,
+        RandomFaults.Profile faults,
+        boolean timingChecked,
+        int churnPopulationIndex) {
+    static final int NO_POPULATION = -1;
+
+    /** Returns a run of {@code scenario} with only its own faults, judged like a run on real processes. */
+    public static SimulationSpec ofScenario(Scenario scenario, int nodeCount, int nodeCapacity) {
+        return new SimulationSpec(
+                scenario,
+                ClusterProfile.createDataCentre(nodeCount, nodeCapacity),
+                RandomFaults.Profile.NONE,
+                true,
+                NO_POPULATION);
+    }
+
+    public SimulationSpec withoutRandomFaults() {
+        return new SimulationSpec(scenario, cluster, RandomFaults.Profile.NONE, timingChecked, churnPopulationIndex);
+    }
+}

@@ -1,0 +1,212 @@
+package dev.throng.simulation;
+
+import dev.throng.loadtest.scenario.ActionRates;
+import dev.throng.loadtest.scenario.Area;
+import dev.throng.loadtest.scenario.Fault;
+import dev.throng.loadtest.scenario.Population;
+import dev.throng.loadtest.scenario.Scenario;
+import dev.throng.loadtest.scenario.Step;
+import dev.throng.replication.ReplicationLimits;
+import dev.throng.simulation.cluster.ClusterProfile;
+import dev.throng.simulation.fault.FaultType;
+import dev.throng.simulation.fault.RandomFaults;
+import dev.throng.simulation.runtime.Latency;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Draws a small cluster, a workload and a mix of faults from a seed. */
+public final class SpecGenerator {
+    private static final double WORLD_CENTRE_METRES = Scenario.WORLD_SIZE_METRES / 2;
+    private static final double JOIN_SECONDS = 3;
+
+    private final long seed;
+    private final Random random;
+
+    private SpecGenerator(long seed) {
+        this.seed = seed;
+        random = new Random(new SplittableRandom(seed).nextLong());
+    }
+
+    /** Returns the run of {@code seed}. Its workload is one of {@code workloads}, in rotation. */
+    public static SimulationSpec generateSpec(long seed, List<Workload> workloads) {
+        return new SpecGenerator(seed).drawSpec(workloads.get(Math.floorMod(seed, workloads.size())));
+    }
+
+    private SimulationSpec drawSpec(Workload workload) {
+        int nodeCount = random.nextInt(ClusterProfile.REPLICA_COUNT, 10);
+        int capacity = workload == Workload.OVERLOAD ? random.nextInt(12, 25) : random.nextInt(30, 70);
+        var cluster = new ClusterProfile(
+                nodeCount,
+                capacity,
+                Latency.ofMicros(random.nextInt(50, 1_000), random.nextInt(20, 1_500)),
+                Latency.ofMicros(random.nextInt(200, 5_000), random.nextInt(100, 10_000)),
+                TimeUnit.MICROSECONDS.toNanos(random.nextInt(300, 10_000)),
+                ReplicationLimits.SMALL);
+        int seatCount = nodeCount * capacity;
+        Scenario scenario = switch (workload) {
+            case SURGE -> drawSurge(capacity);
+            case CROSSING -> drawCrossing(capacity);
+            case OVERLOAD -> drawOverload(seatCount);
+            case TELEPORT -> drawTeleports(seatCount);
+        };
+        return new SimulationSpec(
+                scenario, cluster, drawFaults(), false, scenario.populations().size() - 1);
+    }
+
+    /** Enables a random subset of the fault types, since a few frequent types reach states that a full mix does not. */
+    private RandomFaults.Profile drawFaults() {
+        List<FaultType> types = new ArrayList<>(List.of(FaultType.values()));
+        Collections.shuffle(types, random);
+        return new RandomFaults.Profile(
+                List.copyOf(types.subList(0, random.nextInt(1, types.size() + 1))),
+                Scenario.toNanos(random.nextDouble(1, 8)),
+                random.nextBoolean() ? 0 : random.nextDouble(0.2, 1));
+    }
+
+    private Scenario drawSurge(int capacity) {
+        Area towns = new Area.Towns(8, 6, 0.5);
+        Area field = drawVenue(random.nextDouble(20, 120));
+        List<Step> steps = new ArrayList<>(List.of(
+                new Step(4, random.nextDouble(10), new Step.Teleport(field)),
+                new Step(5, 5, new Step.Wander(random.nextDouble(1, 10))),
+                new Step(25, random.nextDouble(5), new Step.Teleport(towns)),
+                new Step(115, random.nextDouble(5), new Step.Teleport(field))));
+        steps.add(new Step(10, 100, new Step.Regroup()));
+        return createScenario(Workload.SURGE, 145, List.of(drawPopulation("crowd", 3 * capacity / 2, towns, 8, steps)));
+    }
+
+    private Scenario drawCrossing(int capacity) {
+        Area.Rectangle field = drawVenue(random.nextDouble(15, 80));
+        double durationSeconds = 65;
+        List<Population> populations = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            List<Step> steps = new ArrayList<>();
+            for (double at = JOIN_SECONDS; at < durationSeconds - 5; at += random.nextDouble(1, 6)) {
+                steps.add(new Step(at, random.nextDouble(2), drawCommand(field)));
+            }
+            if (index == 0) {
+                steps.add(new Step(10, durationSeconds - 15, new Step.Leave()));
+            }
+            populations.add(drawPopulation("crowd-" + index, 2 * capacity / 3, field, 12, steps));
+        }
+        return createScenario(Workload.CROSSING, durationSeconds, populations);
+    }
+
+    private Step.Command drawCommand(Area.Rectangle field) {
+        double speed = random.nextDouble(5, 24);
+        double periodSeconds = random.nextDouble(3, 10);
+        double amplitude = speed * periodSeconds / (2 * Math.PI * Math.sqrt(2));
+        return switch (random.nextInt(10)) {
+            case 0, 1, 2 -> new Step.Oscillate(amplitude, random.nextDouble(-amplitude, amplitude), periodSeconds);
+            case 3 -> new Step.Orbit(field.x(), field.y(), speed);
+            case 4, 5 -> new Step.Walk(field, speed);
+            case 6 -> new Step.Teleport(field);
+            case 7 -> new Step.Regroup();
+            case 8 -> new Step.Reconnect();
+            default -> new Step.Dance();
+        };
+    }
+
+    private Scenario drawOverload(int seatCount) {
+        Area towns = new Area.Towns(12, 10, 0.8);
+        Area field = drawVenue(150);
+        List<Step> leaverSteps = List.of(new Step(15, 10, new Step.Leave()));
+        List<Step> fanSteps = List.of(
+                new Step(5, 8, new Step.Teleport(field)),
+                new Step(15, 8, new Step.Teleport(towns)),
+                new Step(25, 8, new Step.Teleport(field)));
+        return createScenario(
+                Workload.OVERLOAD,
+                55,
+                List.of(
+                        drawPopulation("leavers", seatCount / 3, field, 6, leaverSteps),
+                        drawPopulation("fans", 2 * seatCount / 3, towns, 6, fanSteps)));
+    }
+
+    private Scenario drawTeleports(int seatCount) {
+        double durationSeconds = 80;
+        double periodSeconds = random.nextDouble(0.15, 0.3);
+        int avatarCount = seatCount / 4;
+        Area towns = new Area.Towns(avatarCount / 3, 2, 0);
+        List<Step> steps = new ArrayList<>();
+        for (double at = JOIN_SECONDS; at < durationSeconds - 1; at += periodSeconds) {
+            steps.add(new Step(at, periodSeconds, new Step.Teleport(towns)));
+        }
+        return createScenario(
+                Workload.TELEPORT,
+                durationSeconds,
+                List.of(drawPopulation("travellers", avatarCount, towns, 3, steps)));
+    }
+
+    /** Returns a square that half of the time lies on the world's centre, where the initial cuts meet. */
+    private Area.Rectangle drawVenue(double sideMetres) {
+        boolean central = random.nextBoolean();
+        return new Area.Rectangle(
+                central ? WORLD_CENTRE_METRES : random.nextDouble(1_000, Scenario.WORLD_SIZE_METRES - 1_000),
+                central ? WORLD_CENTRE_METRES : random.nextDouble(1_000, Scenario.WORLD_SIZE_METRES - 1_000),
+                sideMetres,
+                sideMetres);
+    }
+
+    private Population drawPopulation(String name, int count, Area spawn, int maxGroupSize, List<Step> steps) {
+        var rates = new ActionRates(
+                random.nextDouble(20),
+                random.nextDouble(10),
+                random.nextDouble(5, 60),
+                random.nextDouble(5, 60),
+                random.nextDouble(1, 12),
+                random.nextDouble(1, 6));
+        return new Population(
+                name,
+                count,
+                spawn,
+                0,
+                JOIN_SECONDS,
+                List.of(
+                        new Population.GroupSize(1, 4),
+                        new Population.GroupSize(2, 2),
+                        new Population.GroupSize(random.nextInt(2, maxGroupSize + 1), 1)),
+                rates,
+                random.nextDouble(1.5),
+                random.nextDouble(0.03),
+                random.nextDouble(60),
+                random.nextDouble(0.03),
+                false,
+                steps.stream()
+                        .sorted(Comparator.comparingDouble(Step::atSeconds))
+                        .toList());
+    }
+
+    private Scenario createScenario(Workload workload, double durationSeconds, List<Population> populations) {
+        List<Population> allPopulations = new ArrayList<>(populations);
+        allPopulations.add(drawChurnPopulation(populations.getFirst().spawn()));
+        return new Scenario(Fault.formatName(workload), seed, durationSeconds, 0, allPopulations, List.of());
+    }
+
+    /** Returns single avatars that meet one another at two small venues, and the others in {@code crowdArea}. */
+    private Population drawChurnPopulation(Area crowdArea) {
+        List<Step> steps = Stream.of(crowdArea, drawVenue(8), drawVenue(8))
+                .map(area -> new Step(0, 0, new Step.Teleport(area)))
+                .toList();
+        return new Population(
+                ChurnBot.POPULATION_NAME,
+                random.nextInt(3, 9),
+                crowdArea,
+                0,
+                JOIN_SECONDS,
+                List.of(new Population.GroupSize(1, 1)),
+                ActionRates.NONE,
+                0,
+                0,
+                0,
+                0,
+                false,
+                steps);
+    }
+}

@@ -1,0 +1,40 @@
+package dev.throng.simulation.cluster;
+
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.replication.ReplicationLimits;
+import dev.throng.simulation.runtime.Latency;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The machines of a simulated cluster.
+ *
+ * @param peerLatency one way, between two nodes
+ * @param clientLatency one way, drawn once for each connection
+ * @param maxDiskLatencyNs the longest synced write of a healthy disk
+ */
+public record ClusterProfile(
+        int nodeCount,
+        int nodeCapacity,
+        Latency peerLatency,
+        Latency clientLatency,
+        long maxDiskLatencyNs,
+        ReplicationLimits replicationLimits) {
+    public static final int REPLICA_COUNT = 5;
+
+    public ClusterProfile {
+        Limits.requireRange("nodeCount", nodeCount, REPLICA_COUNT, ShardIds.MAX_NODE_ID);
+        Limits.requireRange("nodeCapacity", nodeCapacity, 1, Integer.MAX_VALUE);
+    }
+
+    /** Returns machines in one data centre, with their clients beside them. */
+    public static ClusterProfile createDataCentre(int nodeCount, int nodeCapacity) {
+        return new ClusterProfile(
+                nodeCount,
+                nodeCapacity,
+                Latency.ofMicros(100, 100),
+                Latency.ofMicros(200, 100),
+                TimeUnit.MILLISECONDS.toNanos(2),
+                ReplicationLimits.SMALL);
+    }
+}

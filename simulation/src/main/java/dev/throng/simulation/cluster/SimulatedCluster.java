@@ -1,0 +1,204 @@
+package dev.throng.simulation.cluster;
+
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.simulation.invariant.LogAgreement;
+import dev.throng.simulation.invariant.SingleOwnership;
+import dev.throng.simulation.network.ClientNetwork;
+import dev.throng.simulation.network.PeerNetwork;
+import dev.throng.simulation.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** The nodes and networks of one run. It also stands in for the ZooKeeper node registry. */
+public final class SimulatedCluster {
+    private static final long MAX_REGISTRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final int MAX_LISTED_NODE_COUNT = 32;
+
+    private final EventLoop loop;
+    private final ClusterProfile profile;
+    private final SplittableRandom random;
+    private final PeerNetwork peerNetwork;
+    private final ClientNetwork clientNetwork;
+    private final TokenTable tokens = new TokenTable();
+    private final LogAgreement logAgreement = new LogAgreement();
+    private final SingleOwnership singleOwnership = new SingleOwnership();
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final Map<String, Long> stoppedProcessCounters = new TreeMap<>();
+    private final ClusterDefinition definition;
+
+    /** Starts the founding nodes, each at a random time within {@link #MAX_REGISTRY_DELAY_NS}. */
+    public SimulatedCluster(EventLoop loop, ClusterProfile profile, SplittableRandom random) {
+        this.loop = loop;
+        this.profile = profile;
+        this.random = random;
+        peerNetwork = new PeerNetwork(loop, random.split(), profile.peerLatency());
+        clientNetwork = new ClientNetwork(loop, random.split(), profile.clientLatency());
+        List<NodeDescriptor> founders = new ArrayList<>();
+        for (int index = 0; index < profile.nodeCount(); index++) {
+            SimulatedNode node = addNode();
+            NodeDescriptor descriptor = node.createDescriptor();
+            founders.add(descriptor);
+            loop.scheduleAfter(random.nextLong(MAX_REGISTRY_DELAY_NS), () -> node.start(descriptor));
+        }
+        definition = new ClusterDefinition(random.nextLong(), founders);
+    }
+
+    /** Adds a stopped node with an empty disk. */
+    public SimulatedNode addNode() {
+        var node = new SimulatedNode(this, nodes.size() + 1, random.split());
+        nodes.add(node);
+        return node;
+    }
+
+    public List<SimulatedNode> getNodes() {
+        return Collections.unmodifiableList(nodes);
+    }
+
+    public SimulatedNode getNode(int nodeId) {
+        return nodes.get(nodeId - 1);
+    }
+
+    public List<SimulatedProcess> listProcesses() {
+        return nodes.stream().flatMap(node -> node.findProcess().stream()).toList();
+    }
+
+    public List<WorldStatus> listStatuses() {
+        return listProcesses().stream()
+                .map(process -> process.getWorld().getStatus())
+                .toList();
+    }
+
+    public List<String> listClientAddresses() {
+        return nodes.stream()
+                .map(node -> SimulatedNode.formatClientAddress(node.getNodeId()))
+                .toList();
+    }
+
+    /** Returns whether every node is running and accepts logins. */
+    public boolean isReady() {
+        List<WorldStatus> statuses = listStatuses();
+        return statuses.size() == nodes.size() && statuses.stream().allMatch(WorldStatus::ready);
+    }
+
+    /** Describes each advertised shard that has no leader or fewer than five healthy replicas. */
+    public List<String> listDegradedShards() {
+        Map<Integer, String> degradedShards = new TreeMap<>();
+        for (SimulatedProcess process : listProcesses()) {
+            process.getWorld()
+                    .getDirectory()
+                    .getShards()
+                    .forEach(shard -> degradedShards.put(shard.shardId(), "no leader"));
+        }
+        List<WorldStatus> statuses = listStatuses();
+        statuses.forEach(status -> status.shards().forEach(shard -> degradedShards.remove(shard.shardId())));
+        for (WorldStatus status : statuses) {
+            for (WorldStatus.ShardStatus shard : status.shards()) {
+                if (shard.healthyNodeIds().size() < ClusterProfile.REPLICA_COUNT) {
+                    degradedShards.put(
+                            shard.shardId(),
+                            "leaderNodeId=%d memberNodeIds=%s healthyNodeIds=%s"
+                                    .formatted(status.node().nodeId(), shard.memberNodeIds(), shard.healthyNodeIds()));
+                }
+            }
+        }
+        return degradedShards.entrySet().stream()
+                .map(entry -> "shardId=%d: %s".formatted(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    /** Returns each counter's sum over all processes, stopped ones included. */
+    public Map<String, Long> sumCounters() {
+        Map<String, Long> totals = new TreeMap<>(stoppedProcessCounters);
+        listProcesses().forEach(process -> addCounters(process, totals));
+        return totals;
+    }
+
+    /** Returns one line with the time, each node's avatar count, and the totals of the split tree. */
+    public String formatProgress() {
+        List<WorldStatus> statuses = listStatuses();
+        List<Integer> avatarCounts = statuses.stream()
+                .map(status -> listActiveRegions(status).stream()
+                        .mapToInt(WorldStatus.ShardStatus::avatarCount)
+                        .sum())
+                .toList();
+        Map<String, Long> counters = sumCounters();
+        return "%4.0f s: avatars=%d regions=%d handoffs=%d splits=%d merges=%d refusals=%d avatarsByNode=%s"
+                .formatted(
+                        loop.nanoTime() / 1e9,
+                        avatarCounts.stream().mapToInt(Integer::intValue).sum(),
+                        statuses.stream()
+                                .mapToInt(status -> listActiveRegions(status).size())
+                                .sum(),
+                        singleOwnership.getHandoffCount(),
+                        counters.getOrDefault(WorldStatus.SPLITS, 0L),
+                        counters.getOrDefault(WorldStatus.MERGES, 0L),
+                        counters.getOrDefault(WorldStatus.REFUSALS, 0L),
+                        avatarCounts.subList(0, Math.min(MAX_LISTED_NODE_COUNT, avatarCounts.size())));
+    }
+
+    private static List<WorldStatus.ShardStatus> listActiveRegions(WorldStatus status) {
+        return status.shards().stream()
+                .filter(shard -> !shard.home()
+                        && (shard.avatarCount() > 0 || !shard.area().isEmpty()))
+                .toList();
+    }
+
+    public EventLoop getLoop() {
+        return loop;
+    }
+
+    public ClusterProfile getProfile() {
+        return profile;
+    }
+
+    public PeerNetwork getPeerNetwork() {
+        return peerNetwork;
+    }
+
+    public ClientNetwork getClientNetwork() {
+        return clientNetwork;
+    }
+
+    public TokenTable getTokens() {
+        return tokens;
+    }
+
+    public SingleOwnership getSingleOwnership() {
+        return singleOwnership;
+    }
+
+    LogAgreement getLogAgreement() {
+        return logAgreement;
+    }
+
+    ClusterDefinition getDefinition() {
+        return definition;
+    }
+
+    /** Tells a new process and the running ones about each other, each after a random delay. */
+    void registerProcess(SimulatedProcess process) {
+        for (SimulatedProcess peer : listProcesses()) {
+            if (peer.getDescriptor().nodeId() != process.getDescriptor().nodeId()) {
+                loop.scheduleAfter(random.nextLong(MAX_REGISTRY_DELAY_NS), () -> {
+                    process.addPeer(peer.getDescriptor());
+                    peer.addPeer(process.getDescriptor());
+                });
+            }
+        }
+    }
+
+    void retainCounters(SimulatedProcess process) {
+        addCounters(process, stoppedProcessCounters);
+    }
+
+    private static void addCounters(SimulatedProcess process, Map<String, Long> totals) {
+        process.getCounters().forEach((name, value) -> totals.merge(name, value, Long::sum));
+    }
+}

@@ -1,0 +1,118 @@
+package dev.throng.simulation.cluster;
+
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.Transport;
+import dev.throng.replication.storage.MemoryStorage;
+import dev.throng.simulation.network.GatewayPort;
+import dev.throng.simulation.runtime.DriftingClock;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A machine: a clock, a disk, a client port, and at most one running process. */
+public final class SimulatedNode {
+    private static final long MAX_CLOCK_ORIGIN_NS = TimeUnit.DAYS.toNanos(30);
+    private static final double MAX_HEALTHY_DRIFT_PPM = 50;
+    private static final int DISK_LATENCY_RATIO = 10;
+
+    private final SimulatedCluster cluster;
+    private final int nodeId;
+    private final SplittableRandom random;
+    private final GatewayPort clientPort;
+    private final MemoryStorage storage;
+    private DriftingClock clock;
+    private @Nullable Transport transport;
+    private @Nullable SimulatedProcess process;
+
+    SimulatedNode(SimulatedCluster cluster, int nodeId, SplittableRandom random) {
+        this.cluster = cluster;
+        this.nodeId = nodeId;
+        this.random = random;
+        clientPort = cluster.getClientNetwork().getPort(formatClientAddress(nodeId));
+        clock = new DriftingClock(cluster.getLoop(), 0);
+        storage = new MemoryStorage(clock, random.split());
+        setDiskLatency(cluster.getProfile().maxDiskLatencyNs());
+    }
+
+    static String formatClientAddress(int nodeId) {
+        return "ws://node-%d.invalid/".formatted(nodeId);
+    }
+
+    public int getNodeId() {
+        return nodeId;
+    }
+
+    public DriftingClock getClock() {
+        return clock;
+    }
+
+    public MemoryStorage getStorage() {
+        return storage;
+    }
+
+    public GatewayPort getClientPort() {
+        return clientPort;
+    }
+
+    public Optional<SimulatedProcess> findProcess() {
+        return Optional.ofNullable(process);
+    }
+
+    public void setDiskLatency(long maxLatencyNs) {
+        storage.setLatency(maxLatencyNs / DISK_LATENCY_RATIO, maxLatencyNs);
+    }
+
+    /** Starts a process with a new boot nonce and clock origin, unless one is running. */
+    public void start() {
+        if (process == null) {
+            start(createDescriptor());
+        }
+    }
+
+    /** Ends the process, if one is running. With {@code powerCut}, writes in progress are lost or torn. */
+    public void stop(boolean powerCut) {
+        if (process == null) {
+            return;
+        }
+        cluster.retainCounters(process);
+        process.stop();
+        process = null;
+        clientPort.stopListening();
+        if (powerCut) {
+            storage.cutPower();
+        } else {
+            storage.crashProcess();
+        }
+    }
+
+    NodeDescriptor createDescriptor() {
+        String host = "node-%d.invalid".formatted(nodeId);
+        return new NodeDescriptor(
+                nodeId,
+                random.nextLong(),
+                host,
+                host + ":1",
+                formatClientAddress(nodeId),
+                "http://" + host,
+                cluster.getProfile().nodeCapacity());
+    }
+
+    void start(NodeDescriptor descriptor) {
+        clock = new DriftingClock(cluster.getLoop(), random.nextLong(MAX_CLOCK_ORIGIN_NS));
+        clock.setDriftPpm(random.nextDouble(-MAX_HEALTHY_DRIFT_PPM, MAX_HEALTHY_DRIFT_PPM));
+        storage.setClock(clock);
+        transport = cluster.getPeerNetwork().attachNode(nodeId, (senderNodeId, service, message) -> {
+            if (process != null) {
+                process.receiveMessage(senderNodeId, service, message);
+            }
+        });
+        process = new SimulatedProcess(cluster, this, descriptor, random.split());
+        cluster.registerProcess(process);
+    }
+
+    Transport getTransport() {
+        return Objects.requireNonNull(transport);
+    }
+}

@@ -1,0 +1,98 @@
+package dev.throng.simulation.cluster;
+
+import dev.throng.gateway.Gateway;
+import dev.throng.gateway.GatewayOptions;
+import dev.throng.gateway.stream.StreamPublisher;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.Service;
+import dev.throng.replication.ShardHost;
+import dev.throng.replication.ShardHosts;
+import dev.throng.rules.GameRules;
+import dev.throng.simulation.runtime.SimulatedThread;
+import dev.throng.world.WorldNode;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** One run of a node: the production world and gateway components, each on a simulated thread. */
+public final class SimulatedProcess {
+    private final NodeDescriptor descriptor;
+    private final WorldNode world;
+    private final Gateway gateway;
+    private final SimulatedThread worldThread;
+    private final SimulatedThread gatewayThread;
+
+    SimulatedProcess(SimulatedCluster cluster, SimulatedNode node, NodeDescriptor descriptor, SplittableRandom random) {
+        this.descriptor = descriptor;
+        int nodeId = descriptor.nodeId();
+        var worldEnvironment = new NodeEnvironment(nodeId, node.getClock(), random.split(), node.getTransport());
+        var gatewayEnvironment = new NodeEnvironment(nodeId, node.getClock(), random.split(), node.getTransport());
+        ShardHost.Factory hosts =
+                ShardHosts.createFactory(node.getStorage(), cluster.getProfile().replicationLimits());
+        world = new WorldNode(
+                worldEnvironment,
+                descriptor,
+                cluster.getDefinition(),
+                cluster.getLogAgreement().observeHosts(hosts),
+                cluster.getSingleOwnership().observeStreams(new StreamPublisher(worldEnvironment)),
+                GameRules.NONE);
+        gateway =
+                new Gateway(gatewayEnvironment, cluster.getDefinition(), cluster.getTokens(), GatewayOptions.DEFAULTS);
+        worldThread = new SimulatedThread("world of nodeId=" + nodeId, cluster.getLoop(), node.getClock(), world);
+        gatewayThread = new SimulatedThread("gateway of nodeId=" + nodeId, cluster.getLoop(), node.getClock(), gateway);
+        node.getClientPort().startListening(gatewayThread, gateway::acceptConnection);
+    }
+
+    public WorldNode getWorld() {
+        return world;
+    }
+
+    public Gateway getGateway() {
+        return gateway;
+    }
+
+    /** Returns the counters of both components, in order of name. */
+    public Map<String, Long> getCounters() {
+        Map<String, Long> counters = new TreeMap<>(world.getCounters());
+        gateway.getCounters().forEach((name, value) -> counters.put("gateway." + name, value));
+        return counters;
+    }
+
+    public void setDraining(boolean draining) {
+        worldThread.execute(() -> world.setDraining(draining));
+        gatewayThread.execute(() -> gateway.setDraining(draining));
+    }
+
+    public boolean isDrained() {
+        return world.isDrained() && gateway.getSessionCount() == 0;
+    }
+
+    public void pause() {
+        worldThread.pause();
+        gatewayThread.pause();
+    }
+
+    public void resume(RandomGenerator random) {
+        worldThread.resume(random.nextBoolean());
+        gatewayThread.resume(random.nextBoolean());
+    }
+
+    NodeDescriptor getDescriptor() {
+        return descriptor;
+    }
+
+    void addPeer(NodeDescriptor peer) {
+        worldThread.execute(() -> world.addPeer(peer));
+    }
+
+    void receiveMessage(int senderNodeId, Service service, byte[] message) {
+        (service.isGatewayService() ? gatewayThread : worldThread).deliverMessage(senderNodeId, service, message);
+    }
+
+    void stop() {
+        worldThread.stop();
+        gatewayThread.stop();
+    }
+}

@@ -1,0 +1,48 @@
+package dev.throng.simulation.fault;
+
+import dev.throng.loadtest.history.FaultKind;
+import org.jspecify.annotations.Nullable;
+
+/** The faults that the simulator injects. They include every {@link Fault.Kind} of a scenario file, by name. */
+public enum FaultType {
+    KILL(FaultKind.KILL),
+    WIPE(FaultKind.WIPE),
+    ROLLBACK(FaultKind.ROLLBACK),
+    /** Kill, flip a bit in a log segment or a checkpoint, and restart. */
+    CORRUPTION(FaultKind.WIPE),
+    /** Kill, tearing the writes in progress. Clients get no reset until the restart. */
+    POWER_CUT(FaultKind.POWER_CUT),
+    PAUSE(FaultKind.PAUSE),
+    PARTITION(FaultKind.PARTITION),
+    PARTITION_ONE_WAY(FaultKind.PARTITION_ONE_WAY),
+    /** Cut the links to a random half of the other nodes. */
+    PARTIAL_PARTITION(FaultKind.PARTITION),
+    /** Cut the links to all other nodes and to the clients. */
+    ISOLATION(FaultKind.PARTITION),
+    /** Reset the client connections once, and lose a share of the peer messages. */
+    CONNECTION_RESET(FaultKind.PARTITION),
+    SLOW_NETWORK(FaultKind.PARTITION),
+    SLOW_DISK(FaultKind.PAUSE),
+    CLOCK_SKEW(FaultKind.CLOCK_SKEW),
+    DRAIN(null),
+    /** Drain, stop and start the nodes, one after another. */
+    RESTART(null),
+    /** Start nodes that are new to the cluster. */
+    ADD_NODE(null);
+
+    private final @Nullable FaultKind recordedKind;
+
+    FaultType(@Nullable FaultKind recordedKind) {
+        this.recordedKind = recordedKind;
+    }
+
+    /** Returns what the checker is told, or null for an operation that excuses no delay. */
+    @Nullable
+    FaultKind getRecordedKind() {
+        return recordedKind;
+    }
+
+    boolean isDataLost() {
+        return this == WIPE || this == ROLLBACK || this == CORRUPTION;
+    }
+}

@@ -1,0 +1,177 @@
+package dev.throng.simulation.fault;
+
+import dev.throng.protocol.game.Limits;
+import dev.throng.simulation.cluster.SimulatedCluster;
+import dev.throng.simulation.cluster.SimulatedNode;
+import dev.throng.simulation.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * Injects random faults within the contract's bound: two failed nodes at a time, and power cuts of the whole cluster.
+ * A node that lost data counts as failed until every shard has five healthy replicas again.
+ *
+ * <p>Handoffs, trades and pushes are always in flight, so a fault at a random time hits each of their phases. Splits,
+ * merges, snapshots, elections and membership changes are rare, so faults are also aimed: when a counter that has
+ * seldom changed grows on a node, that node or another one fails within the next few ticks.
+ */
+public final class RandomFaults {
+    private static final int MAX_FAILED_COUNT = 2;
+    private static final int MAX_ADDED_COUNT = 2;
+    private static final long SAMPLE_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_AIM_DELAY_NS = 3 * Limits.TICK_NS;
+    private static final long REPAIR_POLL_PERIOD_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final double MIN_DURATION_NS = 30e6;
+    private static final double MAX_DURATION_NS = 8e9;
+    private static final double WHOLE_CLUSTER_PROBABILITY = 0.4;
+    private static final double PAIR_PROBABILITY = 0.3;
+
+    /**
+     * How one seed draws its faults.
+     *
+     * @param meanIntervalNs between faults at random times
+     * @param aimProbability the probability that a counter's first change causes a fault; its nth change has 1/n of it
+     */
+    public record Profile(List<FaultType> types, long meanIntervalNs, double aimProbability) {
+        public static final Profile NONE = new Profile(List.of(), 0, 0);
+    }
+
+    private final SimulatedCluster cluster;
+    private final EventLoop loop;
+    private final FaultInjector injector;
+    private final Profile profile;
+    private final RandomGenerator random;
+    private final long endNs;
+    private final Set<Integer> failedNodeIds = new HashSet<>();
+    private final Map<Integer, Map<String, Long>> lastCounters = new HashMap<>();
+    private final Map<String, Integer> changeCounts = new HashMap<>();
+    private boolean clusterPowerCut;
+
+    private RandomFaults(
+            SimulatedCluster cluster,
+            FaultInjector injector,
+            Profile profile,
+            long durationNs,
+            RandomGenerator random) {
+        this.cluster = cluster;
+        this.injector = injector;
+        this.profile = profile;
+        this.random = random;
+        loop = cluster.getLoop();
+        endNs = loop.nanoTime() + durationNs;
+    }
+
+    /** Injects faults that start and end within {@code durationNs} from now. */
+    public static void scheduleFaults(
+            Profile profile,
+            long durationNs,
+            SimulatedCluster cluster,
+            FaultInjector injector,
+            RandomGenerator random) {
+        if (!profile.types().isEmpty()) {
+            var faults = new RandomFaults(cluster, injector, profile, durationNs, random);
+            faults.scheduleTimedFault();
+            if (profile.aimProbability() > 0) {
+                faults.sampleCounters();
+            }
+        }
+    }
+
+    private void scheduleTimedFault() {
+        loop.scheduleAfter((long) (profile.meanIntervalNs() * random.nextExponential()), () -> {
+            if (loop.nanoTime() < endNs) {
+                injectFault(drawNode(), "time");
+                scheduleTimedFault();
+            }
+        });
+    }
+
+    private void sampleCounters() {
+        for (SimulatedNode node : cluster.getNodes()) {
+            Map<String, Long> counters = node.findProcess()
+                    .map(process -> process.getWorld().getCounters())
+                    .orElse(Map.of());
+            Map<String, Long> previous =
+                    Objects.requireNonNullElse(lastCounters.put(node.getNodeId(), counters), counters);
+            List<String> grownNames = new ArrayList<>();
+            counters.forEach((name, value) -> {
+                if (value > previous.getOrDefault(name, 0L)) {
+                    grownNames.add(name);
+                }
+            });
+            Collections.sort(grownNames);
+            grownNames.forEach(name -> onCounterGrown(node, name));
+        }
+        if (loop.nanoTime() < endNs) {
+            loop.scheduleAfter(SAMPLE_PERIOD_NS, this::sampleCounters);
+        }
+    }
+
+    private void onCounterGrown(SimulatedNode node, String counterName) {
+        int changeCount = changeCounts.merge(counterName, 1, Integer::sum);
+        if (random.nextDouble() * changeCount < profile.aimProbability()) {
+            SimulatedNode target = random.nextInt(3) == 0 ? drawNode() : node;
+            long delayNs = random.nextBoolean() ? 0 : random.nextLong(MAX_AIM_DELAY_NS);
+            loop.scheduleAfter(delayNs, () -> injectFault(target, counterName));
+        }
+    }
+
+    private void injectFault(SimulatedNode target, String trigger) {
+        if (clusterPowerCut || loop.nanoTime() >= endNs) {
+            return;
+        }
+        FaultType type = profile.types().get(random.nextInt(profile.types().size()));
+        long durationNs = Math.min(endNs - loop.nanoTime(), (long)
+                (MIN_DURATION_NS * Math.pow(MAX_DURATION_NS / MIN_DURATION_NS, random.nextDouble())));
+        if (type == FaultType.POWER_CUT && random.nextDouble() < WHOLE_CLUSTER_PROBABILITY) {
+            clusterPowerCut = true;
+            List<SimulatedNode> runningNodes = cluster.getNodes().stream()
+                    .filter(node -> node.findProcess().isPresent())
+                    .toList();
+            injector.injectFault(type, runningNodes, durationNs, trigger, () -> clusterPowerCut = false);
+        } else if (type == FaultType.ADD_NODE) {
+            if (cluster.getNodes().size() < cluster.getProfile().nodeCount() + MAX_ADDED_COUNT) {
+                injector.injectFault(type, List.of(cluster.addNode()), 0, trigger, () -> {});
+            }
+        } else {
+            List<SimulatedNode> nodes = new ArrayList<>();
+            claimNode(target, nodes);
+            if (random.nextDouble() < PAIR_PROBABILITY) {
+                claimNode(drawNode(), nodes);
+            }
+            if (!nodes.isEmpty()) {
+                injector.injectFault(type, nodes, durationNs, trigger, () -> releaseNodes(nodes, type.isDataLost()));
+            }
+        }
+    }
+
+    private void claimNode(SimulatedNode node, List<SimulatedNode> claimedNodes) {
+        if (failedNodeIds.size() < MAX_FAILED_COUNT && failedNodeIds.add(node.getNodeId())) {
+            claimedNodes.add(node);
+        }
+    }
+
+    private void releaseNodes(List<SimulatedNode> nodes, boolean repairPending) {
+        if (repairPending) {
+            loop.scheduleAfter(
+                    REPAIR_POLL_PERIOD_NS,
+                    () -> releaseNodes(
+                            nodes,
+                            !cluster.isReady() || !cluster.listDegradedShards().isEmpty()));
+        } else {
+            nodes.forEach(node -> failedNodeIds.remove(node.getNodeId()));
+        }
+    }
+
+    private SimulatedNode drawNode() {
+        return cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
+    }
+}

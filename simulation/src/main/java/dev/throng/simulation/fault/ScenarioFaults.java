@@ -1,0 +1,66 @@
+package dev.throng.simulation.fault;
+
+import dev.throng.loadtest.scenario.Fault;
+import dev.throng.loadtest.scenario.Scenario;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.simulation.cluster.SimulatedCluster;
+import dev.throng.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+
+/** Injects the faults that a scenario file lists. */
+public final class ScenarioFaults {
+    private ScenarioFaults() {}
+
+    /** Schedules {@code faults}, whose times count from now. */
+    public static void scheduleFaults(
+            List<Fault> faults, SimulatedCluster cluster, FaultInjector injector, Random random) {
+        for (Fault fault : faults) {
+            cluster.getLoop()
+                    .scheduleAfter(
+                            Scenario.toNanos(fault.atSeconds()),
+                            () -> injector.injectFault(
+                                    FaultType.valueOf(fault.action().name()),
+                                    selectNodes(fault, cluster, random),
+                                    Scenario.toNanos(fault.durationSeconds()),
+                                    Fault.formatName(fault.target()),
+                                    () -> {}));
+        }
+    }
+
+    private static List<SimulatedNode> selectNodes(Fault fault, SimulatedCluster cluster, Random random) {
+        List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
+        nodes.removeIf(node -> node.findProcess().isEmpty());
+        Collections.shuffle(nodes, random);
+        switch (fault.target()) {
+            case ALL -> {
+                return nodes;
+            }
+            // The simulator has no ZooKeeper, so a coordinator is an ordinary node.
+            case RANDOM, COORDINATOR -> {}
+            case GATEWAY ->
+                nodes.sort(Comparator.comparingInt(
+                        node -> -node.findProcess().orElseThrow().getGateway().getSessionCount()));
+            case BUSIEST, BUSIEST_AND_REPLICA ->
+                nodes.sort(Comparator.comparingInt(node -> -listShards(node).stream()
+                        .mapToInt(WorldStatus.ShardStatus::avatarCount)
+                        .sum()));
+        }
+        if (fault.target() == Fault.Target.BUSIEST_AND_REPLICA && !nodes.isEmpty()) {
+            listShards(nodes.getFirst()).stream()
+                    .max(Comparator.comparingInt(WorldStatus.ShardStatus::avatarCount))
+                    .ifPresent(shard ->
+                            nodes.removeIf(node -> !shard.memberNodeIds().contains(node.getNodeId())));
+        }
+        return List.copyOf(nodes.subList(0, Math.min(fault.count(), nodes.size())));
+    }
+
+    private static List<WorldStatus.ShardStatus> listShards(SimulatedNode node) {
+        return node.findProcess().orElseThrow().getWorld().getStatus().shards().stream()
+                .filter(shard -> !shard.home())
+                .toList();
+    }
+}

@@ -1,0 +1,164 @@
+package dev.throng.simulation.invariant;
+
+import dev.throng.protocol.node.FrameReference;
+import dev.throng.protocol.node.PublishedEntity;
+import dev.throng.protocol.node.RegionStreams;
+import dev.throng.protocol.node.Service;
+import dev.throng.protocol.node.ShardIds;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Checks on every step that the replicas of a region publish the same frames, and that each entity's versions form one
+ * chain: consecutive, and passing between regions only by a departure and an arrival. It sees entities that no client
+ * sees.
+ */
+public final class SingleOwnership {
+    private static final class EntityHistory {
+        private long version;
+        private long ownershipEpoch;
+        /** The region that may publish the next version, or a home shard. */
+        private int ownerShardId;
+    }
+
+    private final Map<Integer, LongArrayList> frameHashes = new HashMap<>();
+    private final Long2ObjectHashMap<EntityHistory> entities = new Long2ObjectHashMap<>();
+    private long handoffCount;
+
+    /** Returns the number of completed handoffs from one region to another, without logins and logouts. */
+    public long getHandoffCount() {
+        return handoffCount;
+    }
+
+    /** Returns streams that report to this invariant. */
+    public RegionStreams observeStreams(RegionStreams streams) {
+        return new ObservedStreams(streams);
+    }
+
+    void checkFrame(int regionId, long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
+        long hash = ownerNodeId;
+        for (PublishedEntity entity : changedEntities) {
+            hash = hash * 31 + hashEntity(entity);
+        }
+        LongArrayList hashes = frameHashes.computeIfAbsent(regionId, _ -> new LongArrayList());
+        if (frameNumber == hashes.size() + 1L) {
+            hashes.addLong(hash);
+            changedEntities.forEach(entity -> checkVersion(regionId, entity));
+        } else if (frameNumber > hashes.size() || hashes.getLong((int) frameNumber - 1) != hash) {
+            throw new IllegalStateException("replicas of regionId=%d disagree on frameNumber=%d of frameCount=%d"
+                    .formatted(regionId, frameNumber, hashes.size()));
+        }
+    }
+
+    private static long hashEntity(PublishedEntity entity) {
+        long hash = entity.id();
+        hash = hash * 8191 + entity.version();
+        hash = hash * 8191 + entity.x();
+        hash = hash * 8191 + entity.y();
+        hash = hash * 8191 + entity.lastInputSequence();
+        hash = hash * 8191 + entity.groupId();
+        return hash * 8191 + entity.events().size();
+    }
+
+    private void checkVersion(int regionId, PublishedEntity entity) {
+        EntityHistory history = entities.get(entity.id());
+        if (history == null) {
+            history = new EntityHistory();
+            entities.put(entity.id(), history);
+        } else if (!isSuccessor(history, regionId, entity)) {
+            throw new IllegalStateException(
+                    "regionId=%d published entityId=%d with version=%d epoch=%d after version=%d epoch=%d ownerShardId=%d"
+                            .formatted(
+                                    regionId,
+                                    entity.id(),
+                                    entity.version(),
+                                    entity.ownershipEpoch(),
+                                    history.version,
+                                    history.ownershipEpoch,
+                                    history.ownerShardId));
+        }
+        FrameReference arrival = entity.arrival();
+        if (arrival != null && !ShardIds.isHome(arrival.shardId())) {
+            handoffCount++;
+        }
+        FrameReference departure = entity.departure();
+        history.version = entity.version();
+        history.ownershipEpoch = entity.ownershipEpoch();
+        history.ownerShardId = departure == null ? regionId : departure.shardId();
+    }
+
+    private static boolean isSuccessor(EntityHistory history, int regionId, PublishedEntity entity) {
+        if (entity.ownershipEpoch() < history.ownershipEpoch) {
+            return false;
+        }
+        FrameReference arrival = entity.arrival();
+        if (arrival != null && arrival.shardId() == history.ownerShardId && ShardIds.isHome(arrival.shardId())) {
+            // A home shard publishes no frames, and may change an offline avatar.
+            return entity.version() > history.version;
+        }
+        return regionId == history.ownerShardId && entity.version() == history.version + 1;
+    }
+
+    private final class ObservedStreams implements RegionStreams {
+        private final RegionStreams streams;
+
+        ObservedStreams(RegionStreams streams) {
+            this.streams = streams;
+        }
+
+        @Override
+        public Stream openStream(int regionId, Collection<? extends PublishedEntity> entities) {
+            return new ObservedStream(regionId, streams.openStream(regionId, entities));
+        }
+
+        @Override
+        public void onMessage(int senderNodeId, Service service, byte[] message) {
+            streams.onMessage(senderNodeId, service, message);
+        }
+
+        @Override
+        public long poll() {
+            return streams.poll();
+        }
+    }
+
+    private final class ObservedStream implements RegionStreams.Stream {
+        private final int regionId;
+        private final RegionStreams.Stream stream;
+
+        ObservedStream(int regionId, RegionStreams.Stream stream) {
+            this.regionId = regionId;
+            this.stream = stream;
+        }
+
+        @Override
+        public void publishFrame(long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
+            checkFrame(regionId, frameNumber, ownerNodeId, changedEntities);
+            stream.publishFrame(frameNumber, ownerNodeId, changedEntities);
+        }
+
+        @Override
+        public void setLeader(boolean leader) {
+            stream.setLeader(leader);
+        }
+
+        @Override
+        public List<byte[]> exportFrames() {
+            return stream.exportFrames();
+        }
+
+        @Override
+        public void importFrames(long frameNumber, List<byte[]> frames) {
+            stream.importFrames(frameNumber, frames);
+        }
+
+        @Override
+        public void close() {
+            stream.close();
+        }
+    }
+}

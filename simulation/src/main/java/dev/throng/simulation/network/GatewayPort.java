@@ -1,0 +1,61 @@
+package dev.throng.simulation.network;
+
+import dev.throng.gateway.ClientConnection;
+import dev.throng.simulation.runtime.SimulatedThread;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A node's client port and its open sockets. It outlives the node's processes. */
+public final class GatewayPort {
+    /** The process that listens on the port. */
+    record Acceptor(SimulatedThread thread, Function<ClientConnection, ClientConnection.Handler> accept) {}
+
+    private final Set<ClientSocket> sockets = new LinkedHashSet<>();
+    private @Nullable Acceptor acceptor;
+    private int obstructionCount;
+
+    GatewayPort() {}
+
+    public void startListening(SimulatedThread thread, Function<ClientConnection, ClientConnection.Handler> accept) {
+        acceptor = new Acceptor(thread, accept);
+    }
+
+    /** Resets every connection and refuses new ones, as the kernel does when the process ends. */
+    public void stopListening() {
+        acceptor = null;
+        resetConnections();
+    }
+
+    public void resetConnections() {
+        List.copyOf(sockets).forEach(ClientSocket::reset);
+    }
+
+    /** Holds all traffic, resets included, and returns the action that ends the obstruction. */
+    public Runnable obstruct() {
+        obstructionCount++;
+        return () -> {
+            obstructionCount--;
+            sockets.forEach(ClientSocket::resumeDelivery);
+        };
+    }
+
+    boolean isObstructed() {
+        return obstructionCount > 0;
+    }
+
+    @Nullable
+    Acceptor findAcceptor() {
+        return acceptor;
+    }
+
+    void addSocket(ClientSocket socket) {
+        sockets.add(socket);
+    }
+
+    void removeSocket(ClientSocket socket) {
+        sockets.remove(socket);
+    }
+}

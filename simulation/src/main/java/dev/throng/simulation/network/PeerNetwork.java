@@ -1,0 +1,119 @@
+package dev.throng.simulation.network;
+
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Service;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.node.Transport;
+import dev.throng.simulation.runtime.EventLoop;
+import dev.throng.simulation.runtime.Latency;
+import dev.throng.simulation.runtime.Pipe;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** The connections between nodes. Each delivers in order and at most once, as {@link Transport} promises. */
+public final class PeerNetwork {
+    private static final long LOOPBACK_DELAY_NS = 20_000;
+    private static final int LOSS_RATIO = 8;
+
+    /** What a link does to the messages that reach its end. */
+    public enum Obstruction {
+        /** Delivers them when the obstruction ends, as TCP does after a short outage. */
+        HOLD,
+        DROP,
+        /** Drops one in {@link #LOSS_RATIO}, as connections that are reset repeatedly do. */
+        LOSS
+    }
+
+    /** Receives the messages for one node. */
+    public interface Receiver {
+        void receiveMessage(int senderNodeId, Service service, byte[] message);
+    }
+
+    private final EventLoop loop;
+    private final RandomGenerator random;
+    private final Latency latency;
+    private final Int2ObjectHashMap<Receiver> receivers = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>();
+
+    public PeerNetwork(EventLoop loop, RandomGenerator random, Latency latency) {
+        this.loop = loop;
+        this.random = random;
+        this.latency = latency;
+    }
+
+    /** Returns a node's transport. Messages for {@code nodeId} go to {@code receiver} from now on. */
+    public Transport attachNode(int nodeId, Receiver receiver) {
+        receivers.put(nodeId, receiver);
+        getLink(nodeId, nodeId).pipe.clear();
+        return (targetNodeId, service, message) -> {
+            Limits.requireRange("messageBytes", message.length, 0, Transport.MAX_MESSAGE_BYTES);
+            Limits.requireRange("targetNodeId", targetNodeId, 1, ShardIds.MAX_NODE_ID);
+            getLink(nodeId, targetNodeId).send(service, message);
+        };
+    }
+
+    /** Obstructs one direction, and returns the action that ends the obstruction. Obstructions may overlap. */
+    public Runnable obstructLink(int sourceNodeId, int targetNodeId, Obstruction obstruction) {
+        Link link = getLink(sourceNodeId, targetNodeId);
+        link.obstructions.add(obstruction);
+        return () -> {
+            link.obstructions.remove(obstruction);
+            link.pipe.resume();
+        };
+    }
+
+    /** Adds delay to one direction, and returns the action that removes it. */
+    public Runnable delayLink(int sourceNodeId, int targetNodeId, long delayNs) {
+        Link link = getLink(sourceNodeId, targetNodeId);
+        link.extraDelayNs += delayNs;
+        return () -> link.extraDelayNs -= delayNs;
+    }
+
+    private Link getLink(int sourceNodeId, int targetNodeId) {
+        int key = sourceNodeId * (ShardIds.MAX_NODE_ID + 1) + targetNodeId;
+        Link link = links.get(key);
+        if (link == null) {
+            link = new Link(sourceNodeId, targetNodeId);
+            links.put(key, link);
+        }
+        return link;
+    }
+
+    private final class Link {
+        private final int sourceNodeId;
+        private final int targetNodeId;
+        private final List<Obstruction> obstructions = new ArrayList<>();
+        private final Pipe pipe = new Pipe(loop, () -> obstructions.contains(Obstruction.HOLD));
+        private long extraDelayNs;
+        private long batchTimeNs = -1;
+        private long batchDelayNs;
+
+        Link(int sourceNodeId, int targetNodeId) {
+            this.sourceNodeId = sourceNodeId;
+            this.targetNodeId = targetNodeId;
+        }
+
+        private boolean drawLoss() {
+            return obstructions.contains(Obstruction.DROP)
+                    || (obstructions.contains(Obstruction.LOSS) && random.nextInt(LOSS_RATIO) == 0);
+        }
+
+        void send(Service service, byte[] message) {
+            loop.recordTrace(Arrays.hashCode(message));
+            // Messages of one poll are flushed together.
+            if (batchTimeNs != loop.nanoTime()) {
+                batchTimeNs = loop.nanoTime();
+                batchDelayNs = sourceNodeId == targetNodeId ? LOOPBACK_DELAY_NS : latency.drawNs(random) + extraDelayNs;
+            }
+            pipe.send(batchDelayNs, () -> {
+                Receiver receiver = receivers.get(targetNodeId);
+                if (receiver != null && !drawLoss()) {
+                    receiver.receiveMessage(sourceNodeId, service, message);
+                }
+            });
+        }
+    }
+}

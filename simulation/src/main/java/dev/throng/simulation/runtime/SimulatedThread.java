@@ -1,0 +1,115 @@
+package dev.throng.simulation.runtime;
+
+import dev.throng.protocol.node.Component;
+import dev.throng.protocol.node.Service;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongArrayList;
+
+/** Drives one {@link Component} as a server's thread does: it runs tasks, and polls after each batch and when due. */
+public final class SimulatedThread {
+    /** Tasks that arrive within this time share one poll. It is also the least time between two polls. */
+    private static final long BATCH_NS = 50_000;
+
+    private static final long MAX_POLL_DELAY_NS = TimeUnit.HOURS.toNanos(1);
+
+    private final String name;
+    private final EventLoop loop;
+    private final DriftingClock clock;
+    private final Component component;
+    private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
+    private final Runnable pollTask = this::pollIfDue;
+    /** The times of the poll events in the loop. A new one is earlier than all others, so this is a stack. */
+    private final LongArrayList pollEventTimesNs = new LongArrayList();
+
+    private long nextPollNs = Long.MAX_VALUE;
+    private boolean paused;
+    private boolean stopped;
+
+    public SimulatedThread(String name, EventLoop loop, DriftingClock clock, Component component) {
+        this.name = name;
+        this.loop = loop;
+        this.clock = clock;
+        this.component = component;
+        requestPoll(0);
+    }
+
+    /** Runs {@code task} now, or when the thread resumes, or never if the thread has stopped. */
+    public void execute(Runnable task) {
+        if (stopped) {
+            return;
+        }
+        if (paused) {
+            backlog.add(task);
+            return;
+        }
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            throw describeFailure(e);
+        }
+        requestPoll(BATCH_NS);
+    }
+
+    public void deliverMessage(int senderNodeId, Service service, byte[] message) {
+        execute(() -> component.onMessage(senderNodeId, service, message));
+    }
+
+    public void pause() {
+        paused = true;
+    }
+
+    /** Continues. With {@code pollFirst}, timeouts fire before the messages that arrived during the pause are read. */
+    public void resume(boolean pollFirst) {
+        paused = false;
+        if (pollFirst && !stopped) {
+            poll();
+        }
+        while (!backlog.isEmpty()) {
+            execute(backlog.removeFirst());
+        }
+        requestPoll(0);
+    }
+
+    public void stop() {
+        stopped = true;
+        backlog.clear();
+    }
+
+    private void requestPoll(long delayNs) {
+        nextPollNs = Math.min(nextPollNs, loop.nanoTime() + delayNs);
+        if (pollEventTimesNs.isEmpty() || nextPollNs < pollEventTimesNs.getLong(pollEventTimesNs.size() - 1)) {
+            pollEventTimesNs.addLong(nextPollNs);
+            loop.schedule(nextPollNs, pollTask);
+        }
+    }
+
+    private void pollIfDue() {
+        pollEventTimesNs.removeAt(pollEventTimesNs.size() - 1);
+        if (stopped || paused) {
+            return;
+        }
+        if (nextPollNs <= loop.nanoTime()) {
+            poll();
+        } else {
+            requestPoll(MAX_POLL_DELAY_NS);
+        }
+    }
+
+    private void poll() {
+        nextPollNs = Long.MAX_VALUE;
+        long dueNs;
+        try {
+            dueNs = component.poll();
+        } catch (RuntimeException e) {
+            throw describeFailure(e);
+        }
+        long nowNs = clock.nanoTime();
+        long delayNs = Math.clamp(dueNs, nowNs + BATCH_NS, nowNs + MAX_POLL_DELAY_NS) - nowNs;
+        requestPoll(clock.toReferenceDuration(delayNs));
+    }
+
+    private IllegalStateException describeFailure(RuntimeException cause) {
+        return new IllegalStateException("%s failed: %s".formatted(name, cause), cause);
+    }
+}
