@@ -20,6 +20,7 @@ public abstract sealed class Entity implements PublishedEntity permits Avatar, G
     int x;
     int y;
     int z;
+    private int ownerNodeId;
 
     private final List<EntityEvent> events = new ArrayList<>(0);
     private @Nullable FrameReference arrival;
@@ -55,6 +56,16 @@ public abstract sealed class Entity implements PublishedEntity permits Avatar, G
     @Override
     public long ownershipEpoch() {
         return ownershipEpoch;
+    }
+
+    @Override
+    public int ownerNodeId() {
+        return ownerNodeId;
+    }
+
+    /** Records the node that wrote the current version. */
+    public void setOwnerNodeId(int nodeId) {
+        ownerNodeId = nodeId;
     }
 
     @Override
@@ -138,6 +149,7 @@ public abstract sealed class Entity implements PublishedEntity permits Avatar, G
         Entity entity = Ids.isAvatar(id) ? new Avatar(id) : new GroundObject(id, 0);
         entity.ownershipEpoch = reader.readVarint();
         entity.version = reader.readVarint();
+        entity.ownerNodeId = (int) reader.readVarint();
         entity.x = (int) reader.readVarint();
         entity.y = (int) reader.readVarint();
         entity.z = (int) reader.readVarint();
@@ -167,6 +179,7 @@ public abstract sealed class Entity implements PublishedEntity permits Avatar, G
         writer.writeVarint(id);
         writer.writeVarint(epoch);
         writer.writeVarint(version);
+        writer.writeVarint(ownerNodeId);
         writer.writeVarint(x);
         writer.writeVarint(y);
         writer.writeVarint(z);

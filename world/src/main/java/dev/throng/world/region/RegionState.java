@@ -4,6 +4,7 @@ import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.node.FrameReference;
@@ -83,12 +84,16 @@ public final class RegionState implements ShardState {
                     && entities.find(replace.avatarId()) instanceof Avatar avatar
                     && avatar.getSessionId() != replace.sessionId()) {
                 avatar.replaceSession(replace.sessionId());
+                avatar.emit(new EntityEvent.SessionStarted(avatar.getSessionEpoch()));
             }
         }
         entry.inputs().forEach(this::applyInputs);
         advanceTimers(entry.elapsedMs());
         entry.commands().forEach(command -> applyCommand((Command.ForRegion) command));
         frameNumber++;
+        for (Entity entity : entities.getChanged()) {
+            entity.setOwnerNodeId(entry.ownerNodeId());
+        }
         sendDepartedEntities();
         stream.publishFrame(frameNumber, entry.ownerNodeId(), entities.getChanged());
         entities.endTick();
