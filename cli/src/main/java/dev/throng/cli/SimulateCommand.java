@@ -79,7 +79,7 @@ final class SimulateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
-        if (reportFile != null && !Files.isDirectory(reportFile.toAbsolutePath().getParent())) {
+        if (reportFile != null && !Files.isDirectory(reportFile.toAbsolutePath().resolveSibling("."))) {
             throw new UsageException("--report=%s is not in an existing directory".formatted(reportFile));
         }
         return scenarioOptions == null ? runCampaign() : runScenario(scenarioOptions);
