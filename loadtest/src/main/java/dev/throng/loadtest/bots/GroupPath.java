@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The trajectory of a group's centre, in centimetres. It depends on the server only through teleports. */
-final class GroupPath {
+public final class GroupPath {
     private static final double WANDER_RADIUS = 1_000;
 
     /** Below the step limit, so that a member can still correct its position. */
@@ -34,16 +34,16 @@ final class GroupPath {
 
     private double waypointY;
 
-    GroupPath(Position start, RandomGenerator random) {
+    public GroupPath(Position start, RandomGenerator random) {
         this.random = random;
         relocate(start);
     }
 
-    double getX() {
+    public double getX() {
         return x;
     }
 
-    double getY() {
+    public double getY() {
         return y;
     }
 
@@ -64,7 +64,7 @@ final class GroupPath {
     }
 
     /** Replaces the movement. {@code destination} is that of a walk. */
-    void startMovement(Step.Movement newMovement, double atSeconds, @Nullable Position destination) {
+    public void startMovement(Step.Movement newMovement, double atSeconds, @Nullable Position destination) {
         movement = newMovement;
         phaseOriginSeconds = atSeconds;
         if (newMovement instanceof Step.Stationary newStationary) {
@@ -77,20 +77,20 @@ final class GroupPath {
         resetOrigin();
     }
 
-    void resumeStationary() {
+    public void resumeStationary() {
         movement = stationary;
         resetOrigin();
     }
 
     /** Continues the movement from {@code position}. */
-    void relocate(Position position) {
+    public void relocate(Position position) {
         x = position.x();
         y = position.y();
         resetOrigin();
     }
 
     /** Moves by one tick, which is {@code newTick}. */
-    void advance(long newTick) {
+    public void advance(long newTick) {
         tick = newTick;
         velocityX = 0;
         velocityY = 0;
