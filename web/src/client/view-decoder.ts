@@ -1,5 +1,6 @@
 import { ByteReader, MalformedMessageError } from "./bytes.js";
 import { boolean, encode, int, listOf, long, recordOf } from "./codec.js";
+import { DepartedVersions } from "./departed-versions.js";
 import type { EntityEvent } from "./game.js";
 import { StalenessTimer } from "./staleness-timer.js";
 import type { EntityView, Tier, ViewListener } from "./view.js";
@@ -47,6 +48,9 @@ interface Entry {
 export class ViewDecoder {
   private readonly entities = new Map<number, Entity>();
   private readonly detachedEntities = new Set<Entity>();
+  /** Listed entities that the application is not told of yet, because it saw a later version before they left. */
+  private readonly hiddenEntities = new Set<Entity>();
+  private readonly departedVersions = new DepartedVersions();
   private readonly firstTier: Entry[] = [];
   private readonly lists = [this.firstTier, ...Array.from({ length: LIST_COUNT - 1 }, (): Entry[] => [])];
   private readonly timer = new StalenessTimer();
@@ -97,7 +101,9 @@ export class ViewDecoder {
 
   /** Drops every entity and calls `onViewReset`. */
   reset(): void {
+    this.entities.forEach((entity) => this.departedVersions.putVersion(entity.id, entity.version));
     this.entities.clear();
+    this.hiddenEntities.clear();
     this.detachedEntities.clear();
     this.lists.forEach((list) => (list.length = 0));
     this.listener.onViewReset();
@@ -161,7 +167,7 @@ export class ViewDecoder {
     if (!resumed && this.entities.size > 0) this.reset();
     this.firstTier.forEach((entry) => (entry.shadow = undefined));
     for (const list of this.lists.slice(1)) {
-      list.splice(0).forEach(({ entity }) => this.detachedEntities.add(entity));
+      list.splice(0).forEach(({ entity }) => this.hiddenEntities.delete(entity) || this.detachedEntities.add(entity));
     }
   }
 
@@ -186,13 +192,21 @@ export class ViewDecoder {
     const tier = list === this.firstTier ? "FIRST" : "SECOND";
     const entry: Entry = { entity: { id, ...snapshot, tier, stale: false }, shadow: undefined, marked: false };
     list.push(entry);
-    this.entities.set(id, entry.entity);
-    this.listener.onEnter(entry.entity);
+    this.hiddenEntities.add(entry.entity);
+    this.revealIfCurrent(entry.entity);
     if (own) this.listener.onAcknowledged(entry.entity, reader.readVarint());
     this.updateStale(entry);
   }
 
-  /** Appends a visible second-tier entity to a list. */
+  private revealIfCurrent(entity: Entity): void {
+    if (entity.id !== this.ownAvatarId && entity.version < this.departedVersions.getVersion(entity.id)) return;
+    if (this.entities.has(entity.id)) throw new MalformedMessageError(`id=${entity.id} is in two lists`);
+    this.hiddenEntities.delete(entity);
+    this.entities.set(entity.id, entity);
+    this.listener.onEnter(entity);
+  }
+
+  /** Appends a second-tier entity to a list. */
   private attach(entity: Entity, list: Entry[], snapshot: Snapshot): void {
     const entry: Entry = { entity, shadow: snapshot, marked: false };
     list.push(entry);
@@ -209,11 +223,14 @@ export class ViewDecoder {
 
   private changeTier(entry: Entry, tier: Tier): void {
     entry.entity.tier = tier;
-    this.listener.onTierChange(entry.entity);
+    if (this.hiddenEntities.has(entry.entity)) this.revealIfCurrent(entry.entity);
+    else this.listener.onTierChange(entry.entity);
     this.updateStale(entry);
   }
 
   private leave(entity: Entity): void {
+    if (this.hiddenEntities.delete(entity)) return;
+    this.departedVersions.putVersion(entity.id, entity.version);
     this.entities.delete(entity.id);
     this.detachedEntities.delete(entity);
     this.listener.onLeave(entity);
@@ -222,7 +239,7 @@ export class ViewDecoder {
   private updateStale({ entity, marked }: Entry): void {
     if (entity.stale === (entity.tier === "FIRST" && (marked || this.timerExpired))) return;
     entity.stale = !entity.stale;
-    this.listener.onStaleChange(entity);
+    if (!this.hiddenEntities.has(entity)) this.listener.onStaleChange(entity);
   }
 
   private updateFirstTier(reader: ByteReader): void {
@@ -253,7 +270,8 @@ export class ViewDecoder {
   }
 
   private reportUpdate(entry: Entry, events: readonly EntityEvent[]): void {
-    if (!entry.shadow || resolveShadow(entry)) this.listener.onUpdate(entry.entity, events);
+    if (this.hiddenEntities.has(entry.entity)) this.revealIfCurrent(entry.entity);
+    else if (!entry.shadow || resolveShadow(entry)) this.listener.onUpdate(entry.entity, events);
   }
 }
 

@@ -27,6 +27,7 @@ final class ChatAudit {
         speaker.recentChats = append(speaker.recentChats, message);
     }
 
+    /** Receives all events of one version, which may have several chats. */
     void onEvents(Observation observation, List<EntityEvent> events, long nowUs) {
         long speakerId = observation.entity.id;
         for (int index = 0; index < events.size(); index++) {
@@ -36,6 +37,9 @@ final class ChatAudit {
             } else if (event instanceof EntityEvent.Private && speakerId != session.avatarId) {
                 session.reportViolation(Promise.P3, "received the private event %s of avatar %d", event, speakerId);
             }
+        }
+        if (!observation.uncheckedChats.isEmpty()) {
+            checkCompleteness(observation);
         }
     }
 
@@ -86,7 +90,6 @@ final class ChatAudit {
             relations.onGroupDelivery(speakerId, "group chat", nowUs);
         }
         observation.uncheckedChats = append(observation.uncheckedChats, new Message(observation.version, chat));
-        checkCompleteness(observation);
     }
 
     /** A group chat is required only if this client was a member well before the speaker's client got the chat. */

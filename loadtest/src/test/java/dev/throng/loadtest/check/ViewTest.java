@@ -171,6 +171,14 @@ class ViewTest extends SyntheticRunTestBase {
     }
 
     @Test
+    void acceptsTwoChatsInOneVersion() {
+        run.send(1, 99, new Action.Chat(false, "a"));
+        run.emit(1, 100, new Chatted(99, 0, "a"), new EntityEvent.ActionResult(99, ActionStatus.OK));
+        run.send(1, 100, new Action.Chat(false, "b"), ActionStatus.OK, new Chatted(100, 0, "b"));
+        assertPasses();
+    }
+
+    @Test
     void rejectsLostGroupChat() {
         run.send(1, 100, new Action.Chat(true, "hi"), ActionStatus.OK, new Chatted(100, 7, "hi"));
         doctorOnce(2, 1, 100, version -> version.withEvents(List.of()));

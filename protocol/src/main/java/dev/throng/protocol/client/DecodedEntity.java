@@ -21,6 +21,9 @@ final class DecodedEntity implements EntityView {
     boolean stale;
     /** Whether the entity is in no list, because a resumed view has not yet named it. */
     boolean detached;
+
+    /** Whether the application is not told of the entity yet, because it saw a later version before the entity left. */
+    boolean hidden;
     /**
      * Non-null in a shadow: a list entry that follows a gateway which is behind the version that the application has
      * already seen. The application keeps this other object, unchanged, until the shadow has reached its version.

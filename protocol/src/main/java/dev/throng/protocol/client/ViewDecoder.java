@@ -36,6 +36,7 @@ public final class ViewDecoder {
             .limit(1 + ViewFormat.SECOND_TIER_LIST_COUNT)
             .toList();
     private final List<DecodedEntity> firstTier = lists.get(ViewFormat.FIRST_TIER_LIST);
+    private final DepartedVersions departedVersions = new DepartedVersions();
     private SenderClock gatewayClock = new SenderClock();
     /** The local time as of which every first-tier entity without a mark is current. */
     private long freshNs;
@@ -91,6 +92,7 @@ public final class ViewDecoder {
 
     /** Drops every entity and calls {@link ViewListener#onViewReset}. */
     public void reset() {
+        entities.values().forEach(entity -> departedVersions.putVersion(entity.id, entity.version));
         entities.clear();
         lists.forEach(List::clear);
         timedOut = false;
@@ -172,12 +174,22 @@ public final class ViewDecoder {
         entity.readSnapshot(reader.readVarint(), reader);
         entity.firstTier = isFirstTier;
         entity.stale = isFirstTier && timedOut;
-        entities.put(entityId, entity);
+        entity.hidden = true;
         list.add(entity);
-        listener.onEnter(entity);
+        revealIfCurrent(entity);
         if (own) {
             freshNs = nowNs;
             listener.onAcknowledged(entity, reader.readVarint());
+        }
+    }
+
+    private void revealIfCurrent(DecodedEntity entity) {
+        if (entity.id == ownAvatarId || entity.version >= departedVersions.getVersion(entity.id)) {
+            entity.hidden = false;
+            if (entities.put(entity.id, entity) != null) {
+                throw new MalformedMessageException("entityId=%d is in two lists".formatted(entity.id));
+            }
+            listener.onEnter(entity);
         }
     }
 
@@ -275,7 +287,9 @@ public final class ViewDecoder {
 
     private void reportUpdate(List<DecodedEntity> list, int index, DecodedEntity entry, List<EntityEvent> events) {
         DecodedEntity shadowed = entry.shadowed;
-        if (shadowed == null) {
+        if (entry.hidden) {
+            revealIfCurrent(entry);
+        } else if (shadowed == null) {
             listener.onUpdate(entry, events);
         } else if (entry.version >= shadowed.version) {
             list.set(index, shadowed);
@@ -329,22 +343,32 @@ public final class ViewDecoder {
     }
 
     private void dropEntity(DecodedEntity visible) {
-        entities.remove(visible.id);
-        listener.onLeave(visible);
+        if (!visible.hidden) {
+            entities.remove(visible.id);
+            departedVersions.putVersion(visible.id, visible.version);
+            listener.onLeave(visible);
+        }
     }
 
     private void changeTier(DecodedEntity visible, boolean isFirstTier) {
         visible.firstTier = isFirstTier;
         visible.markedStale = false;
-        listener.onTierChange(visible);
-        updateStale(visible);
+        if (visible.hidden) {
+            updateStale(visible);
+            revealIfCurrent(visible);
+        } else {
+            listener.onTierChange(visible);
+            updateStale(visible);
+        }
     }
 
     private void updateStale(DecodedEntity visible) {
         boolean stale = visible.firstTier && (visible.markedStale || timedOut);
         if (stale != visible.stale) {
             visible.stale = stale;
-            listener.onStaleChange(visible);
+            if (!visible.hidden) {
+                listener.onStaleChange(visible);
+            }
         }
     }
 }
