@@ -115,6 +115,23 @@ class FailoverTest {
     }
 
     @Test
+    void longerFailureTimeoutToleratesLongerPauseOfLeader() {
+        var cluster = new SimulatedCluster(1, 5);
+        cluster.failureTimeoutMs = ShardHosts.MAX_FAILURE_TIMEOUT_MS;
+        for (SimulatedNode node : cluster.nodes) {
+            node.killProcess();
+            node.startProcess();
+        }
+        int shardId = cluster.createShard(1, true);
+        cluster.getNode(1).paused = true;
+        cluster.runFor(400);
+        assertThat(cluster.sumCounter("raftElectionsStarted")).isZero();
+        cluster.getNode(1).killProcess();
+        cluster.runFor(200);
+        assertThat(cluster.findLeader(shardId)).isNotNull();
+    }
+
+    @Test
     void startsNoElectionAfterAllNodesStall() {
         var cluster = new SimulatedCluster(1, 5);
         int shardId = cluster.createShard(1, true);

@@ -39,6 +39,7 @@ final class SimulatedCluster {
     private long eventCount;
     long nowNs;
     long traceHash;
+    int failureTimeoutMs = ShardHosts.DEFAULT_FAILURE_TIMEOUT_MS;
     double lossProbability;
     long minDelayNs = MS / 10;
     long maxDelayNs = MS / 2;

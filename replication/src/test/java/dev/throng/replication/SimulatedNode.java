@@ -9,6 +9,7 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
 import dev.throng.replication.storage.MemoryStorage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,14 +55,15 @@ final class SimulatedNode {
                 cluster.random.split(),
                 (targetId, _, message) -> cluster.sendMessage(nodeId, targetId, message));
         var storage = new ObservedStorage(disk, bytes -> cluster.ledger.recordDurable(nodeId, bytes));
-        host = ShardHosts.createFactory(storage, cluster.limits).start(environment, descriptor, directory, replica -> {
-            var machine = new CheckedStateMachine(replica, cluster.ledger, cluster.snapshotChunkCount);
-            CheckedStateMachine previous = machines.put(replica.getShardId(), machine);
-            assertThat(previous == null || previous.closed)
-                    .as("previous replica is closed")
-                    .isTrue();
-            return machine;
-        });
+        host = ShardHosts.createFactory(storage, cluster.limits, Duration.ofMillis(cluster.failureTimeoutMs))
+                .start(environment, descriptor, directory, replica -> {
+                    var machine = new CheckedStateMachine(replica, cluster.ledger, cluster.snapshotChunkCount);
+                    CheckedStateMachine previous = machines.put(replica.getShardId(), machine);
+                    assertThat(previous == null || previous.closed)
+                            .as("previous replica is closed")
+                            .isTrue();
+                    return machine;
+                });
         pollHost();
     }
 

@@ -5,6 +5,7 @@ import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.ShardIds;
+import dev.throng.replication.ShardHosts;
 import dev.throng.server.registry.Ensemble;
 import dev.throng.server.registry.NodeRegistry;
 import dev.throng.server.security.Credentials;
@@ -112,6 +113,12 @@ public final class NodeOptions {
     int helloTimeoutMs = GatewayOptions.DEFAULTS.helloTimeoutMs();
 
     @Option(
+            names = "--failure-timeout-ms",
+            paramLabel = "MS",
+            description = "The silence after which a shard's leader is replaced; the same on every node.")
+    int failureTimeoutMs = ShardHosts.DEFAULT_FAILURE_TIMEOUT_MS;
+
+    @Option(
             names = "--drain-timeout-seconds",
             paramLabel = "SECONDS",
             description = "How long the node drains after SIGTERM before it exits anyway.")
@@ -160,6 +167,11 @@ public final class NodeOptions {
                 "--founders", founderCount, NodeRegistry.MIN_FAILURE_DOMAIN_COUNT, ShardIds.MAX_NODE_ID);
         UsageException.requireRange("--max-connections", maxConnectionCount, 1, 1_000_000);
         UsageException.requireRange("--hello-timeout-ms", helloTimeoutMs, 1, 600_000);
+        UsageException.requireRange(
+                "--failure-timeout-ms",
+                failureTimeoutMs,
+                ShardHosts.DEFAULT_FAILURE_TIMEOUT_MS,
+                ShardHosts.MAX_FAILURE_TIMEOUT_MS);
         UsageException.requireRange("--drain-timeout-seconds", drainTimeoutSeconds, 0, 86_400);
         UsageException.requireRange(
                 "length of --failure-domain", getFailureDomain().length(), 1, MAX_NAME_LENGTH);

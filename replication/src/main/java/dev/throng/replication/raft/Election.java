@@ -64,7 +64,7 @@ final class Election {
         failedTermCount = 0;
         yielded = false;
         witness.restartGracePeriod();
-        leaderContactExpiryNs = context.getNowNs() + Timing.LEADER_CONTACT_TIMEOUT_NS;
+        leaderContactExpiryNs = context.getNowNs() + context.timeouts.getLeaderContactNs();
         postponeCampaign(0);
     }
 
@@ -72,7 +72,7 @@ final class Election {
         leaderContactExpiryNs = 0;
         yielded = false;
         // The random part separates candidates whose round trips exceed the rank delay.
-        long backoffNs = Timing.ELECTION_TIMEOUT_NS * ((1L << Math.min(failedTermCount, MAX_BACKOFF_SHIFT)) - 1);
+        long backoffNs = context.timeouts.electionNs() * ((1L << Math.min(failedTermCount, MAX_BACKOFF_SHIFT)) - 1);
         postponeCampaign(context.random.nextLong(backoffNs / 2, backoffNs + 1));
         failedTermCount++;
     }
@@ -84,7 +84,7 @@ final class Election {
 
     /** Schedules a campaign after the election timeout, {@code extraNs} and the rank delay. */
     void postponeCampaign(long extraNs) {
-        scheduleCampaign(Timing.ELECTION_TIMEOUT_NS + extraNs);
+        scheduleCampaign(context.timeouts.electionNs() + extraNs);
         rankDelayPending = true;
     }
 
@@ -132,7 +132,7 @@ final class Election {
             replica.raiseTerm(request.term());
             if (upToDate) {
                 // Protects the candidate from the leader that it deposes, which campaigns at once.
-                leaderContactExpiryNs = context.getNowNs() + Timing.LEADER_CONTACT_TIMEOUT_NS;
+                leaderContactExpiryNs = context.getNowNs() + context.timeouts.getLeaderContactNs();
             }
             Message response = createResponse(request, upToDate);
             replica.runWhenDurable(() -> context.outbox.sendMessage(senderNodeId, response));

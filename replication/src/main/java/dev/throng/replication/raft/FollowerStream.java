@@ -64,7 +64,7 @@ final class FollowerStream {
     }
 
     boolean isResponsive() {
-        return responded && getSilenceNs() < Timing.QUORUM_TIMEOUT_NS;
+        return responded && getSilenceNs() < context.timeouts.getQuorumNs();
     }
 
     boolean isHealthy() {

@@ -7,6 +7,7 @@ import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.replication.ReplicationLimits;
 import dev.throng.replication.log.WriteAheadLog;
 import dev.throng.replication.storage.Storage;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,6 +19,7 @@ final class HostContext {
     final RandomGenerator random;
     final Directory directory;
     final ReplicationLimits limits;
+    final FailureTimeouts timeouts;
     final WriteAheadLog wal;
     final Outbox outbox;
     final Map<Integer, RaftReplica> replicas = new LinkedHashMap<>();
@@ -37,13 +39,15 @@ final class HostContext {
             long bootNonce,
             Directory directory,
             Storage storage,
-            ReplicationLimits limits) {
+            ReplicationLimits limits,
+            Duration failureTimeout) {
         this.nodeId = environment.nodeId();
         this.random = environment.random();
         this.clock = environment.clock();
         this.bootNonce = bootNonce;
         this.directory = directory;
         this.limits = limits;
+        this.timeouts = new FailureTimeouts(failureTimeout.toNanos());
         this.wal = new WriteAheadLog(storage, limits, random);
         this.outbox = new Outbox(environment.transport());
         this.clockNs = clock.nanoTime();

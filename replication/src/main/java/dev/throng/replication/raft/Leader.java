@@ -199,7 +199,8 @@ final class Leader {
                 voterCount++;
             }
         }
-        long graceNs = term == 1 && store.getCommitIndex() == 0 ? Timing.CREATION_GRACE_NS : Timing.QUORUM_TIMEOUT_NS;
+        long graceNs =
+                term == 1 && store.getCommitIndex() == 0 ? Timing.CREATION_GRACE_NS : context.timeouts.getQuorumNs();
         return voterCount >= membership.getQuorumSize() || context.getNowNs() < startNs + graceNs;
     }
 }

@@ -14,6 +14,7 @@ import dev.throng.replication.log.Recovery;
 import dev.throng.replication.log.ReplicaStore;
 import dev.throng.replication.log.Snapshot;
 import dev.throng.replication.storage.Storage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -46,11 +47,12 @@ public final class RaftHost implements ShardHost {
             Directory directory,
             StateMachineFactory stateMachineFactory,
             Storage storage,
-            ReplicationLimits limits) {
+            ReplicationLimits limits,
+            Duration failureTimeout) {
         if (node.bootNonce() == Message.NO_NONCE) {
             throw new IllegalArgumentException("bootNonce must not be " + Message.NO_NONCE);
         }
-        this.context = new HostContext(environment, node.bootNonce(), directory, storage, limits);
+        this.context = new HostContext(environment, node.bootNonce(), directory, storage, limits, failureTimeout);
         this.storage = storage;
         this.bootNonce = node.bootNonce();
         this.stateMachineFactory = stateMachineFactory;

@@ -3,20 +3,11 @@ package dev.throng.replication.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-/** The protocol's intervals and timeouts. */
+/** The protocol's fixed intervals and timeouts. {@link FailureTimeouts} has the configurable ones. */
 final class Timing {
     static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(50);
 
-    /** The silence of a leader after which the first-ranked follower starts a pre-vote. */
-    static final long ELECTION_TIMEOUT_NS = 3 * HEARTBEAT_INTERVAL_NS;
-
-    /** A follower that has heard its leader within this time denies pre-votes. */
-    static final long LEADER_CONTACT_TIMEOUT_NS = 2 * HEARTBEAT_INTERVAL_NS;
-
     static final long RANK_DELAY_NS = MILLISECONDS.toNanos(20);
-
-    /** A leader without responses from a quorum steps down. A response may wait one interval for a shared batch. */
-    static final long QUORUM_TIMEOUT_NS = 4 * HEARTBEAT_INTERVAL_NS;
 
     /** The extra time that the members of a new shard have to create their replicas. */
     static final long CREATION_GRACE_NS = SECONDS.toNanos(1);
