@@ -1,4 +1,4 @@
-/** The admin API, as the console and the viewer use it. Distances are centimetres. */
+/** The HTTP API, as the console and the viewer use it. Distances are centimetres. */
 
 export interface Rectangle {
   minX: number;
@@ -70,24 +70,19 @@ export interface ClusterReport {
   unreachableNodes: NodeDescriptor[];
 }
 
+export interface MapRegion extends Pick<ShardStatus, "shardId" | "area" | "occupied" | "avatarCount"> {
+  leaderNodeId: number;
+}
+
+/** What a player may know of the cluster. */
+export interface WorldMap {
+  gatewayAddresses: string[];
+  regions: MapRegion[];
+}
+
 const REQUEST_TIMEOUT_MS = 5_000;
-const TOKEN_STORAGE_KEY = "throng.adminToken";
 
 export class UnauthorizedError extends Error {}
-
-/** Moves an admin token from the URL fragment into session storage, and returns the stored token. */
-export function loadAdminToken(): string {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (token !== null) {
-    storeAdminToken(token);
-    history.replaceState(null, "", location.pathname + location.search);
-  }
-  return sessionStorage.getItem(TOKEN_STORAGE_KEY) ?? "";
-}
-
-export function storeAdminToken(token: string): void {
-  sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
-}
 
 export class AdminApi {
   constructor(
@@ -96,26 +91,31 @@ export class AdminApi {
   ) {}
 
   fetchCluster(): Promise<ClusterReport> {
-    return this.request("api/cluster");
+    return sendRequest(new URL("api/cluster", this.baseUrl), "admin", this.adminToken);
   }
 
+  /** `avatarId` 0 selects a random avatar. */
   createLoginToken(avatarId: number): Promise<{ token: string; gatewayAddresses: string[] }> {
-    return this.request("api/tokens", { avatarId });
+    return sendRequest(new URL("api/tokens", this.baseUrl), "admin", this.adminToken, { avatarId });
   }
+}
 
-  private async request<T>(path: string, body?: object): Promise<T> {
-    const response = await fetch(new URL(path, this.baseUrl), {
-      method: body ? "POST" : "GET",
-      headers: { Authorization: `Bearer ${this.adminToken}`, ...(body && { "Content-Type": "application/json" }) },
-      body: body && JSON.stringify(body),
-      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-    });
-    if (response.status === 401 || response.status === 403) {
-      throw new UnauthorizedError("The server rejected the admin token.");
-    }
-    if (!response.ok) {
-      throw new Error(`/${path} returned status=${response.status}`);
-    }
-    return (await response.json()) as T;
+export function fetchWorldMap(baseUrl: string, loginToken: string): Promise<WorldMap> {
+  return sendRequest(new URL("api/map", baseUrl), "login", loginToken);
+}
+
+async function sendRequest<T>(url: URL, tokenKind: "admin" | "login", token: string, body?: object): Promise<T> {
+  const response = await fetch(url, {
+    method: body ? "POST" : "GET",
+    headers: { Authorization: `Bearer ${token}`, ...(body && { "Content-Type": "application/json" }) },
+    body: body && JSON.stringify(body),
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  if (response.status === 401 || response.status === 403) {
+    throw new UnauthorizedError(`The server rejected the ${tokenKind} token.`);
   }
+  if (!response.ok) {
+    throw new Error(`${url.pathname} returned status=${response.status}`);
+  }
+  return (await response.json()) as T;
 }

@@ -1,4 +1,4 @@
-import type { ClusterReport, Rectangle, ShardStatus } from "./cluster-api.js";
+import type { ClusterReport, MapRegion, Rectangle, ShardStatus } from "./cluster-api.js";
 
 export interface Shard extends ShardStatus {
   leaderNodeId: number;
@@ -12,24 +12,29 @@ export function listShards(report: ClusterReport): Shard[] {
   for (const { world: status } of report.nodes) {
     for (const shard of status.shards) {
       if (shard.healthyNodeIds.length > (shards.get(shard.shardId)?.healthyNodeIds.length ?? -1)) {
-        const squareMetres = shard.occupied.reduce((sum, bounds) => sum + getArea(bounds), 0) / 10_000;
-        const density = shard.avatarCount / Math.max(1, squareMetres);
-        shards.set(shard.shardId, { ...shard, leaderNodeId: status.node.nodeId, density });
+        shards.set(shard.shardId, { ...shard, leaderNodeId: status.node.nodeId, density: getDensity(shard) });
       }
     }
   }
   return [...shards.values()];
 }
 
+function getDensity({ occupied, avatarCount }: Pick<MapRegion, "occupied" | "avatarCount">): number {
+  const squareMetres = occupied.reduce((sum, bounds) => sum + getArea(bounds), 0) / 10_000;
+  return avatarCount / Math.max(1, squareMetres);
+}
+
 /** Returns the bounds of the densest crowd, with the occupied rectangles that adjoin it, or undefined if empty. */
-export function findCrowdBounds(shards: Shard[]): Rectangle | undefined {
+export function findCrowdBounds(shards: readonly MapRegion[]): Rectangle | undefined {
   const populated = shards.filter((shard) => shard.avatarCount > 0 && shard.occupied.length > 0);
   // The count keeps a single avatar in a tiny rectangle from outranking a crowd.
-  const getScore = (shard: Shard) => shard.avatarCount * Math.sqrt(Math.min(shard.density, 1));
+  const getScore = (shard: MapRegion) => shard.avatarCount * Math.sqrt(Math.min(getDensity(shard), 1));
   const densest = populated.toSorted((left, right) => getScore(right) - getScore(left))[0];
   if (!densest) return undefined;
   const largest = densest.occupied.reduce((left, right) => (getArea(right) > getArea(left) ? right : left));
-  const candidates = populated.filter((shard) => shard.density > densest.density / 8).flatMap((s) => s.occupied);
+  const candidates = populated
+    .filter((shard) => getDensity(shard) > getDensity(densest) / 8)
+    .flatMap((s) => s.occupied);
   let bounds = largest;
   for (let previousArea = -1; getArea(bounds) > previousArea;) {
     previousArea = getArea(bounds);

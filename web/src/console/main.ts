@@ -1,6 +1,7 @@
 import "./console.css";
-import { AdminApi, loadAdminToken, storeAdminToken, UnauthorizedError } from "../common/cluster-api.js";
+import { AdminApi, UnauthorizedError } from "../common/cluster-api.js";
 import { createElement, formatCount, getElement, getErrorMessage, updateChildren } from "../common/dom.js";
+import { FragmentToken } from "../common/fragment-token.js";
 import { type Shard, union } from "../common/regions.js";
 import { ClusterModel } from "./cluster-model.js";
 import { WORLD_BOUNDS } from "./map-viewport.js";
@@ -11,6 +12,7 @@ import { TimelinePanel } from "./timeline-panel.js";
 
 const POLL_INTERVAL_MS = 1_000;
 
+const storedToken = new FragmentToken("token");
 const model = new ClusterModel();
 const followButton = getElement("follow");
 const map = new RegionMap(getElement("map"), {
@@ -52,7 +54,7 @@ function showConnection(className: string, text: string): void {
 }
 
 async function pollCluster(): Promise<void> {
-  const adminToken = loadAdminToken();
+  const adminToken = storedToken.load();
   try {
     model.update(await new AdminApi(location.href, adminToken).fetchCluster());
     showConnection("healthy", "● live");
@@ -71,11 +73,22 @@ async function pollCluster(): Promise<void> {
   setTimeout(pollCluster, POLL_INTERVAL_MS);
 }
 
+async function openViewer(): Promise<void> {
+  try {
+    const { token } = await new AdminApi(location.href, storedToken.load()).createLoginToken(0);
+    // Without noopener, the new tab would get a copy of this tab's session storage, with the admin token.
+    open(`./#login=${token}`, "_blank", "noopener");
+  } catch (error) {
+    showConnection("critical", `○ no login token was issued: ${getErrorMessage(error)}`);
+  }
+}
+
+getElement("open-viewer").addEventListener("click", openViewer);
 followButton.addEventListener("click", () => map.setFollowing(followButton.ariaPressed !== "true"));
 getElement("show-world").addEventListener("click", () => map.showBounds(WORLD_BOUNDS));
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
-  storeAdminToken(getElement<HTMLInputElement>("admin-token").value.trim());
+  storedToken.store(getElement<HTMLInputElement>("admin-token").value.trim());
   getElement("login").hidden = true;
   void pollCluster();
 });

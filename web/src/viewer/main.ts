@@ -1,9 +1,10 @@
 import "./viewer.css";
 import { login, type Position, type ThrongClient, WORLD_SIZE } from "../client/index.js";
-import { AdminApi, loadAdminToken, storeAdminToken, UnauthorizedError } from "../common/cluster-api.js";
+import { fetchWorldMap, type MapRegion, UnauthorizedError } from "../common/cluster-api.js";
 import { getElement, getErrorMessage } from "../common/dom.js";
-import { findCrowdBounds, getCentre, listShards } from "../common/regions.js";
-import { Viewer, type WorldMap } from "./viewer.js";
+import { FragmentToken } from "../common/fragment-token.js";
+import { findCrowdBounds, getCentre } from "../common/regions.js";
+import { Viewer } from "./viewer.js";
 
 declare global {
   interface Window {
@@ -12,12 +13,8 @@ declare global {
   }
 }
 
-/** Default avatar identifiers lie above those of load tests, which count from 1. */
-const MIN_RANDOM_AVATAR_ID = 1_000_000;
-const TOKEN_REFRESH_MS = 60_000;
-
 const query = new URLSearchParams(location.search);
-const avatarInput = getElement<HTMLInputElement>("avatar-id");
+const loginToken = new FragmentToken("login");
 const joinButton = getElement<HTMLButtonElement>("join");
 
 function showLoginMessage(className: string, text: string): void {
@@ -25,18 +22,11 @@ function showLoginMessage(className: string, text: string): void {
   Object.assign(getElement("login-message"), { className, textContent: text });
 }
 
-function createWorldMap(api: AdminApi): WorldMap {
-  const fetchShards = async () => listShards(await api.fetchCluster());
-  return {
-    fetchShards,
-    async findCrowdPosition() {
-      const bounds = findCrowdBounds(await fetchShards());
-      const centre = bounds ? getCentre(bounds) : { x: WORLD_SIZE / 2, y: WORLD_SIZE / 2 };
-      const scatter = (value: number) =>
-        Math.max(0, Math.min(WORLD_SIZE, Math.round(value + (Math.random() - 0.5) * 600)));
-      return { x: scatter(centre.x), y: scatter(centre.y), z: 0 };
-    },
-  };
+function findCrowdPosition(regions: MapRegion[]): Position {
+  const bounds = findCrowdBounds(regions);
+  const centre = bounds ? getCentre(bounds) : { x: WORLD_SIZE / 2, y: WORLD_SIZE / 2 };
+  const scatter = (value: number) => Math.max(0, Math.min(WORLD_SIZE, Math.round(value + (Math.random() - 0.5) * 600)));
+  return { x: scatter(centre.x), y: scatter(centre.y), z: 0 };
 }
 
 function findRequestedSpawn(): Position | undefined {
@@ -44,21 +34,18 @@ function findRequestedSpawn(): Position | undefined {
   return query.has("x") && query.has("y") ? { x: readCentimetres("x"), y: readCentimetres("y"), z: 0 } : undefined;
 }
 
-async function joinWorld(api: AdminApi, avatarId: number): Promise<void> {
-  const worldMap = createWorldMap(api);
-  let grant = await api.createLoginToken(avatarId);
-  // Refreshing in the background keeps a failover from waiting for this page's node, which may be the failed one.
-  const refreshToken = async () => (grant = await api.createLoginToken(avatarId).catch(() => grant));
-  const spawn = findRequestedSpawn() ?? (await worldMap.findCrowdPosition());
-  const client = login({ gatewayAddresses: grant.gatewayAddresses, getToken: () => grant.token, spawn });
+async function joinWorld(token: string): Promise<void> {
+  const { gatewayAddresses, regions } = await fetchWorldMap(location.href, token);
+  const fetchRegions = async () => (await fetchWorldMap(location.href, token)).regions;
+  const spawn = findRequestedSpawn() ?? findCrowdPosition(regions);
+  const client = login({ gatewayAddresses, getToken: () => token, spawn });
   try {
-    new Viewer(client, worldMap);
+    new Viewer(client, { fetchRegions, findCrowdPosition: async () => findCrowdPosition(await fetchRegions()) });
   } catch (error) {
     client.close();
     throw error;
   }
   window.throngClient = client;
-  setInterval(refreshToken, TOKEN_REFRESH_MS);
   client.addListener({
     onLoggedIn() {
       getElement("login").hidden = true;
@@ -75,16 +62,15 @@ async function joinWorld(api: AdminApi, avatarId: number): Promise<void> {
   });
 }
 
-avatarInput.value = query.get("avatar") ?? String(MIN_RANDOM_AVATAR_ID + Math.floor(Math.random() * 9_000_000));
-getElement("token-field").hidden = loadAdminToken() !== "";
+getElement("token-field").hidden = loginToken.load() !== "";
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
   if (window.throngClient) return location.reload();
-  const typedToken = getElement<HTMLInputElement>("admin-token").value.trim();
-  if (typedToken) storeAdminToken(typedToken);
+  const typedToken = getElement<HTMLInputElement>("login-token").value.trim();
+  if (typedToken) loginToken.store(typedToken);
   joinButton.disabled = true;
   showLoginMessage("muted", "Joining…");
-  joinWorld(new AdminApi(location.href, loadAdminToken()), Number(avatarInput.value)).catch((error: unknown) => {
+  joinWorld(loginToken.load()).catch((error: unknown) => {
     if (error instanceof UnauthorizedError) getElement("token-field").hidden = false;
     showLoginMessage("critical", getErrorMessage(error));
     joinButton.disabled = false;

@@ -1,6 +1,7 @@
 import * as THREE from "three";
 import type { Position } from "../client/index.js";
-import { expand, getHue, intersects, type Shard } from "../common/regions.js";
+import type { MapRegion } from "../common/cluster-api.js";
+import { expand, getHue, intersects } from "../common/regions.js";
 import { InstanceBatch } from "./instance-batch.js";
 import type { Stage } from "./stage.js";
 
@@ -24,7 +25,7 @@ export class RegionLayer {
     this.walls = new InstanceBatch(stage.scene, new THREE.BoxGeometry().translate(0, 0.5, 0), createMaterial(0.14));
   }
 
-  update(shards: readonly Shard[], origin: Position): void {
+  update(shards: readonly MapRegion[], origin: Position): void {
     this.floors.clear();
     this.walls.clear();
     const visible = expand({ minX: origin.x, minY: origin.y, maxX: origin.x, maxY: origin.y }, DRAW_DISTANCE);

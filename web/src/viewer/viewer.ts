@@ -1,6 +1,6 @@
 import type { EntityView, Position, ThrongClient } from "../client/index.js";
+import type { MapRegion } from "../common/cluster-api.js";
 import { createElement, formatCount, getElement, getErrorMessage, updateChildren } from "../common/dom.js";
-import type { Shard } from "../common/regions.js";
 import { CrowdLayer } from "./crowd-layer.js";
 import { EntityLayer } from "./entity-layer.js";
 import { LabelLayer } from "./label-layer.js";
@@ -15,8 +15,8 @@ const PICK_RADIUS_PIXELS = 36;
 const CHEER_EMOTE_ID = 1;
 
 /** What the viewer knows of the world beyond its own view. */
-export interface WorldMap {
-  fetchShards(): Promise<Shard[]>;
+export interface MapSource {
+  fetchRegions(): Promise<MapRegion[]>;
   findCrowdPosition(): Promise<Position>;
 }
 
@@ -31,12 +31,12 @@ export class Viewer {
   private readonly player: Player;
   private readonly panel: SocialPanel;
   private overlayVisible = false;
-  private shards: Shard[] = [];
+  private regions: MapRegion[] = [];
   private gatewayNodeId = 0;
 
   constructor(
     private readonly client: ThrongClient,
-    private readonly worldMap: WorldMap,
+    private readonly mapSource: MapSource,
   ) {
     this.player = new Player(client, () => this.stage.yaw);
     this.panel = new SocialPanel(client, this.player);
@@ -97,7 +97,7 @@ export class Viewer {
 
   private async teleportToCrowd(): Promise<void> {
     try {
-      const destination = await this.worldMap.findCrowdPosition();
+      const destination = await this.mapSource.findCrowdPosition();
       await this.panel.perform({
         type: "Teleport",
         destination,
@@ -110,7 +110,7 @@ export class Viewer {
 
   private async pollOverlay(): Promise<void> {
     // An unavailable map draws no borders; avatars keep their owner colours, which come from the view.
-    if (this.overlayVisible) this.shards = await this.worldMap.fetchShards().catch(() => []);
+    if (this.overlayVisible) this.regions = await this.mapSource.fetchRegions().catch(() => []);
     setTimeout(() => this.pollOverlay(), OVERLAY_INTERVAL_MS);
   }
 
@@ -140,7 +140,7 @@ export class Viewer {
     this.stage.setOrigin(origin);
     this.entityLayer.update(this.client, highlights, nowMs);
     this.labelLayer.update(this.client, highlights, nowMs);
-    this.regionLayer.update(this.overlayVisible ? this.shards : [], origin);
+    this.regionLayer.update(this.overlayVisible ? this.regions : [], origin);
     this.crowdLayer.update();
     this.stage.render();
   }

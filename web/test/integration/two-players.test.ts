@@ -7,8 +7,8 @@ import { LocalCluster } from "../support/local-cluster.js";
 import { ViewerPage } from "../support/viewer-page.js";
 import { waitUntil } from "../support/wait.js";
 
-const NODE_CAPACITY = 40;
-const BOT_COUNT = 44;
+const NODE_CAPACITY = 50;
+const BOT_COUNT = 54;
 /** The bots stand in a 60 m strip along the x axis, so a split cuts across the players' path. */
 const STRIP = { minX: 2_700_000, maxX: 2_706_000, y: 3_600_000 };
 
@@ -31,7 +31,8 @@ test("two players form a group, cross a border during a split, trade, and surviv
       return entities.every((entity) => entity?.regionId === region?.shardId) && region;
     });
 
-  for (const player of players) await player.join(cluster.getPageUrl(`/?x=${STRIP.minX / 100}&y=${STRIP.y / 100}`));
+  for (const player of players)
+    await player.join(await cluster.createViewerUrl(player.avatarId, { x: STRIP.minX, y: STRIP.y }));
   await waitUntil(
     "the players see each other",
     async () => (await first.findEntity(second.avatarId)) && second.findEntity(first.avatarId),
@@ -103,7 +104,7 @@ test("two players form a group, cross a border during a split, trade, and surviv
   for (const key of sharedKeys) assert.equal(firstRecord.values[key], secondRecord.values[key], `id:version=${key}`);
   assert.deepEqual([...firstRecord.gaps, ...secondRecord.gaps, ...bots.flatMap((bot) => bot.closeDetail ?? [])], []);
 
-  await first.page.goto(cluster.getPageUrl("/console.html"));
+  await first.page.goto(cluster.getConsoleUrl());
   await first.page.locator("#timeline .split").first().waitFor();
   assert.deepEqual(errors, []);
 });

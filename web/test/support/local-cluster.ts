@@ -40,8 +40,14 @@ export class LocalCluster {
     return new AdminApi(this.getAdminAddress(), this.adminToken);
   }
 
-  getPageUrl(path: string): string {
-    return `${new URL(path, this.getAdminAddress()).href}#token=${this.adminToken}`;
+  getConsoleUrl(): string {
+    return `${this.getAdminAddress()}/console.html#token=${this.adminToken}`;
+  }
+
+  /** Returns a link that holds a login token for `avatarId`, and no other secret. */
+  async createViewerUrl(avatarId: number, spawn: { x: number; y: number }): Promise<string> {
+    const { token } = await this.getApi().createLoginToken(avatarId);
+    return `${this.getAdminAddress()}/?x=${spawn.x / 100}&y=${spawn.y / 100}#login=${token}`;
   }
 
   async fetchShards(): Promise<Shard[]> {

@@ -11,7 +11,6 @@ export class ViewerPage {
 
   async join(url: string): Promise<void> {
     await this.page.goto(url);
-    await this.page.getByLabel("Avatar id").fill(String(this.avatarId));
     await this.clickButton("Join the crowd");
     await this.page.locator("#status").getByText(`#${this.avatarId}`).waitFor();
   }

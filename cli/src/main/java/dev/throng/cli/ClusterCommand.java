@@ -62,10 +62,25 @@ final class ClusterCommand {
         @Option(names = "--fault-injection", description = "Enables the /api/faults endpoints.")
         boolean faultInjection;
 
+        @Option(
+                names = "--zookeeper",
+                paramLabel = "HOST:PORT,...[/CHROOT]",
+                description = "An external ZooKeeper ensemble, instead of the embedded one.")
+        @Nullable
+        String zooKeeper;
+
         @Override
         public Integer call() throws IOException {
             LocalCluster cluster = LocalCluster.start(new ClusterOptions(
-                    state.directory, nodeCount, nodeCapacity, cpuList, tls, rulesJar, basePort, faultInjection));
+                    state.directory,
+                    nodeCount,
+                    nodeCapacity,
+                    cpuList,
+                    tls,
+                    rulesJar,
+                    basePort,
+                    faultInjection,
+                    zooKeeper));
             cluster.detach();
             System.out.printf("%d nodes accept logins.%n", nodeCount);
             System.out.println("Clients:     " + String.join(",", cluster.getClientAddresses()));

@@ -99,6 +99,6 @@ final class RunCommand implements Callable<Integer> {
         String cpuList = serverCpus == null
                 ? null
                 : CpuList.parse("--server-cpus", serverCpus).text();
-        return new ClusterOptions(stateDirectory, nodeCount, nodeCapacity, cpuList, tls, rulesJar, 0, true);
+        return new ClusterOptions(stateDirectory, nodeCount, nodeCapacity, cpuList, tls, rulesJar, 0, true, null);
     }
 }

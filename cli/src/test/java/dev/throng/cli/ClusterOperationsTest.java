@@ -4,10 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.throng.client.ClientListener;
-import dev.throng.client.ClientLoop;
-import dev.throng.client.LoginOptions;
-import dev.throng.client.netty.NettyClientGroup;
 import dev.throng.gateway.token.JwtTokens;
 import dev.throng.loadtest.cluster.ClusterOptions;
 import dev.throng.loadtest.cluster.Directories;
@@ -18,15 +14,12 @@ import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.server.Backup;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,7 +36,7 @@ class ClusterOperationsTest {
     @Test
     void tlsClusterAcceptsOnlyValidTokens() throws Exception {
         try (LocalCluster cluster =
-                LocalCluster.start(new ClusterOptions(directory, 5, 100, null, true, null, 0, false))) {
+                LocalCluster.start(new ClusterOptions(directory, 5, 100, null, true, null, 0, false, null))) {
             assertThat(cluster.getClientAddresses()).allMatch(address -> address.startsWith("wss://"));
             String expired = new JwtTokens(
                             cluster.getTokenKey(),
@@ -109,23 +102,8 @@ class ClusterOperationsTest {
     }
 
     private static AvatarState logIn(LocalCluster cluster, String token) throws Exception {
-        var result = new CompletableFuture<AvatarState>();
-        var listener = new ClientListener() {
-            @Override
-            public void onLoggedIn(AvatarState state) {
-                result.complete(state);
-            }
-
-            @Override
-            public void onClosed(CloseReason reason, String detail) {
-                result.completeExceptionally(new IOException(reason + ": " + detail));
-            }
-        };
-        try (var group = new NettyClientGroup(1, cluster.getCredentials().getAuthorityFile())) {
-            ClientLoop loop = group.getLoops().getFirst();
-            var options = new LoginOptions(cluster.getClientAddresses(), () -> token, new Position(1000, 1000, 0));
-            loop.schedule(loop.nanoTime(), () -> loop.login(options, listener));
-            return result.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        try (var players = new TestPlayers(cluster)) {
+            return players.logIn(token, new Position(1000, 1000, 0)).getState();
         }
     }
 }

@@ -8,6 +8,7 @@ import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Transport;
+import dev.throng.replication.ReplicationLimits;
 import dev.throng.replication.ShardHosts;
 import dev.throng.replication.storage.FileStorage;
 import dev.throng.rules.GameRules;
@@ -151,7 +152,8 @@ final class Node {
                         environment,
                         descriptor,
                         definition,
-                        ShardHosts.createFactory(storage),
+                        ShardHosts.createFactory(
+                                storage, ReplicationLimits.DEFAULT, Duration.ofMillis(options.failureTimeoutMs)),
                         new StreamPublisher(environment),
                         rules),
                 network.getWorldTransport()::flush);
@@ -183,6 +185,7 @@ final class Node {
                 getBindAddress(options.adminPort),
                 tls == null ? null : tls.admin(),
                 credentials.readAdminToken(),
+                tokens,
                 new AdminApi(control, tokens, credentials).createRoutes(options.faultInjection));
     }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param cpuList the CPUs of all nodes in the format of {@code taskset -c}, or null for all
  * @param basePort the first of 8 consecutive ports per node, or 0 for a free range
  * @param faultInjection enables the admin endpoints that partitions and clock skew need
+ * @param zooKeeper the connect string of an external ensemble, or null to embed one in nodes 1..5
  */
 public record ClusterOptions(
         Path stateDirectory,
@@ -23,7 +24,8 @@ public record ClusterOptions(
         boolean tls,
         @Nullable Path rulesJar,
         int basePort,
-        boolean faultInjection) {
+        boolean faultInjection,
+        @Nullable String zooKeeper) {
     public static final int MIN_NODE_COUNT = 5;
     public static final int MAX_NODE_COUNT = 1000;
     public static final int DEFAULT_NODE_CAPACITY = NodeOptions.DEFAULT_CAPACITY;
@@ -46,6 +48,6 @@ public record ClusterOptions(
 
     /** Returns the options of a load test: free ports, all CPUs, plaintext, no rules jar, and fault injection. */
     public static ClusterOptions forLoadTest(Path stateDirectory, int nodeCount, int nodeCapacity) {
-        return new ClusterOptions(stateDirectory, nodeCount, nodeCapacity, null, false, null, 0, true);
+        return new ClusterOptions(stateDirectory, nodeCount, nodeCapacity, null, false, null, 0, true, null);
     }
 }

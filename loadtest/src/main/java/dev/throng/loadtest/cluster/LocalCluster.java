@@ -1,8 +1,12 @@
 package dev.throng.loadtest.cluster;
 
+import dev.throng.gateway.token.JwtTokens;
+import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.game.Roster;
 import dev.throng.replication.storage.FileStorage;
 import dev.throng.server.DataDirectory;
 import dev.throng.server.UsageException;
+import dev.throng.server.admin.AdminApi;
 import dev.throng.server.admin.AdminClient;
 import dev.throng.server.admin.AdminMessages;
 import dev.throng.server.admin.NodeStatus;
@@ -15,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -22,13 +27,16 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * A cluster on loopback with one process per node, and the faults of the scenario format. Node identifiers are 1..N,
- * and nodes 1..5 embed ZooKeeper. Unless it is detached, no node outlives this process, however that ends.
+ * and by default nodes 1..5 embed ZooKeeper. Unless it is detached, no node outlives this process, however that ends.
  *
  * <p>It is thread-safe. Faults touch only the processes and directories under the state directory.
  */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    /** Above the avatars of any scenario. */
+    private static final long VIEWER_AVATAR_ID = 10_000_000;
 
     private final ClusterOptions options;
     private final Credentials credentials;
@@ -96,9 +104,11 @@ public final class LocalCluster implements AutoCloseable {
         return manifest.getAdminAddress(nodeId);
     }
 
-    /** Returns the URL of the viewer, with the admin token in its fragment. */
+    /** Returns the URL of the viewer, with one avatar's login token in its fragment. */
     public String getViewerUrl() {
-        return getAdminAddress(1) + "/#token=" + credentials.readAdminToken();
+        return getAdminAddress(1) + "/#login="
+                + new JwtTokens(getTokenKey(), InstantSource.system())
+                        .issueToken(new Identity(VIEWER_AVATAR_ID, false, Roster.NONE), AdminApi.TOKEN_LIFETIME);
     }
 
     /** Returns the URL of the console, with the admin token in its fragment. */

@@ -34,7 +34,9 @@ final class NodeCommandLine {
                 "--client-port=" + ports.getClientPort(nodeId),
                 "--admin-port=" + ports.getAdminPort(nodeId),
                 "--peer-port=" + ports.getPeerPort(nodeId),
-                "--ensemble=" + ports.getEnsemble(),
+                options.zooKeeper() == null
+                        ? "--ensemble=" + ports.getEnsemble()
+                        : "--zookeeper=" + options.zooKeeper(),
                 "--founders=" + manifest.founderCount(),
                 "--node-capacity=" + options.nodeCapacity(),
                 "--credentials="

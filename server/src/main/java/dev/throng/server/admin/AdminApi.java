@@ -6,16 +6,12 @@ import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
-import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.Json;
 import dev.throng.server.security.Credentials;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -26,8 +22,8 @@ import org.slf4j.LoggerFactory;
 /** The routes of the admin API. */
 public final class AdminApi {
     private static final Logger LOG = LoggerFactory.getLogger(AdminApi.class);
-    private static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
-    private static final int MAX_GATEWAY_ADDRESS_COUNT = 16;
+    /** The lifetime of a login token that an operator issues for the viewer. */
+    public static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
 
     private final NodeControl node;
     private final JwtTokens tokens;
@@ -46,7 +42,8 @@ public final class AdminApi {
         routes.put("GET /ready", _ -> run(this::requireReady));
         routes.put("GET /metrics", _ -> getMetrics().scrape());
         routes.put("GET /api/status", _ -> Response.ofJson(node.getStatus()));
-        routes.put("GET /api/cluster", _ -> clusterStatus.get());
+        routes.put("GET /api/cluster", _ -> clusterStatus.get().status());
+        routes.put(AdminServer.MAP_ROUTE, _ -> clusterStatus.get().map());
         routes.put("POST /api/drain", _ -> run(() -> node.setDraining(true)));
         routes.put("POST /api/undrain", _ -> run(() -> node.setDraining(false)));
         routes.put("POST /api/items", accept(AdminMessages.ItemGrant.class, this::grantItem));
@@ -90,19 +87,13 @@ public final class AdminApi {
                 ? ThreadLocalRandom.current().nextLong(1L << 32, Ids.MAX_STUDIO_ID)
                 : request.avatarId();
         String token = tokens.issueToken(new Identity(avatarId, request.performer(), Roster.NONE), TOKEN_LIFETIME);
-        List<NodeDescriptor> nodes = new ArrayList<>(node.listAvailableNodes());
-        Collections.shuffle(nodes);
+
         LOG.atInfo()
                 .addKeyValue("avatarId", avatarId)
                 .addKeyValue("performer", request.performer())
                 .log("Issued a login token");
         return new AdminMessages.TokenResponse(
-                avatarId,
-                token,
-                nodes.stream()
-                        .limit(MAX_GATEWAY_ADDRESS_COUNT)
-                        .map(NodeDescriptor::clientAddress)
-                        .toList());
+                avatarId, token, WorldMaps.selectGatewayAddresses(node.listAvailableNodes()));
     }
 
     private static <T> AdminServer.Route accept(Class<T> type, Consumer<T> action) {

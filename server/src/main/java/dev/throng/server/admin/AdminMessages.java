@@ -1,6 +1,7 @@
 package dev.throng.server.admin;
 
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.Rectangle;
 import java.util.List;
 
 /** The JSON bodies of the admin API, other than {@link NodeStatus}. */
@@ -9,6 +10,13 @@ public final class AdminMessages {
 
     /** The answer of {@code GET /api/cluster}. */
     public record ClusterStatus(long generatedAtMs, List<NodeStatus> nodes, List<NodeDescriptor> unreachableNodes) {}
+
+    /** The answer of {@code GET /api/map}: what a player may know of the cluster. */
+    public record WorldMap(List<String> gatewayAddresses, List<MapRegion> regions) {}
+
+    /** A region that has an area, with the fields of {@code WorldStatus.ShardStatus}. */
+    public record MapRegion(
+            int shardId, int leaderNodeId, List<Rectangle> area, List<Rectangle> occupied, int avatarCount) {}
 
     /** The request of {@code POST /api/items}. */
     public record ItemGrant(long avatarId, long itemId) {}

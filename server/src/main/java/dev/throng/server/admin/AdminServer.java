@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import dev.throng.gateway.TokenVerifier;
 import dev.throng.server.UsageException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -27,8 +28,13 @@ public final class AdminServer implements AutoCloseable {
     private static final int MIN_COMPRESSED_BYTES = 1024;
     private static final String CONTENT_SECURITY_POLICY =
             "default-src 'self'; img-src 'self' data:; connect-src 'self' ws: wss:; frame-ancestors 'none'";
-    /** Every other route needs the admin token. The web pages are public, and hold no data. */
+    /** The web pages are public too, and hold no data. */
     private static final Set<String> PUBLIC_ROUTES = Set.of("GET /health", "GET /ready");
+
+    /** The one route that a player's login token opens. Every other route that is not public needs the admin token. */
+    static final String MAP_ROUTE = "GET /api/map";
+
+    private static final String BEARER_PREFIX = "Bearer ";
 
     /** Answers one method and path. */
     public interface Route {
@@ -36,19 +42,25 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private final HttpServer server;
-    private final byte[] expectedAuthorization;
+    private final byte[] adminToken;
+    private final TokenVerifier loginTokens;
     private final Map<String, Route> routes;
     private final WebPages pages = new WebPages();
 
-    private AdminServer(HttpServer server, String adminToken, Map<String, Route> routes) {
+    private AdminServer(HttpServer server, String adminToken, TokenVerifier loginTokens, Map<String, Route> routes) {
         this.server = server;
-        this.expectedAuthorization = ("Bearer " + adminToken).getBytes(StandardCharsets.UTF_8);
+        this.adminToken = adminToken.getBytes(StandardCharsets.UTF_8);
+        this.loginTokens = loginTokens;
         this.routes = routes;
     }
 
     /** Starts serving. A key of {@code routes} is a method and a path, such as {@code GET /health}. */
     public static AdminServer start(
-            InetSocketAddress address, @Nullable SSLContext tls, String adminToken, Map<String, Route> routes) {
+            InetSocketAddress address,
+            @Nullable SSLContext tls,
+            String adminToken,
+            TokenVerifier loginTokens,
+            Map<String, Route> routes) {
         // The JDK's server takes its limits only from system properties.
         System.setProperty("jdk.httpserver.maxConnections", "512");
         System.setProperty("sun.net.httpserver.maxReqTime", "10");
@@ -66,7 +78,7 @@ public final class AdminServer implements AutoCloseable {
         } catch (IOException e) {
             throw new UsageException("--admin-port: cannot bind %s: %s".formatted(address, e.getMessage()));
         }
-        var admin = new AdminServer(server, adminToken, routes);
+        var admin = new AdminServer(server, adminToken, loginTokens, routes);
         server.createContext("/", admin::handle);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.start();
@@ -107,7 +119,7 @@ public final class AdminServer implements AutoCloseable {
             return pages.read(path);
         }
         if (!PUBLIC_ROUTES.contains(routeName)) {
-            requireAdminToken(exchange);
+            requireToken(exchange, routeName.equals(MAP_ROUTE));
         }
         if (route == null) {
             throw new ApiException(ApiException.NOT_FOUND, "unknown route: " + routeName);
@@ -119,12 +131,25 @@ public final class AdminServer implements AutoCloseable {
         return route.answer(body);
     }
 
-    private void requireAdminToken(HttpExchange exchange) {
-        String given = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
-        if (!MessageDigest.isEqual(expectedAuthorization, given.getBytes(StandardCharsets.UTF_8))) {
+    private void requireToken(HttpExchange exchange, boolean loginTokenAccepted) {
+        String header = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
+        String token = header.startsWith(BEARER_PREFIX) ? header.substring(BEARER_PREFIX.length()) : "";
+        if (!MessageDigest.isEqual(adminToken, token.getBytes(StandardCharsets.UTF_8))
+                && !(loginTokenAccepted && isLoginToken(token))) {
             exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
             throw new ApiException(
-                    ApiException.UNAUTHORIZED, "the header 'Authorization: Bearer ADMIN_TOKEN' is missing or wrong");
+                    ApiException.UNAUTHORIZED,
+                    "the header 'Authorization: Bearer %s' is missing or wrong"
+                            .formatted(loginTokenAccepted ? "LOGIN_TOKEN" : "ADMIN_TOKEN"));
+        }
+    }
+
+    private boolean isLoginToken(String token) {
+        try {
+            var _ = loginTokens.verifyToken(token);
+            return true;
+        } catch (TokenVerifier.InvalidTokenException _) {
+            return false;
         }
     }
 

@@ -17,10 +17,13 @@ final class ClusterStatusCache {
     private static final long MIN_LIFETIME_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long LIFETIME_PER_NODE_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    /** The answers of {@code GET /api/cluster} and {@code GET /api/map}. */
+    record Responses(Response status, Response map) {}
+
     private final NodeControl node;
     private final Credentials credentials;
     private @Nullable AdminClient client;
-    private @Nullable Response response;
+    private @Nullable Responses responses;
     private long expiryNs;
 
     ClusterStatusCache(NodeControl node, Credentials credentials) {
@@ -28,9 +31,9 @@ final class ClusterStatusCache {
         this.credentials = credentials;
     }
 
-    synchronized Response get() throws IOException {
-        if (response != null && System.nanoTime() - expiryNs < 0) {
-            return response;
+    synchronized Responses get() throws IOException {
+        if (responses != null && System.nanoTime() - expiryNs < 0) {
+            return responses;
         }
         if (client == null) {
             client = new AdminClient(credentials);
@@ -43,8 +46,10 @@ final class ClusterStatusCache {
         List<NodeDescriptor> unreachable = known.stream()
                 .filter(other -> !answeredIds.contains(other.nodeId()))
                 .toList();
-        response = Response.ofJson(new AdminMessages.ClusterStatus(System.currentTimeMillis(), statuses, unreachable));
+        responses = new Responses(
+                Response.ofJson(new AdminMessages.ClusterStatus(System.currentTimeMillis(), statuses, unreachable)),
+                Response.ofJson(WorldMaps.create(statuses)));
         expiryNs = System.nanoTime() + Math.max(MIN_LIFETIME_NS, known.size() * LIFETIME_PER_NODE_NS);
-        return response;
+        return responses;
     }
 }

@@ -20,6 +20,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +105,7 @@ class AdminApiTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 TlsContexts.create(credentials).admin(),
                 credentials.readAdminToken(),
+                tokens,
                 routes);
         http = HttpClient.newBuilder()
                 .sslContext(credentials.createTrustingContext())
@@ -126,6 +128,23 @@ class AdminApiTest {
             }
         }
         assertThat(control.calls).isEmpty();
+    }
+
+    @Test
+    void loginTokenOpensOnlyTheMap() throws Exception {
+        var identity = new Identity(9, true, Roster.NONE);
+        String token = tokens.issueToken(identity, Duration.ofHours(1));
+        control.knownNodes = List.of(new NodeDescriptor(1, 1, "domain", "", "", getAddress(), 3000));
+        for (String route : routes.keySet()) {
+            int expectedStatus =
+                    List.of("GET /health", "GET /ready", "GET /api/map").contains(route) ? 200 : 401;
+            assertThat(send(route, token, "{}").statusCode()).as(route).isEqualTo(expectedStatus);
+        }
+        assertThat(send("GET /api/map", token, "").body())
+                .isEqualTo("{\"gatewayAddresses\":[\"ws://127.0.0.1:1\"],\"regions\":[]}");
+        assertThat(send("GET /api/map", tokens.issueToken(identity, Duration.ofHours(-1)), "")
+                        .statusCode())
+                .isEqualTo(401);
     }
 
     @Test
