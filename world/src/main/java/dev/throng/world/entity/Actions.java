@@ -44,7 +44,7 @@ public final class Actions {
     public static byte[] createCustomState(GameRules rules, long avatarId) {
         try {
             return copyState(rules.createState(avatarId));
-        } catch (RuntimeException e) {
+        } catch (Exception | AssertionError | LinkageError | StackOverflowError e) {
             LOG.error("Game rules failed to create the state of avatarId={}", avatarId, e);
             return new byte[0];
         }
@@ -140,7 +140,8 @@ public final class Actions {
                 actor.setCustomState(copyState(state.get()));
                 return ActionStatus.OK;
             }
-        } catch (RuntimeException | StackOverflowError e) {
+        } catch (Exception | AssertionError | LinkageError | StackOverflowError e) {
+            // The input is committed: an uncaught failure would halt all replicas, and again at every replay.
             if (!rulesFailureLogged) {
                 rulesFailureLogged = true;
                 LOG.error("Game rules failed for avatarId={}; such actions are rejected", actor.id, e);

@@ -1,0 +1,90 @@
+package dev.throng.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.throng.loadtest.cluster.ClusterOptions;
+import dev.throng.loadtest.cluster.LocalCluster;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.rules.GameRules;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs a cluster with game rules that fail or are not deterministic. */
+class FaultyRulesTest {
+    private static final byte READ_CLOCK = 0;
+    private static final byte FAIL_ASSERTION = 1;
+    private static final byte MISS_CLASS = 2;
+    private static final byte RETURN_OVERSIZED_STATE = 3;
+    private static final byte SUCCEED = 4;
+
+    @TempDir
+    Path directory;
+
+    /** Nodes inherit the tests' class path, so the jar only has to name this class. */
+    public static final class FaultyRules implements GameRules {
+        @Override
+        public Optional<byte[]> applyAction(Actor actor, byte[] payload) {
+            return Optional.of(
+                    switch (payload[0]) {
+                        case READ_CLOCK -> Long.toString(System.nanoTime()).getBytes(StandardCharsets.UTF_8);
+                        case FAIL_ASSERTION -> throw new AssertionError("injected");
+                        case MISS_CLASS -> throw new NoClassDefFoundError("injected");
+                        case RETURN_OVERSIZED_STATE -> new byte[MAX_BYTES + 1];
+                        default -> payload;
+                    });
+        }
+    }
+
+    @Test
+    void failuresRejectTheActionAndNondeterminismIsReported() throws Exception {
+        var options =
+                new ClusterOptions(directory.resolve("cluster"), 5, 100, null, false, writeRulesJar(), 0, false, null);
+        try (LocalCluster cluster = LocalCluster.start(options);
+                var clients = new TestPlayers(cluster)) {
+            TestPlayers.Player player = clients.logIn(1, new Position(1000, 1000, 0));
+            for (byte[] payload : new byte[][] {{}, {FAIL_ASSERTION}, {MISS_CLASS}, {RETURN_OVERSIZED_STATE}}) {
+                assertThat(player.performAction(new Action.Custom(payload))).isEqualTo(ActionStatus.REJECTED_BY_RULES);
+            }
+            assertThat(player.performAction(new Action.Custom(new byte[] {SUCCEED})))
+                    .isEqualTo(ActionStatus.OK);
+            assertThat(listDivergedNodeIds(cluster)).isEmpty();
+
+            assertThat(player.performAction(new Action.Custom(new byte[] {READ_CLOCK})))
+                    .isEqualTo(ActionStatus.OK);
+            await().atMost(TestPlayers.TIMEOUT)
+                    .untilAsserted(() -> assertThat(listDivergedNodeIds(cluster))
+                            .hasSizeGreaterThanOrEqualTo(4)
+                            .allSatisfy(nodeId -> assertThat(cluster.getLogFile(nodeId))
+                                    .content()
+                                    .contains("the game rules are not deterministic")));
+        }
+    }
+
+    private Path writeRulesJar() throws IOException {
+        Path file = directory.resolve("rules.jar");
+        try (var jar = new JarOutputStream(Files.newOutputStream(file))) {
+            jar.putNextEntry(new JarEntry("META-INF/services/" + GameRules.class.getName()));
+            jar.write(FaultyRules.class.getName().getBytes(StandardCharsets.UTF_8));
+        }
+        return file;
+    }
+
+    private static List<Integer> listDivergedNodeIds(LocalCluster cluster) {
+        return cluster.fetchStatuses().stream()
+                .filter(status -> status.world().counters().get(WorldStatus.STATE_DIVERGENCES) > 0)
+                .map(status -> status.world().node().nodeId())
+                .toList();
+    }
+}
