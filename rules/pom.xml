@@ -8,4 +8,8 @@
   </parent>
   <artifactId>throng-rules</artifactId>
   <description>Public API for a studio's game rules</description>
+  <build>
+    <!-- The example is a separate project. Compiling it here, as test code, subjects it to the static checks. -->
+    <testSourceDirectory>../examples/rules/src/main/java</testSourceDirectory>
+  </build>
 </project>

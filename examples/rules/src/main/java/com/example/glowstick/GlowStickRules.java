@@ -28,11 +28,15 @@ public final class GlowStickRules implements GameRules {
             return Optional.empty();
         }
         // An avatar that was created before these rules were installed has an empty state.
-        int waveCount = actor.state().length == 0 ? 0 : ByteBuffer.wrap(actor.state()).getInt(1);
+        int waveCount =
+                actor.state().length == 0 ? 0 : ByteBuffer.wrap(actor.state()).getInt(1);
         return Optional.of(encodeState(colour, waveCount + 1));
     }
 
     private static byte[] encodeState(byte colour, int waveCount) {
-        return ByteBuffer.allocate(1 + Integer.BYTES).put(colour).putInt(waveCount).array();
+        return ByteBuffer.allocate(1 + Integer.BYTES)
+                .put(colour)
+                .putInt(waveCount)
+                .array();
     }
 }
