@@ -34,9 +34,6 @@ final class AdmissionCheck implements Check {
         final @Nullable Position destination;
         long pendingUs = Avatar.NEVER;
 
-        @Nullable
-        String exemption;
-
         Request(Avatar avatar, long dueUs, @Nullable Position destination) {
             this.avatar = avatar;
             this.dueUs = dueUs;
@@ -88,15 +85,17 @@ final class AdmissionCheck implements Check {
             when sent.action() instanceof Action.Teleport teleport -> {
                 var request = new Request(
                         run.avatars.get(sent.avatarId()), entry.toRunTimeUs(sent.dueUs()), teleport.destination());
-                request.exemption = findExemption(request.avatar, teleport.destination(), timeUs);
+
                 teleports.put(new ActionKey(sent.avatarId(), sent.sequence()), request);
             }
-            case ActionAnswered answer -> onActionAnswered(answer, timeUs);
+            case ActionAnswered answer
+            when answer.action() instanceof Action.Teleport teleport ->
+                onTeleportAnswered(answer, teleport.destination(), timeUs);
             default -> {}
         }
     }
 
-    private void onActionAnswered(ActionAnswered answer, long timeUs) {
+    private void onTeleportAnswered(ActionAnswered answer, Position destination, long timeUs) {
         var key = new ActionKey(answer.avatarId(), answer.sequence());
         if (answer.status() == ActionStatus.PENDING) {
             markPending(teleports.get(key), timeUs);
@@ -107,8 +106,11 @@ final class AdmissionCheck implements Check {
         if (request != null && answer.status() == ActionStatus.REFUSED) {
             AvatarRegistry.Group group = run.avatars.findGroup(request.avatar.groupId);
             onGroupRefused(request, group == null ? 1 : group.members.size(), timeUs);
-            if (request.exemption != null && !run.faults.isDuringFault(request.dueUs, timeUs)) {
-                run.findings.reportSafety(Promise.P6, timeUs, "%s was refused although %s", request, request.exemption);
+            String exemption = run.faults.isDuringFault(request.dueUs, timeUs)
+                    ? null
+                    : findExemption(request, destination, timeUs);
+            if (exemption != null) {
+                run.findings.reportSafety(Promise.P6, timeUs, "%s was refused although %s", request, exemption);
             }
         }
     }
@@ -199,21 +201,27 @@ final class AdmissionCheck implements Check {
     }
 
     /** Returns why a teleport is not a new entry, if it is not. */
-    private @Nullable String findExemption(Avatar avatar, Position destination, long timeUs) {
-        Snapshot snapshot = run.positions.getSnapshot(Snapshot.toSlot(timeUs));
-        if (snapshot.isCurrent(avatar)
-                && snapshot.getDistance(avatar, destination.x(), destination.y()) <= MAX_LOCAL_MOVE) {
+    private @Nullable String findExemption(Request request, Position destination, long answeredUs) {
+        if (stayedNear(request.avatar, destination, MAX_LOCAL_MOVE, request.dueUs, answeredUs)) {
             return "it moves at most 100 m";
         }
-        AvatarRegistry.Group group = run.avatars.findGroup(avatar.groupId);
-        Snapshot earlier = run.positions.getSnapshot(Snapshot.toSlot(timeUs - Run.SECOND_US));
+        AvatarRegistry.Group group = run.avatars.findGroup(request.avatar.groupId);
+        long earlierUs = request.dueUs - Run.SECOND_US;
         boolean straggler = group != null
-                && group.changedUs < earlier.getTimeUs()
+                && group.changedUs < earlierUs - HistoryRecord.Activity.SLOT_US
                 && group.members.stream()
-                        .anyMatch(member -> earlier.isCurrent(member)
-                                && earlier.getDistance(member, destination.x(), destination.y())
-                                        <= Limits.GROUP_RADIUS);
+                        .anyMatch(
+                                member -> stayedNear(member, destination, Limits.GROUP_RADIUS, earlierUs, answeredUs));
         return straggler ? "its group is at the destination" : null;
+    }
+
+    /** Returns whether {@code avatar} was near {@code point} at {@code startUs}, and no teleport has moved it since. */
+    private boolean stayedNear(Avatar avatar, Position point, int distance, long startUs, long endUs) {
+        Snapshot snapshot = run.positions.getSnapshot(Snapshot.toSlot(startUs));
+        return snapshot.isCurrent(avatar)
+                && snapshot.getDistance(avatar, point.x(), point.y()) <= distance
+                && avatar.lastTeleportUs < snapshot.getTimeUs()
+                && avatar.wasOnline(snapshot.getTimeUs(), endUs);
     }
 
     private static void markPending(@Nullable Request request, long timeUs) {

@@ -41,6 +41,7 @@ final class Avatar {
     final List<Login> logins = new ArrayList<>();
     final List<Route> routes = new ArrayList<>();
     long lastResetUs = Long.MIN_VALUE;
+    long lastTeleportUs = Long.MIN_VALUE;
     long groupId;
     boolean absent;
     long absenceChangedUs = Long.MIN_VALUE;

@@ -117,6 +117,8 @@ final class AvatarRegistry {
                 get(avatarId).absenceChangedUs = timeUs;
             }
             case HistoryRecord.RouteChanged route -> onRouteChanged(route, timeUs);
+            case HistoryRecord.OwnEvent(long avatarId, long _, EntityEvent.Teleported _) ->
+                get(avatarId).lastTeleportUs = timeUs;
             case HistoryRecord.OwnEvent(long avatarId, long _, EntityEvent.GroupChanged(Roster roster)) ->
                 setGroup(get(avatarId), roster, timeUs);
             default -> {}

@@ -66,8 +66,7 @@ final class ItemCheck implements Check {
             case HistoryRecord.ActionSent sent ->
                 onSent(new ActionKey(sent.avatarId(), sent.sequence()), sent.action());
             case HistoryRecord.ActionAnswered answer
-            when answer.status() != ActionStatus.PENDING ->
-                onAnswered(new ActionKey(answer.avatarId(), answer.sequence()), answer.status(), entry.timeUs());
+            when answer.status() != ActionStatus.PENDING -> onAnswered(answer, entry.timeUs());
             case HistoryRecord.StateReset(AvatarState state) ->
                 state.openTrades().forEach(trade -> onTradeOpened(state.avatarId(), trade));
             case HistoryRecord.OwnEvent(long avatarId, long _, EntityEvent.TradeOpened(Trade trade)) ->
@@ -167,10 +166,12 @@ final class ItemCheck implements Check {
         }
     }
 
-    private void onAnswered(ActionKey key, ActionStatus status, long timeUs) {
-        Action action = unansweredActions.remove(key);
+    private void onAnswered(HistoryRecord.ActionAnswered answer, long timeUs) {
+        var key = new ActionKey(answer.avatarId(), answer.sequence());
+        Action action = answer.action();
+        unansweredActions.remove(key);
         payments.remove(key);
-        if (status != ActionStatus.OK) {
+        if (answer.status() != ActionStatus.OK) {
             return;
         }
         if (action instanceof Action.Drop drop) {

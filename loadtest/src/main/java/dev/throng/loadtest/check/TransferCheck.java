@@ -9,7 +9,6 @@ import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Trade;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,7 +44,6 @@ final class TransferCheck implements Check {
 
     private final Run run;
     private final Map<ActionKey, Transfer> transfers = new LinkedHashMap<>();
-    private final Map<ActionKey, Transfer> offersByAccept = new HashMap<>();
 
     TransferCheck(Run run) {
         this.run = run;
@@ -86,28 +84,38 @@ final class TransferCheck implements Check {
         switch (sent.action()) {
             case Action.Push _, Action.Teleport _, Action.OfferTrade _ -> {
                 Transfer transfer = getTransfer(key, timeUs);
-                transfer.reused = transfer.action != null; // A later session reuses numbers that were never applied.
-                transfer.action = sent.action();
-                transfer.sentUs = timeUs;
+                // Sessions of one avatar share numbers, and only an answer shows whose action was applied.
+                if (transfer.action == null) {
+                    transfer.action = sent.action();
+                    transfer.sentUs = timeUs;
+                } else {
+                    transfer.reused = transfer.status == null;
+                }
             }
-            case Action.AcceptTrade accept -> {
-                Transfer offer = getTransfer(new ActionKey(accept.offererId(), accept.offerSequence()), timeUs);
-                offer.unansweredAcceptCount++;
-                offersByAccept.put(key, offer);
-            }
+            case Action.AcceptTrade accept -> getOffer(accept, timeUs).unansweredAcceptCount++;
             default -> {}
         }
     }
 
     private void onAnswered(ActionAnswered answer, long timeUs) {
-        var key = new ActionKey(answer.avatarId(), answer.sequence());
-        Transfer offer = offersByAccept.remove(key);
-        if (offer != null) {
-            offer.unansweredAcceptCount--;
-            offer.acceptedCount += answer.status() == ActionStatus.OK ? 1 : 0;
-        } else if (transfers.containsKey(key)) {
-            getTransfer(key, timeUs).status = answer.status();
+        switch (answer.action()) {
+            case Action.Push _, Action.Teleport _, Action.OfferTrade _ -> {
+                Transfer transfer = getTransfer(new ActionKey(answer.avatarId(), answer.sequence()), timeUs);
+                transfer.action = answer.action();
+                transfer.status = answer.status();
+                transfer.reused = false;
+            }
+            case Action.AcceptTrade accept -> {
+                Transfer offer = getOffer(accept, timeUs);
+                offer.unansweredAcceptCount--;
+                offer.acceptedCount += answer.status() == ActionStatus.OK ? 1 : 0;
+            }
+            default -> {}
         }
+    }
+
+    private Transfer getOffer(Action.AcceptTrade accept, long timeUs) {
+        return getTransfer(new ActionKey(accept.offererId(), accept.offerSequence()), timeUs);
     }
 
     private void onEffect(OwnEvent effect, long timeUs) {

@@ -89,7 +89,8 @@ final class ActionAudit {
             return;
         }
         if (isComparedAcrossClients(unresolved.action)) {
-            session.history.append(new HistoryRecord.ActionAnswered(session.avatarId, sequence, status));
+            session.history.append(
+                    new HistoryRecord.ActionAnswered(session.avatarId, sequence, unresolved.action, status));
         }
         if (status == ActionStatus.PENDING) {
             unresolved.pending = true;

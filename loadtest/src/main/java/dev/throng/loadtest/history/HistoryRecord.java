@@ -147,8 +147,9 @@ public sealed interface HistoryRecord {
     @Tag(16)
     record ActionSent(long avatarId, long sequence, long dueUs, Action action) implements HistoryRecord {}
 
+    /** It repeats {@code action}, since two sessions of one avatar can send different ones under one {@code sequence}. */
     @Tag(17)
-    record ActionAnswered(long avatarId, long sequence, ActionStatus status) implements HistoryRecord {}
+    record ActionAnswered(long avatarId, long sequence, Action action, ActionStatus status) implements HistoryRecord {}
 
     /** A push, teleport, trade or group event in a version of the client's own avatar. */
     @Tag(18)
