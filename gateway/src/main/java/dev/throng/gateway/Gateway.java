@@ -139,6 +139,8 @@ public final class Gateway implements Component {
             case WorldNotice.Located located ->
                 notifySessions(located.avatarId(), session -> session.onLocated(located));
             case WorldNotice.LoginRefused refused -> notifySessions(refused.avatarId(), Session::onLoginRefused);
+            case WorldNotice.LoginSuperseded superseded ->
+                notifySessions(superseded.avatarId(), session -> session.onLoginSuperseded(superseded.sessionId()));
             case WorldNotice.Attached attached ->
                 notifySessions(attached.state().avatarId(), session -> session.onAttached(attached));
             case WorldNotice.Fenced fenced -> notifySessions(fenced.avatarId(), session -> session.onFenced(fenced));

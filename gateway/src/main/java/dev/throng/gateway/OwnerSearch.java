@@ -72,7 +72,7 @@ final class OwnerSearch {
             context.link()
                     .sendRequest(new GatewayRequest.Attach(regionId, identity.avatarId(), sessionId, spawn == null));
         } else if (spawn != null) {
-            context.link().sendRequest(new GatewayRequest.Login(homeId, identity, spawn));
+            context.link().sendRequest(new GatewayRequest.Login(homeId, identity, sessionId, spawn));
             retryDueNs = context.nanoTime() + LOGIN_RETRY_INTERVAL_NS;
         } else {
             context.link().queueLocate(identity.avatarId());

@@ -159,14 +159,19 @@ final class Session implements Views.Owner {
         }
     }
 
+    void onLoginSuperseded(long supersededSessionId) {
+        if (state == State.LOGGING_IN && supersededSessionId == sessionId) {
+            closeFenced();
+        }
+    }
+
     void onFenced(WorldNotice.Fenced fenced) {
         boolean superseded = fenced.sessionEpoch() > sessionEpoch
                 || (fenced.sessionEpoch() == sessionEpoch && fenced.sessionId() != sessionId);
         // A logout fences its own session, and the notice can overtake the frame with the last version.
         boolean awaitingLastFrame = relay.hasRelayedLogout() && search == null;
         if (state != State.LOGGING_IN && superseded && !awaitingLastFrame) {
-            context.counters().increment(Counter.SESSIONS_FENCED);
-            channel.close(CloseCode.FENCED, "another login has taken the avatar");
+            closeFenced();
         }
     }
 
@@ -305,6 +310,11 @@ final class Session implements Views.Owner {
             channel.closeMalformed(e);
         }
         cursor = new byte[0];
+    }
+
+    private void closeFenced() {
+        context.counters().increment(Counter.SESSIONS_FENCED);
+        channel.close(CloseCode.FENCED, "another login has taken the avatar");
     }
 
     private void closeOffline() {

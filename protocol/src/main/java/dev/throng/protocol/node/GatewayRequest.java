@@ -20,12 +20,12 @@ public sealed interface GatewayRequest {
      * for an avatar that was online and stays where it is, or {@link WorldNotice.LoginRefused}, within 4.5 s.
      */
     @Tag(1)
-    record Login(int shardId, Identity identity, Position spawn) implements GatewayRequest {}
+    record Login(int shardId, Identity identity, long sessionId, Position spawn) implements GatewayRequest {}
 
     /**
      * Binds a session to an avatar. With {@code resume} false, the owner commits a new session epoch that fences
      * every other {@code sessionId}; a repeat changes nothing. With {@code resume} true it only checks. The answer is
-     * {@link WorldNotice.Attached}, {@link WorldNotice.Fenced} or {@link WorldNotice.Located}.
+     * {@link WorldNotice.Attached}, {@link WorldNotice.Fenced}, {@link WorldNotice.LoginSuperseded} or {@link WorldNotice.Located}.
      */
     @Tag(2)
     record Attach(int shardId, long avatarId, long sessionId, boolean resume) implements GatewayRequest {}

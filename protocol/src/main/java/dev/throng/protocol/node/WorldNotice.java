@@ -35,4 +35,8 @@ public sealed interface WorldNotice {
     /** The avatar's session is now {@code sessionId} with {@code sessionEpoch}; every other session has ended. */
     @Tag(6)
     record Fenced(long avatarId, long sessionId, int sessionEpoch) implements WorldNotice {}
+
+    /** {@code sessionId} has had the avatar and has ended, so its late or repeated login has no effect. */
+    @Tag(7)
+    record LoginSuperseded(long avatarId, long sessionId) implements WorldNotice {}
 }

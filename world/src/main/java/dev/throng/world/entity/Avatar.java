@@ -41,6 +41,7 @@ public final class Avatar extends Entity {
     private static final int MAX_MOVEMENT_BUDGET = Limits.MAX_INPUT_BURST * Limits.MAX_STEP;
     private static final int MOVEMENT_BUDGET_PER_SECOND = 21 * Limits.MAX_STEP;
     private static final int MIN_INPUT_COST = 10;
+    private static final int MAX_ENDED_SESSIONS = 8;
 
     private int heading;
     private long lastInputSequence;
@@ -51,6 +52,9 @@ public final class Avatar extends Entity {
     private boolean performer;
     private byte[] customState = new byte[0];
     private final LongArrayList itemIds = new LongArrayList(0, -1);
+    /** The newest sessions that a logout or another login has ended, oldest first. */
+    private final LongArrayList endedSessionIds = new LongArrayList(0, -1);
+
     private final ResultHistory results = new ResultHistory();
 
     final List<OpenTrade> trades = new ArrayList<>(0);
@@ -121,9 +125,34 @@ public final class Avatar extends Entity {
         return sessionEpoch;
     }
 
-    /** Fences the current session. {@code newSessionId} is 0 for a logout. */
-    public void replaceSession(long newSessionId) {
-        sessionId = newSessionId;
+    /** Returns whether a login of {@code candidateId} is a delayed copy, which must not take the avatar back. */
+    public boolean isEndedSession(long candidateId) {
+        return endedSessionIds.containsLong(candidateId);
+    }
+
+    /** Fences the current session, unless {@code newSessionId} has or has had the avatar. */
+    public void startSession(long newSessionId) {
+        if (newSessionId != sessionId && !isEndedSession(newSessionId)) {
+            endSession();
+            sessionId = newSessionId;
+            emit(new EntityEvent.SessionStarted(sessionEpoch));
+        }
+    }
+
+    /** Fences the current session for ever. */
+    public void endSession() {
+        if (sessionId != 0) {
+            if (endedSessionIds.size() == MAX_ENDED_SESSIONS) {
+                endedSessionIds.removeAt(0);
+            }
+            endedSessionIds.addLong(sessionId);
+        }
+        expireSession();
+    }
+
+    /** Fences the current session. It may log in again, since its client may still await the first answer. */
+    public void expireSession() {
+        sessionId = 0;
         sessionEpoch++;
         idleMs = 0;
     }
@@ -224,6 +253,7 @@ public final class Avatar extends Entity {
         writer.writeByte(performer ? 1 : 0);
         writer.writeBytes(customState);
         LongLists.write(writer, itemIds);
+        LongLists.write(writer, endedSessionIds);
         LongLists.write(writer, invitedGroupIds);
         results.write(writer);
         ROSTER_CODEC.write(writer, roster);
@@ -251,6 +281,7 @@ public final class Avatar extends Entity {
         performer = reader.readByte() == 1;
         customState = reader.readBytes();
         LongLists.read(reader, itemIds);
+        LongLists.read(reader, endedSessionIds);
         LongLists.read(reader, invitedGroupIds);
         results.read(reader);
         roster = ROSTER_CODEC.read(reader);

@@ -79,6 +79,10 @@ public final class Memberships {
             avatar.invitedGroupIds.removeLong(roster.groupId());
             setRoster(avatar, roster);
         }
+        if (!avatar.isOnline()) {
+            // The group counts a new member as online, and this one logged out before it knew the group.
+            reportPresence(avatar, false);
+        }
         avatar.pendingRoster = Roster.NONE;
         avatar.complete(reply.sequence(), reply.status());
     }

@@ -159,6 +159,12 @@ public final class HomeState implements ShardState {
         return avatar == null ? Roster.NONE : avatar.getRoster();
     }
 
+    /** Returns whether the avatar is offline and {@code sessionId} is one of its ended sessions. */
+    boolean isEndedSession(long avatarId, long sessionId) {
+        Avatar avatar = offlineAvatars.get(avatarId);
+        return avatar != null && avatar.isEndedSession(sessionId);
+    }
+
     /** Returns the avatar that was granted the item, or 0. */
     long findGrantee(long itemId) {
         return granteeByItemId.get(itemId);

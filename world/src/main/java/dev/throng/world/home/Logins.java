@@ -65,6 +65,11 @@ final class Logins {
             sendLocation(gatewayNodeId, avatarId);
             return;
         }
+        if (state.isEndedSession(avatarId, request.sessionId())) {
+            context.getMetrics().increment("loginsSuperseded");
+            context.sendToGateway(gatewayNodeId, new WorldNotice.LoginSuperseded(avatarId, request.sessionId()));
+            return;
+        }
         Login login = logins.get(avatarId);
         if (login == null) {
             if (logins.size() == MAX_PENDING_COUNT) {

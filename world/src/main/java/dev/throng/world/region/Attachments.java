@@ -82,6 +82,10 @@ final class Attachments {
         Avatar avatar = state.getEntities().findAvatar(attach.avatarId());
         if (avatar == null) {
             sendLocation(pending.gatewayNodeId, attach.avatarId());
+        } else if (!attach.resume() && avatar.isEndedSession(attach.sessionId())) {
+            context.getMetrics().increment("loginsSuperseded");
+            context.sendToGateway(
+                    pending.gatewayNodeId, new WorldNotice.LoginSuperseded(avatar.id(), attach.sessionId()));
         } else if (avatar.getSessionId() != attach.sessionId()) {
             sendFenced(pending.gatewayNodeId, avatar);
         } else {

@@ -4,7 +4,6 @@ import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
-import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.node.FrameReference;
@@ -81,10 +80,8 @@ public final class RegionState implements ShardState {
         nowMs += entry.elapsedMs();
         for (Command command : entry.commands()) {
             if (command instanceof Command.ReplaceSession replace
-                    && entities.find(replace.avatarId()) instanceof Avatar avatar
-                    && avatar.getSessionId() != replace.sessionId()) {
-                avatar.replaceSession(replace.sessionId());
-                avatar.emit(new EntityEvent.SessionStarted(avatar.getSessionEpoch()));
+                    && entities.find(replace.avatarId()) instanceof Avatar avatar) {
+                avatar.startSession(replace.sessionId());
             }
         }
         entry.inputs().forEach(this::applyInputs);
@@ -223,6 +220,7 @@ public final class RegionState implements ShardState {
                 interactions.getTrades().advanceTime(avatar, elapsedMs);
                 teleports.advanceTime(avatar, elapsedMs);
                 if (avatar.advanceTime(elapsedMs)) {
+                    avatar.expireSession();
                     releaseToHome(avatar);
                 }
             }
@@ -257,7 +255,7 @@ public final class RegionState implements ShardState {
     private void releaseToHome(Avatar avatar) {
         interactions.getTrades().expireAll(avatar);
         teleports.finish(avatar, ActionStatus.CANCELLED);
-        avatar.replaceSession(0);
+
         release(avatar, new FrameReference(outbox.findHomeShardId(avatar.id()), 0), 0);
     }
 
@@ -296,6 +294,7 @@ public final class RegionState implements ShardState {
 
         @Override
         public void logOut(Avatar avatar) {
+            avatar.endSession();
             releaseToHome(avatar);
         }
     }
