@@ -6,6 +6,7 @@ import dev.throng.loadtest.scenario.ScenarioException;
 import dev.throng.loadtest.scenario.ScenarioReader;
 import dev.throng.loadtest.scenario.ScenarioScaler;
 import dev.throng.protocol.node.ShardIds;
+import dev.throng.server.LogConfigurator;
 import dev.throng.server.UsageException;
 import dev.throng.simulation.Campaign;
 import dev.throng.simulation.CampaignReport;
@@ -82,6 +83,8 @@ final class SimulateCommand implements Callable<Integer> {
         if (reportFile != null && !Files.isDirectory(reportFile.toAbsolutePath().resolveSibling("."))) {
             throw new UsageException("--report=%s is not in an existing directory".formatted(reportFile));
         }
+        // Replicas report each injected disk fault as an error, which would bury the results.
+        LogConfigurator.disableByDefault("dev.throng.replication");
         return scenarioOptions == null ? runCampaign() : runScenario(scenarioOptions);
     }
 

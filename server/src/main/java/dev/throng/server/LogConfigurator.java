@@ -48,6 +48,14 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }
 
+    /** Turns off the loggers under {@code name}, unless {@code THRONG_LOG_LEVEL} asks for a level. */
+    public static void disableByDefault(String name) {
+        if (System.getenv("THRONG_LOG_LEVEL") == null
+                && LoggerFactory.getILoggerFactory() instanceof LoggerContext context) {
+            context.getLogger(name).setLevel(Level.OFF);
+        }
+    }
+
     /** Writes the queued events, waiting at most 1 s, and stops logging. */
     static void flush() {
         if (LoggerFactory.getILoggerFactory() instanceof LoggerContext context) {

@@ -131,6 +131,9 @@ public final class Simulation {
             failures.add("the cluster did not recover: ready=%s degradedShards=%s"
                     .formatted(cluster.isReady(), cluster.listDegradedShards()));
         }
+        if (!runUntil(() -> cluster.sumRunningCounters().getOrDefault("outboxMessages", 0L) == 0)) {
+            failures.add("the channels did not drain");
+        }
         long divergenceCount = cluster.sumCounters().getOrDefault(WorldStatus.STATE_DIVERGENCES, 0L);
         if (divergenceCount > 0) {
             failures.add("replicas diverged: stateDivergences=" + divergenceCount);

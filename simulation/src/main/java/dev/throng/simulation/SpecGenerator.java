@@ -25,6 +25,11 @@ public final class SpecGenerator {
     private static final double WORLD_CENTRE_METRES = Scenario.WORLD_SIZE_METRES / 2;
     private static final double JOIN_SECONDS = 3;
 
+    /** The smallest cluster with two home shards. */
+    private static final int LARGE_NODE_COUNT = 16;
+
+    private static final int SEEDS_PER_LARGE_CLUSTER = 8;
+
     private final long seed;
     private final Random random;
 
@@ -39,7 +44,9 @@ public final class SpecGenerator {
     }
 
     private SimulationSpec drawSpec(Workload workload) {
-        int nodeCount = random.nextInt(ClusterProfile.REPLICA_COUNT, 10);
+        int nodeCount = random.nextInt(SEEDS_PER_LARGE_CLUSTER) == 0
+                ? LARGE_NODE_COUNT
+                : random.nextInt(ClusterProfile.REPLICA_COUNT, 10);
         int capacity = workload == Workload.OVERLOAD ? random.nextInt(12, 25) : random.nextInt(30, 70);
         var cluster = new ClusterProfile(
                 nodeCount,
@@ -66,7 +73,8 @@ public final class SpecGenerator {
         return new RandomFaults.Profile(
                 List.copyOf(types.subList(0, random.nextInt(1, types.size() + 1))),
                 Scenario.toNanos(random.nextDouble(1, 8)),
-                random.nextBoolean() ? 0 : random.nextDouble(0.2, 1));
+                random.nextBoolean() ? 0 : random.nextDouble(0.2, 1),
+                random.nextBoolean() ? 0 : random.nextDouble(0.3));
     }
 
     private Scenario drawSurge(int capacity) {

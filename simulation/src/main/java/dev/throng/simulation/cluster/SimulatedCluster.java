@@ -3,6 +3,7 @@ package dev.throng.simulation.cluster;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.simulation.invariant.DurableCopies;
 import dev.throng.simulation.invariant.LogAgreement;
 import dev.throng.simulation.invariant.SingleOwnership;
 import dev.throng.simulation.network.ClientNetwork;
@@ -28,6 +29,7 @@ public final class SimulatedCluster {
     private final ClientNetwork clientNetwork;
     private final TokenTable tokens = new TokenTable();
     private final LogAgreement logAgreement = new LogAgreement();
+    private final DurableCopies durableCopies = new DurableCopies();
     private final SingleOwnership singleOwnership = new SingleOwnership();
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final Map<String, Long> stoppedProcessCounters = new TreeMap<>();
@@ -115,7 +117,14 @@ public final class SimulatedCluster {
 
     /** Returns each counter's sum over all processes, stopped ones included. */
     public Map<String, Long> sumCounters() {
-        Map<String, Long> totals = new TreeMap<>(stoppedProcessCounters);
+        Map<String, Long> totals = sumRunningCounters();
+        stoppedProcessCounters.forEach((name, value) -> totals.merge(name, value, Long::sum));
+        return totals;
+    }
+
+    /** Returns each counter's sum over the running processes, which suits gauges. */
+    public Map<String, Long> sumRunningCounters() {
+        Map<String, Long> totals = new TreeMap<>();
         listProcesses().forEach(process -> addCounters(process, totals));
         return totals;
     }
@@ -172,6 +181,10 @@ public final class SimulatedCluster {
 
     public SingleOwnership getSingleOwnership() {
         return singleOwnership;
+    }
+
+    DurableCopies getDurableCopies() {
+        return durableCopies;
     }
 
     LogAgreement getLogAgreement() {

@@ -9,6 +9,7 @@ import dev.throng.protocol.node.Service;
 import dev.throng.replication.ShardHost;
 import dev.throng.replication.ShardHosts;
 import dev.throng.rules.GameRules;
+import dev.throng.simulation.invariant.DurableCopies;
 import dev.throng.simulation.runtime.SimulatedThread;
 import dev.throng.world.WorldNode;
 import java.util.Map;
@@ -29,8 +30,10 @@ public final class SimulatedProcess {
         int nodeId = descriptor.nodeId();
         var worldEnvironment = new NodeEnvironment(nodeId, node.getClock(), random.split(), node.getTransport());
         var gatewayEnvironment = new NodeEnvironment(nodeId, node.getClock(), random.split(), node.getTransport());
-        ShardHost.Factory hosts =
-                ShardHosts.createFactory(node.getStorage(), cluster.getProfile().replicationLimits());
+        DurableCopies copies = cluster.getDurableCopies();
+        ShardHost.Factory hosts = copies.observeHosts(ShardHosts.createFactory(
+                copies.observeStorage(nodeId, node.getStorage()),
+                cluster.getProfile().replicationLimits()));
         world = new WorldNode(
                 worldEnvironment,
                 descriptor,

@@ -31,6 +31,10 @@ public final class RandomFaults {
     private static final long REPAIR_POLL_PERIOD_NS = TimeUnit.SECONDS.toNanos(1);
     private static final double MIN_DURATION_NS = 30e6;
     private static final double MAX_DURATION_NS = 8e9;
+    /** A long fault outlasts the time after which a silent replica is replaced, and a forwarding hint's lifetime. */
+    private static final long MIN_LONG_DURATION_NS = TimeUnit.SECONDS.toNanos(20);
+
+    private static final long MAX_LONG_DURATION_NS = TimeUnit.SECONDS.toNanos(26);
     private static final double WHOLE_CLUSTER_PROBABILITY = 0.4;
     private static final double PAIR_PROBABILITY = 0.3;
 
@@ -39,9 +43,10 @@ public final class RandomFaults {
      *
      * @param meanIntervalNs between faults at random times
      * @param aimProbability the probability that a counter's first change causes a fault; its nth change has 1/n of it
+     * @param longProbability the probability that a fault lasts until its nodes' replicas are replaced
      */
-    public record Profile(List<FaultType> types, long meanIntervalNs, double aimProbability) {
-        public static final Profile NONE = new Profile(List.of(), 0, 0);
+    public record Profile(List<FaultType> types, long meanIntervalNs, double aimProbability, double longProbability) {
+        public static final Profile NONE = new Profile(List.of(), 0, 0, 0);
     }
 
     private final SimulatedCluster cluster;
@@ -129,8 +134,7 @@ public final class RandomFaults {
             return;
         }
         FaultType type = profile.types().get(random.nextInt(profile.types().size()));
-        long durationNs = Math.min(endNs - loop.nanoTime(), (long)
-                (MIN_DURATION_NS * Math.pow(MAX_DURATION_NS / MIN_DURATION_NS, random.nextDouble())));
+        long durationNs = Math.min(endNs - loop.nanoTime(), drawDurationNs(type));
         if (type == FaultType.POWER_CUT && random.nextDouble() < WHOLE_CLUSTER_PROBABILITY) {
             clusterPowerCut = true;
             List<SimulatedNode> runningNodes = cluster.getNodes().stream()
@@ -151,6 +155,12 @@ public final class RandomFaults {
                 injector.injectFault(type, nodes, durationNs, trigger, () -> releaseNodes(nodes, type.isDataLost()));
             }
         }
+    }
+
+    private long drawDurationNs(FaultType type) {
+        return type != FaultType.RESTART && random.nextDouble() < profile.longProbability()
+                ? random.nextLong(MIN_LONG_DURATION_NS, MAX_LONG_DURATION_NS)
+                : (long) (MIN_DURATION_NS * Math.pow(MAX_DURATION_NS / MIN_DURATION_NS, random.nextDouble()));
     }
 
     private void claimNode(SimulatedNode node, List<SimulatedNode> claimedNodes) {

@@ -35,16 +35,15 @@ public final class LogAgreement {
     }
 
     /** Counts applied entries. The count travels as a last, extra chunk of each snapshot. */
-    private static final class ObservedMachine implements StateMachine {
+    private static final class ObservedMachine extends ForwardingStateMachine {
         private final int shardId;
         private final ShardHistory history;
-        private final StateMachine machine;
         private int appliedCount;
 
         ObservedMachine(int shardId, ShardHistory history, StateMachine machine) {
+            super(machine);
             this.shardId = shardId;
             this.history = history;
-            this.machine = machine;
         }
 
         @Override
@@ -57,12 +56,12 @@ public final class LogAgreement {
                         .formatted(shardId, appliedCount, history.entryHashes.size()));
             }
             appliedCount++;
-            machine.apply(entry);
+            super.apply(entry);
         }
 
         @Override
         public List<byte[]> takeSnapshot() {
-            List<byte[]> chunks = new ArrayList<>(machine.takeSnapshot());
+            List<byte[]> chunks = new ArrayList<>(super.takeSnapshot());
             chunks.add(ByteBuffer.allocate(Integer.BYTES).putInt(appliedCount).array());
             return chunks;
         }
@@ -70,7 +69,7 @@ public final class LogAgreement {
         @Override
         public void restoreSnapshot(List<byte[]> chunks) {
             appliedCount = ByteBuffer.wrap(chunks.getLast()).getInt();
-            machine.restoreSnapshot(chunks.subList(0, chunks.size() - 1));
+            super.restoreSnapshot(chunks.subList(0, chunks.size() - 1));
         }
 
         @Override
@@ -78,17 +77,7 @@ public final class LogAgreement {
             if (!history.ledTerms.add(term)) {
                 throw new IllegalStateException("shardId=%d has a second leader in term=%d".formatted(shardId, term));
             }
-            machine.onLeadershipAcquired(term);
-        }
-
-        @Override
-        public void onLeadershipLost() {
-            machine.onLeadershipLost();
-        }
-
-        @Override
-        public void onClosed() {
-            machine.onClosed();
+            super.onLeadershipAcquired(term);
         }
     }
 }
