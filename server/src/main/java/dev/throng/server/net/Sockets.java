@@ -13,6 +13,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Sockets(@Nullable TlsContexts tls, @Nullable NetworkPartition partition) {
     private static final int CONNECT_TIMEOUT_MS = 1_000;
+    private static final int MAX_ACCEPTS_PER_CYCLE = 32;
     /** Replaces TCP's exponential backoff, which would keep a link down for seconds after a partition has healed. */
     private static final int PEER_ACKNOWLEDGEMENT_TIMEOUT_MS = 2_000;
 
@@ -52,6 +54,12 @@ public record Sockets(@Nullable TlsContexts tls, @Nullable NetworkPartition part
                 .group(loop)
                 .channel(type)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                // By default epoll accepts one connection per cycle, and a busy thread's backlog then overflows.
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(MAX_ACCEPTS_PER_CYCLE))
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(createInitializer(role, initializer));

@@ -51,8 +51,8 @@ class WebSocketServerTest {
     private final ComponentLoop loop = new ComponentLoop("gateway", System::nanoTime, failures::add);
     private final BlockingQueue<ClientConnection> accepted = new LinkedBlockingQueue<>();
     private final AtomicInteger closedCount = new AtomicInteger();
-    private final WebSocketServer server =
-            new WebSocketServer(loop, new NetworkCounters(), MAX_SOCKET_COUNT, this::acceptEcho);
+    private final NetworkCounters counters = new NetworkCounters();
+    private final WebSocketServer server = new WebSocketServer(loop, counters, MAX_SOCKET_COUNT, this::acceptEcho);
     private final int port =
             server.bind(new Sockets(null, null), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     private final HttpClient http = HttpClient.newHttpClient();
@@ -104,6 +104,35 @@ class WebSocketServerTest {
         http.shutdownNow();
         loop.close();
         assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void acceptsABacklogInOneCycle() throws Exception {
+        var blocked = new CompletableFuture<Void>();
+        var connected = new CompletableFuture<Void>();
+        var refusedCount = new CompletableFuture<Long>();
+        loop.getEventLoop().execute(() -> {
+            blocked.complete(null);
+            connected.join();
+            // Netty reads the ready sockets once before it runs a timer.
+            var _ = loop.getEventLoop()
+                    .schedule(
+                            () -> refusedCount.complete(counters.clientConnectionsRefused.sum()), 0, TimeUnit.SECONDS);
+        });
+        blocked.join();
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            while (sockets.size() < MAX_SOCKET_COUNT + 5) {
+                sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
+            }
+            connected.complete(null);
+            assertThat(refusedCount.get(20, TimeUnit.SECONDS)).isEqualTo(5);
+        } finally {
+            connected.complete(null);
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
     }
 
     @Test
