@@ -1,0 +1,77 @@
+package dev.throng.world.shard;
+
+import static dev.throng.world.shard.TestWorld.REGION_A;
+import static dev.throng.world.shard.TestWorld.REGION_B;
+import static dev.throng.world.shard.TestWorld.REGION_IDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Roster;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+    private static final long FOUNDER_ID = 1;
+    private final TestWorld world = new TestWorld();
+
+    @Test
+    void admitsOneOfTwoThatRaceForLastSeatAndRefuses51stMember() {
+        long groupId = createGroup();
+        for (long avatarId = 2; avatarId <= Limits.MAX_GROUP_SIZE + 1; avatarId++) {
+            world.logIn(avatarId, REGION_IDS.get((int) avatarId % REGION_IDS.size()));
+            assertThat(world.runAction(FOUNDER_ID, new Action.InviteToGroup(avatarId)))
+                    .isEqualTo(ActionStatus.OK);
+        }
+        for (long avatarId = 2; avatarId < Limits.MAX_GROUP_SIZE; avatarId++) {
+            assertThat(world.runAction(avatarId, new Action.JoinGroup(groupId))).isEqualTo(ActionStatus.OK);
+        }
+        long firstSequence = world.sendAction(50, new Action.JoinGroup(groupId), 0);
+        long secondSequence = world.sendAction(51, new Action.JoinGroup(groupId), 0);
+        world.settle();
+
+        assertThat(world.getResult(50, firstSequence)).isEqualTo(ActionStatus.OK);
+        assertThat(world.getResult(51, secondSequence)).isEqualTo(ActionStatus.GROUP_FULL);
+        assertThat(world.getState(51).roster()).isEqualTo(Roster.NONE);
+        List<Long> memberIds =
+                LongStream.rangeClosed(1, Limits.MAX_GROUP_SIZE).boxed().toList();
+        assertThat(memberIds)
+                .allSatisfy(
+                        memberId -> assertThat(world.getState(memberId).roster().memberIds())
+                                .isEqualTo(memberIds));
+
+        world.runAction(FOUNDER_ID, new Action.LeaveGroup());
+        assertThat(world.runAction(51, new Action.JoinGroup(groupId))).isEqualTo(ActionStatus.OK);
+    }
+
+    @Test
+    void rejectsJoinWithoutInvitationAndJoinOfDissolvedGroup() {
+        long groupId = createGroup();
+        world.logIn(2, REGION_B);
+        assertThat(world.runAction(2, new Action.JoinGroup(groupId))).isEqualTo(ActionStatus.NOT_INVITED);
+
+        world.runAction(FOUNDER_ID, new Action.InviteToGroup(2));
+        world.runAction(FOUNDER_ID, new Action.LeaveGroup());
+        assertThat(world.runAction(2, new Action.JoinGroup(groupId))).isEqualTo(ActionStatus.NOT_FOUND);
+    }
+
+    @Test
+    void updatesRosterOfOfflineMember() {
+        long groupId = createGroup();
+        world.logIn(2, REGION_B);
+        world.runAction(FOUNDER_ID, new Action.InviteToGroup(2));
+        world.runAction(FOUNDER_ID, new Action.Logout());
+        world.runAction(2, new Action.JoinGroup(groupId));
+        world.logIn(FOUNDER_ID, REGION_B);
+
+        assertThat(world.getState(FOUNDER_ID).roster().memberIds()).containsExactly(FOUNDER_ID, 2L);
+    }
+
+    private long createGroup() {
+        world.logIn(FOUNDER_ID, REGION_A);
+        assertThat(world.runAction(FOUNDER_ID, new Action.CreateGroup())).isEqualTo(ActionStatus.OK);
+        return world.getState(FOUNDER_ID).roster().groupId();
+    }
+}

@@ -1,0 +1,184 @@
+package dev.throng.world.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.node.PublishedEntity;
+import dev.throng.protocol.node.RegionStreams;
+import dev.throng.protocol.node.Service;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.replication.Replica;
+import dev.throng.replication.channel.ChannelPump;
+import dev.throng.rules.GameRules;
+import dev.throng.world.entity.Avatar;
+import dev.throng.world.entity.Entity;
+import dev.throng.world.home.HomeState;
+import dev.throng.world.region.Area;
+import dev.throng.world.region.RegionState;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's replicated state and its channel pump, without Raft. A second replica must publish the same frames. */
+final class TestShard {
+    /** One version of an entity, as a frame lists it. */
+    record Version(
+            long entityId,
+            long version,
+            List<EntityEvent> events,
+            @Nullable AvatarState state) {}
+
+    private final NodeContext context;
+    private final int shardId;
+    private final ChannelPump.Link link;
+    private TestReplica leader;
+    private TestReplica follower;
+    private ChannelPump pump;
+
+    TestShard(NodeContext context, int shardId, ChannelPump.Link link) {
+        this.context = context;
+        this.shardId = shardId;
+        this.link = link;
+        leader = new TestReplica();
+        follower = new TestReplica();
+        pump = new ChannelPump(shardId, leader.outbox.getChannels(), link);
+    }
+
+    ChannelPump getPump() {
+        return pump;
+    }
+
+    Collection<? extends PublishedEntity> getEntities() {
+        return leader.entities;
+    }
+
+    int countOutboxMessages() {
+        return leader.outbox.getChannels().countOutboxMessages();
+    }
+
+    /** Commits one entry, and returns its frame. */
+    List<Version> commitEntry(int elapsedMs, List<Command> commands, List<Entry.InputBatch> inputs) {
+        byte[] entry = Entry.CODEC.encode(new Entry(
+                Entry.FORMAT_VERSION,
+                1,
+                elapsedMs,
+                0,
+                pump.takeAcknowledgements(),
+                pump.takeBatches(),
+                commands,
+                inputs));
+        leader.machine.apply(entry);
+        follower.machine.apply(entry);
+        assertThat(follower.encodeFrame()).as("frame of shardId=%d", shardId).isEqualTo(leader.encodeFrame());
+        pump.onCommitted(context.nanoTime());
+        return leader.frame;
+    }
+
+    /** Makes the follower the leader, whose soft state is empty, and restores a new follower from its snapshot. */
+    void replaceLeader() {
+        leader = follower;
+        follower = new TestReplica();
+        follower.machine.restoreSnapshot(leader.machine.takeSnapshot());
+        pump = new ChannelPump(shardId, leader.outbox.getChannels(), link);
+    }
+
+    private final class TestReplica implements Replica, RegionStreams, RegionStreams.Stream, ShardReplica.Listener {
+        final Outbox outbox = new Outbox(shardId, context.getCluster());
+        final ShardReplica machine;
+        Collection<? extends PublishedEntity> entities = List.of();
+        List<Version> frame = List.of();
+        private final ByteWriter encodedFrame = new ByteWriter();
+
+        TestReplica() {
+            ShardState state = ShardIds.isHome(shardId)
+                    ? new HomeState(outbox, GameRules.NONE, context.getMetrics())
+                    : new RegionState(Area.createSpare(shardId), outbox, this, GameRules.NONE);
+            machine = new ShardReplica(
+                    context,
+                    this,
+                    outbox,
+                    state,
+                    () -> {
+                        throw new AssertionError("the test proposes the entries");
+                    },
+                    this);
+        }
+
+        byte[] encodeFrame() {
+            return encodedFrame.toByteArray();
+        }
+
+        @Override
+        public Stream openStream(int regionId, Collection<? extends PublishedEntity> liveEntities) {
+            entities = liveEntities;
+            return this;
+        }
+
+        @Override
+        public void publishFrame(long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
+            encodedFrame.clear();
+            encodedFrame.writeVarint(frameNumber);
+            changedEntities.forEach(entity -> ((Entity) entity).write(encodedFrame));
+            frame = changedEntities.stream()
+                    .map(entity -> new Version(
+                            entity.id(),
+                            entity.version(),
+                            List.copyOf(entity.events()),
+                            entity instanceof Avatar avatar ? avatar.getState() : null))
+                    .toList();
+        }
+
+        @Override
+        public int getShardId() {
+            return shardId;
+        }
+
+        @Override
+        public boolean propose(byte[] entry) {
+            return false;
+        }
+
+        @Override
+        public void setPreferredLeader(int nodeId) {}
+
+        @Override
+        public List<Integer> getMemberNodeIds() {
+            return List.of();
+        }
+
+        @Override
+        public List<Integer> getHealthyNodeIds() {
+            return List.of();
+        }
+
+        @Override
+        public void onMessage(int senderNodeId, Service service, byte[] message) {}
+
+        @Override
+        public long poll() {
+            return Long.MAX_VALUE;
+        }
+
+        @Override
+        public void setLeader(boolean leading) {}
+
+        @Override
+        public List<byte[]> exportFrames() {
+            return List.of();
+        }
+
+        @Override
+        public void importFrames(long frameNumber, List<byte[]> frames) {}
+
+        @Override
+        public void close() {}
+
+        @Override
+        public void onLeadershipStarted(Leadership leadership) {}
+
+        @Override
+        public void onLeadershipEnded(Leadership leadership) {}
+    }
+}

@@ -1,0 +1,143 @@
+package dev.throng.world.shard;
+
+import static dev.throng.world.shard.TestWorld.REGION_A;
+import static dev.throng.world.shard.TestWorld.REGION_B;
+import static dev.throng.world.shard.TestWorld.REGION_C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Limits;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TradeTest {
+    private static final long OFFERER_ID = 1;
+    private static final long RECEIVER_ID = 2;
+    private static final long OFFERED_ITEM_ID = Ids.getStarterItemId(OFFERER_ID, 0);
+    private static final long PRICE_ITEM_ID = Ids.getStarterItemId(RECEIVER_ID, 0);
+    private final TestWorld world = new TestWorld();
+
+    @BeforeEach
+    void logInParties() {
+        world.logIn(OFFERER_ID, REGION_A);
+        world.logIn(RECEIVER_ID, REGION_B);
+    }
+
+    @Test
+    void swapsItemsWhileBothPartiesChangeRegion() {
+        long offerSequence = sendOffer();
+        world.startHandoff(RECEIVER_ID, REGION_C);
+        world.settle();
+        world.startHandoff(RECEIVER_ID, REGION_A);
+        world.settle();
+        world.sendAction(RECEIVER_ID, new Action.AcceptTrade(OFFERER_ID, offerSequence, PRICE_ITEM_ID), 0);
+        world.startHandoff(OFFERER_ID, REGION_B);
+        world.settle();
+
+        assertThat(world.getResult(OFFERER_ID, offerSequence)).isEqualTo(ActionStatus.OK);
+        assertItems(PRICE_ITEM_ID, OFFERED_ITEM_ID);
+    }
+
+    @Test
+    void keepsTradeOpenAfterWrongPrice() {
+        long offerSequence = sendOffer();
+        world.settle();
+
+        assertThat(world.runAction(RECEIVER_ID, new Action.AcceptTrade(OFFERER_ID, offerSequence, PRICE_ITEM_ID + 1)))
+                .isEqualTo(ActionStatus.WRONG_ITEM);
+        assertThat(world.runAction(RECEIVER_ID, new Action.DeclineTrade(OFFERER_ID, offerSequence)))
+                .isEqualTo(ActionStatus.OK);
+        assertThat(world.getResult(OFFERER_ID, offerSequence)).isEqualTo(ActionStatus.DECLINED);
+        assertItems(OFFERED_ITEM_ID, PRICE_ITEM_ID);
+    }
+
+    @Test
+    void acceptanceWinsOverCancelInFlight() {
+        long offerSequence = sendOffer();
+        world.settle();
+        long cancelSequence =
+                world.sendAction(OFFERER_ID, new Action.CancelTrade(RECEIVER_ID, offerSequence), REGION_B);
+
+        assertThat(world.runAction(RECEIVER_ID, new Action.AcceptTrade(OFFERER_ID, offerSequence, PRICE_ITEM_ID)))
+                .isEqualTo(ActionStatus.OK);
+        assertThat(world.getResult(OFFERER_ID, cancelSequence)).isEqualTo(ActionStatus.NOT_FOUND);
+        assertItems(PRICE_ITEM_ID, OFFERED_ITEM_ID);
+    }
+
+    @Test
+    void cancelsOfferThatItOvertook() {
+        world.blockLink(REGION_A, REGION_B);
+        long offerSequence = sendOffer();
+        long cancelSequence = world.sendAction(OFFERER_ID, new Action.CancelTrade(RECEIVER_ID, offerSequence), 0);
+        world.settle();
+        world.healLinks();
+        world.settle();
+
+        assertThat(world.getResult(OFFERER_ID, offerSequence)).isEqualTo(ActionStatus.CANCELLED);
+        assertThat(world.getResult(OFFERER_ID, cancelSequence)).isEqualTo(ActionStatus.OK);
+        assertItems(OFFERED_ITEM_ID, PRICE_ITEM_ID);
+    }
+
+    @Test
+    void expiresOnTimeThatRunsThroughHandoff() {
+        long offerSequence = sendOffer();
+        world.settle();
+        world.advanceShard(REGION_B, Limits.TRADE_TIMEOUT_MS - 1);
+        world.startHandoff(RECEIVER_ID, REGION_C);
+        world.settle();
+        assertThat(world.getResult(OFFERER_ID, offerSequence)).isEqualTo(ActionStatus.PENDING);
+
+        world.advanceShard(REGION_C, 1);
+        world.settle();
+        assertThat(world.getResult(OFFERER_ID, offerSequence)).isEqualTo(ActionStatus.EXPIRED);
+        assertItems(OFFERED_ITEM_ID, PRICE_ITEM_ID);
+    }
+
+    @Test
+    void returnsEscrowWhenBothPartiesLogOut() {
+        long offerSequence = sendOffer();
+        world.runAction(OFFERER_ID, new Action.Logout());
+        world.runAction(RECEIVER_ID, new Action.Logout());
+        logInParties();
+
+        assertThat(world.getResult(OFFERER_ID, offerSequence)).isEqualTo(ActionStatus.EXPIRED);
+        assertItems(OFFERED_ITEM_ID, PRICE_ITEM_ID);
+    }
+
+    @Test
+    void givesObjectInHandoffToOneOfTwoPickups() {
+        world.runAction(OFFERER_ID, new Action.Drop(OFFERED_ITEM_ID));
+        long objectId = world.listEntities().stream()
+                .filter(entity -> entity.itemId() == OFFERED_ITEM_ID)
+                .findFirst()
+                .orElseThrow()
+                .id();
+        world.startHandoff(objectId, REGION_C);
+        long firstSequence = world.sendAction(OFFERER_ID, new Action.Pickup(objectId), REGION_A);
+        long secondSequence = world.sendAction(RECEIVER_ID, new Action.Pickup(objectId), REGION_A);
+        world.settle();
+
+        assertThat(world.getResult(OFFERER_ID, firstSequence)).isEqualTo(ActionStatus.OK);
+        assertThat(world.getResult(RECEIVER_ID, secondSequence)).isEqualTo(ActionStatus.NOT_FOUND);
+        assertThat(world.findRegionId(objectId)).isZero();
+        assertItems(OFFERED_ITEM_ID, PRICE_ITEM_ID);
+    }
+
+    private long sendOffer() {
+        return world.sendAction(
+                OFFERER_ID, new Action.OfferTrade(RECEIVER_ID, OFFERED_ITEM_ID, PRICE_ITEM_ID), REGION_B);
+    }
+
+    private void assertItems(long offererItemId, long receiverItemId) {
+        assertThat(world.getState(OFFERER_ID).itemIds())
+                .containsOnlyOnce(offererItemId)
+                .doesNotContain(receiverItemId);
+        assertThat(world.getState(RECEIVER_ID).itemIds())
+                .containsOnlyOnce(receiverItemId)
+                .doesNotContain(offererItemId);
+        assertThat(world.getState(OFFERER_ID).openTrades()).isEmpty();
+        assertThat(world.getState(RECEIVER_ID).openTrades()).isEmpty();
+    }
+}
