@@ -1,8 +1,8 @@
 package dev.throng.cli;
 
 import dev.throng.loadtest.cluster.ClusterOptions;
+import dev.throng.loadtest.cluster.CpuList;
 import dev.throng.loadtest.cluster.LocalCluster;
-import dev.throng.loadtest.run.CpuList;
 import dev.throng.loadtest.run.LocalRun;
 import dev.throng.loadtest.run.RunJournal;
 import dev.throng.loadtest.run.RunReport;

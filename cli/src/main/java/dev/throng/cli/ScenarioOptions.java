@@ -1,6 +1,6 @@
 package dev.throng.cli;
 
-import dev.throng.loadtest.run.CpuList;
+import dev.throng.loadtest.cluster.CpuList;
 import dev.throng.loadtest.scenario.ScenarioException;
 import dev.throng.loadtest.scenario.ScenarioSource;
 import dev.throng.server.UsageException;

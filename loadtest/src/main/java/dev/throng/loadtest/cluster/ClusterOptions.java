@@ -4,7 +4,6 @@ import dev.throng.server.NodeOptions;
 import dev.throng.server.UsageException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,6 @@ public record ClusterOptions(
     public static final int MIN_NODE_COUNT = 5;
     public static final int MAX_NODE_COUNT = 1000;
     public static final int DEFAULT_NODE_CAPACITY = NodeOptions.DEFAULT_CAPACITY;
-    private static final Pattern CPU_LIST = Pattern.compile("\\d+(-\\d+)?(,\\d+(-\\d+)?)*");
 
     public ClusterOptions {
         stateDirectory = stateDirectory.toAbsolutePath().normalize();
@@ -38,12 +36,20 @@ public record ClusterOptions(
         if (basePort != 0) {
             UsageException.requireRange("--base-port", basePort, 1024, 65_536 - nodeCount * PortLayout.PORTS_PER_NODE);
         }
-        if (cpuList != null && !CPU_LIST.matcher(cpuList).matches()) {
-            throw new UsageException("--server-cpus=%s must be a CPU list such as 0-3,8".formatted(cpuList));
+        if (cpuList != null) {
+            var _ = CpuList.parse("--server-cpus", cpuList);
         }
         if (rulesJar != null && !Files.isRegularFile(rulesJar)) {
             throw new UsageException("--rules=%s is not a file".formatted(rulesJar));
         }
+    }
+
+    /** Returns whether each node has a CPU to itself. Without {@code cpuList}, half of the CPUs count as the clients'. */
+    boolean hasCpuPerNode() {
+        int cpuCount = cpuList == null
+                ? Runtime.getRuntime().availableProcessors() / 2
+                : CpuList.parse("--server-cpus", cpuList).count();
+        return cpuCount >= nodeCount;
     }
 
     /** Returns the options of a load test: free ports, all CPUs, plaintext, no rules jar, and fault injection. */

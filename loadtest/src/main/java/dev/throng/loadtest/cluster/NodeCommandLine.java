@@ -22,6 +22,10 @@ final class NodeCommandLine {
             command.addAll(List.of("taskset", "-c", options.cpuList()));
         }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        if (!options.hasCpuPerNode()) {
+            // Every node compiles the same code, which costs more CPU than C2's code saves. See journal/jvm-options.md.
+            command.add("-XX:TieredStopAtLevel=1");
+        }
         command.addAll(readJvmOptions());
         PortLayout ports = manifest.getPorts();
         command.addAll(List.of(

@@ -1,5 +1,6 @@
 package dev.throng.loadtest.run;
 
+import dev.throng.loadtest.cluster.CpuList;
 import dev.throng.loadtest.cluster.Directories;
 import dev.throng.loadtest.cluster.LocalCluster;
 import dev.throng.loadtest.scenario.Fault;

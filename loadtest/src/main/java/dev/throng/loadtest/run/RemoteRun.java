@@ -1,5 +1,6 @@
 package dev.throng.loadtest.run;
 
+import dev.throng.loadtest.cluster.CpuList;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.server.UsageException;
 import dev.throng.server.admin.AdminClient;

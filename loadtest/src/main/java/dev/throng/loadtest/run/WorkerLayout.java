@@ -1,6 +1,7 @@
 package dev.throng.loadtest.run;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.throng.loadtest.cluster.CpuList;
 import dev.throng.protocol.game.Limits;
 import java.lang.management.ManagementFactory;
 import org.jspecify.annotations.Nullable;

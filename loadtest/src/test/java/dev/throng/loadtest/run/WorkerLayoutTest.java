@@ -3,6 +3,7 @@ package dev.throng.loadtest.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.throng.loadtest.cluster.CpuList;
 import dev.throng.server.UsageException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,4 +1,4 @@
-package dev.throng.loadtest.run;
+package dev.throng.loadtest.cluster;
 
 import dev.throng.server.UsageException;
 import java.util.BitSet;
