@@ -40,3 +40,16 @@ Both failures were a gateway timeout that outlasted the client's, so that each s
 - A view takes up to 3 s to conclude that missing versions are gone. Under random faults, 5 of 800 seeds (74, 92, 348, 570, 708)
   left a client switching between gateways without its reset. The client now allows 4 s after a gateway has reached the
   owner. 3,000 seeds then passed.
+
+## Failure detection as a load amplifier
+
+The first run on separate machines (16 servers and 16 load machines of 4 cores, 11,700 bots, TLS) never left its login phase:
+median latency stayed at 500 ms with only 545 bots a machine, while the same machines carried 306 each at 51 ms. Two causes:
+
+- Netty's epoll transport accepts one connection per cycle. A busy gateway fell behind its backlog until every connection in it
+  had timed out: one server counted 486,294 listen overflows against 1,089 accepted connections.
+- The timeouts were constants. A client whose frames were 100 ms apart pinged three gateways ten times a second, and when no pong
+  came within 50 ms it opened a TLS connection every 150 ms. A client with a round trip over 50 ms would have done so on every stall.
+
+The answer timeout now includes the measured round trip, and repeated stalls double the timeouts. The cost is that a client on a
+congested path notices a real failure up to 450 ms later.

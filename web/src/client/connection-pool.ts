@@ -50,7 +50,7 @@ export class ConnectionPool {
   }
 
   /** Starts on the next address if that is due. Call it repeatedly while the session needs a connection. */
-  dial(nowMs: number): void {
+  dial(nowMs: number, pongTimeoutMs: number): void {
     if (nowMs < this.nextDialMs || this.listConnections().length >= MAX_CONNECTION_COUNT) return;
     this.untriedAddresses = this.untriedAddresses.filter((address) => !this.findConnection(address));
     const address = this.untriedAddresses.shift();
@@ -60,7 +60,7 @@ export class ConnectionPool {
       this.backoffMs = Math.min(MAX_BACKOFF_MS, 2 * this.backoffMs);
     } else {
       this.connect(address);
-      this.nextDialMs = nowMs + DIAL_INTERVAL_MS;
+      this.nextDialMs = nowMs + Math.max(DIAL_INTERVAL_MS, pongTimeoutMs);
     }
   }
 

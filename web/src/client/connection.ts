@@ -47,6 +47,8 @@ export class Connection {
   endpoint: Endpoint | undefined;
   /** When the latest `Welcome` or `Pong` arrived. */
   lastAnswerMs = -Infinity;
+  /** The time from a `Ping` to the latest `Pong`, if that answered one. */
+  roundTripMs: number | undefined;
   private unansweredSinceMs: number | undefined;
   private lastSendMs: number;
   private socket: Socket | undefined;
@@ -113,6 +115,8 @@ export class Connection {
       const message = decode(gatewayMessageCodec, bytes);
       if (message.type === "Welcome" || message.type === "Pong") {
         this.lastAnswerMs = this.getTimeMs();
+        this.roundTripMs =
+          this.unansweredSinceMs === undefined ? undefined : this.lastAnswerMs - this.unansweredSinceMs;
         this.unansweredSinceMs = undefined;
       }
       if (message.type === "Welcome" && this.state !== "active") {

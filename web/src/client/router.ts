@@ -13,6 +13,11 @@ const LOGIN_STALL_TIMEOUT_MS = 1_000;
 const LOGIN_TIMEOUT_MS = 6_000;
 const REPEATED_FAILOVER_WINDOW_MS = 5_000;
 const MAX_TIMEOUT_FACTOR = 8;
+/** One failure can cause this many probes in a row. More suggest congestion, which pings would worsen. */
+const EXPECTED_PROBE_COUNT = 3;
+const MAX_CONGESTION_FACTOR = 4;
+const ROUND_TRIP_SAMPLE_COUNT = 4;
+const MAX_ROUND_TRIP_MS = 1_000;
 
 /** The session whose messages a {@link Router} carries. */
 export interface RoutedSession {
@@ -39,6 +44,9 @@ export class Router implements ConnectionListener {
   private lastFailoverMs = -Infinity;
   private timeoutFactor = 1;
   private suspendedUntilMs = 0;
+  private roundTripsMs: number[] = [];
+  private recentProbeCount = 0;
+  private lastStallMs = -Infinity;
 
   constructor(
     seedAddresses: readonly string[],
@@ -61,7 +69,13 @@ export class Router implements ConnectionListener {
     const nowMs = this.getTimeMs();
     if (nowMs < this.suspendedUntilMs) return;
     const stalledMs = nowMs - Math.max(this.switchMs, this.session.getProgressMs());
-    if (!this.active || stalledMs >= (this.session.isLoggedIn() ? STALL_TIMEOUT_MS : LOGIN_STALL_TIMEOUT_MS)) {
+    if (stalledMs >= STALL_TIMEOUT_MS) this.lastStallMs = nowMs;
+    else if (nowMs - this.lastStallMs >= REPEATED_FAILOVER_WINDOW_MS) this.recentProbeCount = 0;
+    const stallTimeoutMs = this.session.isLoggedIn()
+      ? STALL_TIMEOUT_MS * this.getCongestionFactor()
+      : LOGIN_STALL_TIMEOUT_MS;
+    if (!this.active || stalledMs >= stallTimeoutMs) {
+      if (!this.probe && this.session.isLoggedIn()) this.recentProbeCount++;
       this.probeConnections(nowMs, stalledMs);
     } else {
       this.probe = undefined;
@@ -76,6 +90,9 @@ export class Router implements ConnectionListener {
   }
 
   onMessage(connection: Connection, message: GatewayMessage): void {
+    if (message.type === "Pong" && connection.roundTripMs !== undefined) {
+      this.roundTripsMs = [connection.roundTripMs, ...this.roundTripsMs].slice(0, ROUND_TRIP_SAMPLE_COUNT);
+    }
     if (message.type === "Welcome" || message.type === "Pong") {
       if (!this.active && connection.state === "idle") this.failOver(connection);
       else if (message.type === "Welcome" && connection === this.migration?.target)
@@ -115,20 +132,28 @@ export class Router implements ConnectionListener {
   private probeConnections(nowMs: number, stalledMs: number): void {
     const probe = (this.probe ??= { startMs: nowMs, lastPingMs: -Infinity });
     const standbys = this.pool.listIdleConnections();
-    if (nowMs - probe.lastPingMs >= PING_INTERVAL_MS) {
+    const pingIntervalMs = PING_INTERVAL_MS * this.getCongestionFactor();
+    if (nowMs - probe.lastPingMs >= pingIntervalMs) {
       probe.lastPingMs = nowMs;
       [this.active, ...standbys].forEach((connection) => connection?.send({ type: "Ping" }));
     }
-    const pongTimeoutMs = PONG_TIMEOUT_MS * this.timeoutFactor;
+    // The minimum ignores a gateway that was paused.
+    const roundTripMs = this.roundTripsMs.length === 0 ? 0 : Math.min(MAX_ROUND_TRIP_MS, ...this.roundTripsMs);
+    const pongTimeoutMs = PONG_TIMEOUT_MS * Math.max(this.timeoutFactor, this.getCongestionFactor()) + 2 * roundTripMs;
     // A gateway that answered earlier in this probe owes its next answer one ping interval later.
-    const answerDueMs = Math.max(probe.startMs, (this.active?.lastAnswerMs ?? -Infinity) + PING_INTERVAL_MS);
+    const answerDueMs = Math.max(probe.startMs, (this.active?.lastAnswerMs ?? -Infinity) + pingIntervalMs);
     if (this.active && nowMs - answerDueMs < pongTimeoutMs && stalledMs < this.getProgressTimeoutMs()) return;
 
     const standby = standbys
       .filter(({ lastAnswerMs }) => lastAnswerMs >= probe.startMs)
       .sort((left, right) => right.lastAnswerMs - left.lastAnswerMs)[0];
     if (standby) this.failOver(standby);
-    else if (standbys.length === 0 || nowMs - probe.startMs >= pongTimeoutMs) this.pool.dial(nowMs);
+    else if (standbys.length === 0 || nowMs - probe.startMs >= 2 * pongTimeoutMs)
+      this.pool.dial(nowMs, this.active ? pongTimeoutMs : 0);
+  }
+
+  private getCongestionFactor(): number {
+    return Math.min(MAX_CONGESTION_FACTOR, 2 ** Math.max(0, this.recentProbeCount - EXPECTED_PROBE_COUNT));
   }
 
   private getProgressTimeoutMs(): number {

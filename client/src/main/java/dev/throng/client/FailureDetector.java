@@ -1,5 +1,6 @@
 package dev.throng.client;
 
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /** The timers that decide when a client doubts its active connection, and when it gives it up. */
@@ -26,6 +27,19 @@ final class FailureDetector {
 
     private static final int MAX_BACKOFF_SHIFT = 3;
 
+    /** One failure can cause this many suspicions in a row. More suggest congestion, which pings would worsen. */
+    private static final int EXPECTED_SUSPICION_COUNT = 3;
+
+    private static final int MAX_CONGESTION_SHIFT = 2;
+    private static final int ROUND_TRIP_SAMPLE_COUNT = 4;
+    private static final long MAX_ROUND_TRIP_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The latest times from a ping to its pong. Their minimum ignores a gateway that was paused. */
+    private final long[] roundTripsNs = new long[ROUND_TRIP_SAMPLE_COUNT];
+
+    private int roundTripCount;
+    private int recentSuspicionCount;
+    private long lastStallNs;
     private boolean loggedIn;
     private boolean catchingUp;
     private long frameNs;
@@ -51,7 +65,28 @@ final class FailureDetector {
     }
 
     void onFrame(long nowNs) {
+        if (recentSuspicionCount > 0) {
+            if (nowNs - getProgressNs() >= SUSPICION_TIMEOUT_NS) {
+                lastStallNs = nowNs;
+            } else if (nowNs - lastStallNs >= BACKOFF_WINDOW_NS) {
+                recentSuspicionCount = 0;
+            }
+        }
         frameNs = nowNs;
+    }
+
+    void onPong(long roundTripNs) {
+        if (roundTripCount == 0) {
+            Arrays.fill(roundTripsNs, MAX_ROUND_TRIP_NS);
+        }
+        roundTripsNs[roundTripCount++ % ROUND_TRIP_SAMPLE_COUNT] = Math.min(roundTripNs, MAX_ROUND_TRIP_NS);
+    }
+
+    void onSuspicion(long nowNs) {
+        if (loggedIn) {
+            recentSuspicionCount++;
+            lastStallNs = nowNs;
+        }
     }
 
     void onInputSent(long nowNs) {
@@ -70,12 +105,14 @@ final class FailureDetector {
 
     /** Returns the time from which the active connection is suspect, unless it makes progress before. */
     long getSuspicionNs() {
-        return getProgressNs() + SUSPICION_TIMEOUT_NS * (loggedIn ? 1 : LOGIN_TIMEOUT_FACTOR);
+        return getProgressNs() + SUSPICION_TIMEOUT_NS * (loggedIn ? 1 << getCongestionShift() : LOGIN_TIMEOUT_FACTOR);
     }
 
     /** Returns how long the active gateway has to answer a ping. */
     long getAnswerTimeoutNs(long nowNs) {
-        return loggedIn ? ANSWER_TIMEOUT_NS << getBackoffShift(nowNs) : ANSWER_TIMEOUT_NS * LOGIN_TIMEOUT_FACTOR;
+        int factor = loggedIn ? 1 << Math.max(getBackoffShift(nowNs), getCongestionShift()) : LOGIN_TIMEOUT_FACTOR;
+        return ANSWER_TIMEOUT_NS * factor
+                + 2 * Arrays.stream(roundTripsNs).min().orElseThrow();
     }
 
     /** Returns how long a suspicion may last although the active gateway answers. */
@@ -96,7 +133,11 @@ final class FailureDetector {
         if (nowNs < probeDueNs) {
             return false;
         }
-        probeDueNs = nowNs + Math.clamp((nowNs - getProgressNs()) / 4, PROBE_INTERVAL_NS, 10 * PROBE_INTERVAL_NS);
+        probeDueNs = nowNs
+                + Math.clamp(
+                        (nowNs - getProgressNs()) / 4,
+                        PROBE_INTERVAL_NS << getCongestionShift(),
+                        10 * PROBE_INTERVAL_NS);
         return true;
     }
 
@@ -106,6 +147,10 @@ final class FailureDetector {
 
     private long getProgressNs() {
         return Math.min(frameNs, acknowledgementAwaitedSinceNs);
+    }
+
+    private int getCongestionShift() {
+        return Math.clamp(recentSuspicionCount - EXPECTED_SUSPICION_COUNT, 0, MAX_CONGESTION_SHIFT);
     }
 
     private int getBackoffShift(long nowNs) {

@@ -93,11 +93,11 @@ final class LinkPool {
     }
 
     /** Tries the known addresses in overlapping attempts, and returns when to call it again. */
-    long connectToAny(long nowNs) {
+    long connectToAny(long nowNs, long answerTimeoutNs) {
         if (nowNs < attemptDueNs) {
             return attemptDueNs;
         }
-        attemptDueNs = nowNs + ATTEMPT_STAGGER_NS;
+        attemptDueNs = nowNs + Math.max(ATTEMPT_STAGGER_NS, answerTimeoutNs);
         List<GatewayLink> open = listLinks();
         if (open.stream().filter(link -> !link.isWelcomed()).count() >= MAX_PARALLEL_ATTEMPTS) {
             return attemptDueNs;

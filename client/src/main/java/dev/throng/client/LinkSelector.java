@@ -152,6 +152,9 @@ final class LinkSelector implements GatewayLink.Owner {
         switch (message) {
             case GatewayMessage.Welcome welcome -> onWelcome(link, welcome);
             case GatewayMessage.Pong _ -> {
+                if (link.isWelcomed() && link.getAwaitedSinceNs() != GatewayLink.NEVER) {
+                    detector.onPong(clock.nanoTime() - link.getAwaitedSinceNs());
+                }
                 link.onPong();
                 if (suspectedSinceNs != GatewayLink.NEVER) {
                     owner.requestPoll(clock.nanoTime());
@@ -218,7 +221,10 @@ final class LinkSelector implements GatewayLink.Owner {
             return detector.getSuspicionNs();
         }
         // Timeouts count from the first probe, so a client that was itself paused reads its sockets before it decides.
-        suspectedSinceNs = Math.min(suspectedSinceNs, nowNs);
+        if (suspectedSinceNs == GatewayLink.NEVER) {
+            suspectedSinceNs = nowNs;
+            detector.onSuspicion(nowNs);
+        }
         if (detector.tryStartProbe(nowNs)) {
             pool.listLinks().stream().filter(GatewayLink::isWelcomed).forEach(GatewayLink::sendPing);
         }
@@ -233,11 +239,12 @@ final class LinkSelector implements GatewayLink.Owner {
                 return Math.min(giveUpNs, detector.getProbeDueNs());
             }
         }
-        return failOver(nowNs, suspectedSinceNs + answerTimeoutNs);
+        return failOver(nowNs, answerTimeoutNs);
     }
 
-    /** Switches to a standby that has answered every ping. From {@code standbyDeadlineNs} on, it tries other gateways. */
-    private long failOver(long nowNs, long standbyDeadlineNs) {
+    /** Switches to a standby that has answered every ping. If none does in time, it tries other gateways. */
+    private long failOver(long nowNs, long answerTimeoutNs) {
+        long standbyDeadlineNs = suspectedSinceNs + 2 * answerTimeoutNs;
         boolean hasStandby = false;
         for (GatewayLink link : pool.listLinks()) {
             if (link != active && link.isWelcomed()) {
@@ -250,7 +257,9 @@ final class LinkSelector implements GatewayLink.Owner {
             }
         }
         boolean awaitsStandby = hasStandby && nowNs < standbyDeadlineNs;
-        return Math.min(detector.getProbeDueNs(), awaitsStandby ? standbyDeadlineNs : pool.connectToAny(nowNs));
+        return Math.min(
+                detector.getProbeDueNs(),
+                awaitsStandby ? standbyDeadlineNs : pool.connectToAny(nowNs, active == null ? 0 : answerTimeoutNs));
     }
 
     private void activate(GatewayLink link, int regionHint) {

@@ -40,6 +40,10 @@ final class FakeCluster implements ClientLoop, Connector {
     final SplittableRandom random;
     final List<Node> nodes = new ArrayList<>();
     final List<FakeSocket> sockets = new ArrayList<>();
+
+    /** Nothing reaches a client before this time. */
+    long downlinkStallEndNs = Long.MIN_VALUE;
+
     final FakeWorld world;
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::timeNs).thenComparingLong(Event::index));

@@ -60,7 +60,7 @@ final class FakeSocket implements Connector.Connection {
     }
 
     private void runOnClient(Runnable task) {
-        cluster.schedule(cluster.nanoTime() + DELAY_NS, () -> {
+        cluster.schedule(Math.max(cluster.nanoTime() + DELAY_NS, cluster.downlinkStallEndNs), () -> {
             unread.add(task);
             while (reading && !closed && !unread.isEmpty()) {
                 unread.remove().run();

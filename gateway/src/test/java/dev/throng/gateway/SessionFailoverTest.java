@@ -40,6 +40,26 @@ class SessionFailoverTest {
     }
 
     @Test
+    void repeatedNetworkStallsStopCausingNewConnections() {
+        var cluster = new FakeCluster(1);
+        List<Player> players = Player.loginMany(cluster, 30, WEST_X);
+        stallRepeatedly(cluster, 8);
+        int socketCount = cluster.sockets.size();
+
+        stallRepeatedly(cluster, 12);
+
+        assertThat(cluster.sockets.size() - socketCount).isZero();
+        Player.assertConverged(cluster, players);
+    }
+
+    private static void stallRepeatedly(FakeCluster cluster, int stallCount) {
+        for (int index = 0; index < stallCount; index++) {
+            cluster.downlinkStallEndNs = cluster.nanoTime() + 300_000_000;
+            cluster.runFor(500);
+        }
+    }
+
+    @Test
     void regionFailoverAloneCausesNoSwitch() {
         var cluster = new FakeCluster(1);
         List<Player> players = Player.loginMany(cluster, 30, WEST_X);
