@@ -9,4 +9,9 @@ public interface ClientLoop extends Clock {
 
     /** Runs {@code task} on this loop's thread at {@code timeNs} of this loop's clock. Any thread may call it. */
     void schedule(long timeNs, Runnable task);
+
+    /** Returns how long a message that has arrived may have waited for this thread, or 0 if it is not behind. */
+    default long getReadBacklogNs() {
+        return 0;
+    }
 }

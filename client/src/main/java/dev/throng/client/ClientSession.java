@@ -261,7 +261,11 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     private void poll() {
         pollDueNs = Long.MAX_VALUE;
         long nowNs = loop.nanoTime();
-        requestPoll(Math.min(links.poll(nowNs), nowNs + Limits.TICK_NS));
+        long backlogNs = loop.getReadBacklogNs();
+        long overdueNs = nowNs - detector.getSuspicionNs();
+        // The awaited frame may lie unread in the socket, and probes would put the thread further behind.
+        boolean deferred = overdueNs >= 0 && overdueNs < backlogNs;
+        requestPoll(Math.min(deferred ? nowNs + backlogNs : links.poll(nowNs), nowNs + Limits.TICK_NS));
         if (decoder != null && !closed) {
             decoder.checkStaleness(nowNs);
         }

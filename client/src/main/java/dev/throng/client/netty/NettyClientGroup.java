@@ -3,9 +3,10 @@ package dev.throng.client.netty;
 import dev.throng.client.ClientLoop;
 import dev.throng.protocol.game.Limits;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -15,6 +16,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Threads that run clients over real sockets. One thread serves many clients. */
 public final class NettyClientGroup implements AutoCloseable {
-    private final EventLoopGroup group;
+    private static final int RECEIVE_BUFFER_BYTES = 16 << 10;
+
+    private final List<EventLoop> eventLoops = new ArrayList<>();
     private final List<ClientLoop> loops = new ArrayList<>();
     private final @Nullable Path trustCertificate;
     private @Nullable SslContext sslContext;
@@ -37,18 +41,26 @@ public final class NettyClientGroup implements AutoCloseable {
             getSslContext(); // An unreadable file fails here, not in every connection.
         }
         boolean epoll = Epoll.isAvailable();
-        group = new MultiThreadIoEventLoopGroup(
-                threadCount,
-                new DefaultThreadFactory("throng-client", true),
-                epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-        group.forEach(executor -> {
-            var eventLoop = (EventLoop) executor;
+        var threads = new DefaultThreadFactory("throng-client", true);
+        for (int index = 0; index < threadCount; index++) {
+            var backlog = new ReadBacklog();
+            var eventLoop = new MultiThreadIoEventLoopGroup(
+                            1,
+                            threads,
+                            epoll
+                                    ? EpollIoHandler.newFactory(ReadBacklog.BATCH_SIZE, () -> backlog)
+                                    : NioIoHandler.newFactory())
+                    .next();
+            eventLoops.add(eventLoop);
             Bootstrap bootstrap = new Bootstrap()
                     .group(eventLoop)
                     .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
+                    // The thread's cache then returns the same buffer for every read, which stays in the CPU's cache.
+                    .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+                    .option(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(RECEIVE_BUFFER_BYTES))
                     .option(ChannelOption.TCP_NODELAY, true);
-            loops.add(new NettyClientLoop(eventLoop, bootstrap, this::getSslContext));
-        });
+            loops.add(new NettyClientLoop(eventLoop, bootstrap, backlog, this::getSslContext));
+        }
     }
 
     /** Returns one loop per thread. Their clock is {@link System#nanoTime}. */
@@ -59,7 +71,10 @@ public final class NettyClientGroup implements AutoCloseable {
     /** Closes every connection and waits for the threads to end. Do not call it on one of them. */
     @Override
     public void close() {
-        group.shutdownGracefully(0, 2, TimeUnit.SECONDS).syncUninterruptibly();
+        eventLoops.stream()
+                .map(eventLoop -> eventLoop.parent().shutdownGracefully(0, 2, TimeUnit.SECONDS))
+                .toList()
+                .forEach(Future::syncUninterruptibly);
     }
 
     private synchronized SslContext getSslContext() {

@@ -12,23 +12,25 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** One Netty event loop as a {@link ClientLoop}. */
-@SuppressWarnings("FutureReturnValueIgnored") // Tasks report their own exceptions.
 final class NettyClientLoop implements ClientLoop, Connector {
     private final EventLoop eventLoop;
     private final Bootstrap bootstrap;
     private final Supplier<SslContext> sslContext;
     private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+    private final FrameEncoder encoder = new FrameEncoder();
+    private final TimerQueue timers;
+    private final ReadBacklog backlog;
     private byte[] messageBuffer = new byte[16 << 10];
 
-    NettyClientLoop(EventLoop eventLoop, Bootstrap bootstrap, Supplier<SslContext> sslContext) {
+    NettyClientLoop(EventLoop eventLoop, Bootstrap bootstrap, ReadBacklog backlog, Supplier<SslContext> sslContext) {
+        this.backlog = backlog;
         this.eventLoop = eventLoop;
         this.bootstrap = bootstrap;
         this.sslContext = sslContext;
+        timers = new TimerQueue(eventLoop);
     }
 
     @Override
@@ -47,14 +49,12 @@ final class NettyClientLoop implements ClientLoop, Connector {
 
     @Override
     public void schedule(long timeNs, Runnable task) {
-        long nowNs = nanoTime();
-        try {
-            eventLoop.schedule(() -> runTask(task), timeNs <= nowNs ? 0 : timeNs - nowNs, TimeUnit.NANOSECONDS);
-        } catch (RejectedExecutionException e) {
-            if (!eventLoop.isShuttingDown()) {
-                throw e;
-            }
-        }
+        timers.schedule(timeNs, task);
+    }
+
+    @Override
+    public long getReadBacklogNs() {
+        return backlog.getDurationNs();
     }
 
     @Override
@@ -62,6 +62,10 @@ final class NettyClientLoop implements ClientLoop, Connector {
         var connection = new WebSocketConnection(this, listener);
         connection.open(bootstrap, address, sslContext);
         return connection;
+    }
+
+    FrameEncoder getEncoder() {
+        return encoder;
     }
 
     /** Copies {@code content} to the start of a buffer that is valid until the next call. */
@@ -78,13 +82,5 @@ final class NettyClientLoop implements ClientLoop, Connector {
     static void reportException(Throwable exception) {
         Thread thread = Thread.currentThread();
         thread.getUncaughtExceptionHandler().uncaughtException(thread, exception);
-    }
-
-    private static void runTask(Runnable task) {
-        try {
-            task.run();
-        } catch (RuntimeException | Error e) {
-            reportException(e);
-        }
     }
 }

@@ -4,7 +4,6 @@ import dev.throng.client.Connector;
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.SessionLimits;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -37,13 +36,12 @@ import org.jspecify.annotations.Nullable;
 final class WebSocketConnection extends ChannelInboundHandlerAdapter implements Connector.Connection {
     private static final int MAX_HANDSHAKE_BYTES = 8192;
 
-    /** A gateway that has left this much unread is gone; the session resends its inputs on another connection. */
-    private static final int MAX_UNSENT_BYTES = 1 << 20;
-
     private final NettyClientLoop loop;
     private final Connector.Listener listener;
     private @Nullable Channel channel;
     private @Nullable WebSocketClientHandshaker handshaker;
+    private @Nullable FrameSender sender;
+    private boolean secure;
     private boolean closed;
 
     WebSocketConnection(NettyClientLoop loop, Connector.Listener listener) {
@@ -69,15 +67,9 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
 
     @Override
     public void send(byte[] bytes, int offset, int length) {
-        if (closed || channel == null) {
-            return;
+        if (!closed && sender != null) {
+            sender.sendFrame(loop.getEncoder().encodeFrame(bytes, offset, length));
         }
-        if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
-            channel.close();
-            return;
-        }
-        ByteBuf content = channel.alloc().buffer(length).writeBytes(bytes, offset, length);
-        channel.writeAndFlush(new BinaryWebSocketFrame(content), channel.voidPromise());
     }
 
     @Override
@@ -108,11 +100,13 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
                 deliverMessage(loop.copyMessage(frame.content()), length);
             } else if (message instanceof FullHttpResponse response) {
                 Objects.requireNonNull(handshaker).finishHandshake(context.channel(), response);
+                sender = new FrameSender(context.channel(), secure);
                 listener.onOpen();
             } else if (message instanceof CloseWebSocketFrame frame) {
                 reportClosed(frame.statusCode(), frame.reasonText());
             } else if (message instanceof PingWebSocketFrame frame) {
-                context.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
+                Objects.requireNonNull(sender)
+                        .queueWrite(new PongWebSocketFrame(frame.content().retain()));
             }
         } finally {
             ReferenceCountUtil.release(message);
@@ -130,7 +124,7 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
     }
 
     private void connect(Bootstrap bootstrap, URI uri, Supplier<SslContext> sslContext) {
-        boolean secure = uri.getScheme().equals("wss");
+        secure = uri.getScheme().equals("wss");
         int defaultPort = secure ? 443 : 80;
         int port = uri.getPort() < 0 ? defaultPort : uri.getPort();
         handshaker = WebSocketClientHandshakerFactory.newHandshaker(

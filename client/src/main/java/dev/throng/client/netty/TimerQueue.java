@@ -1,0 +1,59 @@
+package dev.throng.client.netty;
+
+import io.netty.channel.EventLoop;
+import io.netty.util.collection.LongObjectHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One event loop's timers. Each deadline is rounded up to a whole millisecond of {@link System#nanoTime}, so that the
+ * timers of thousands of clients share one Netty task and one wake-up.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Tasks report their own exceptions.
+final class TimerQueue {
+    private final EventLoop eventLoop;
+    private final LongObjectHashMap<List<Runnable>> tasksByDueMs = new LongObjectHashMap<>();
+
+    TimerQueue(EventLoop eventLoop) {
+        this.eventLoop = eventLoop;
+    }
+
+    /** Runs {@code task} at {@code timeNs} or less than 1 ms later. Any thread may call it. */
+    void schedule(long timeNs, Runnable task) {
+        long nowNs = System.nanoTime();
+        if (timeNs <= nowNs || !eventLoop.inEventLoop()) {
+            submit(timeNs <= nowNs ? 0 : timeNs - nowNs, () -> runTask(task));
+            return;
+        }
+        long dueMs = Math.ceilDiv(timeNs, TimeUnit.MILLISECONDS.toNanos(1));
+        List<Runnable> tasks = tasksByDueMs.get(dueMs);
+        if (tasks == null) {
+            tasks = new ArrayList<>();
+            tasksByDueMs.put(dueMs, tasks);
+            submit(
+                    TimeUnit.MILLISECONDS.toNanos(dueMs) - nowNs,
+                    () -> tasksByDueMs.remove(dueMs).forEach(TimerQueue::runTask));
+        }
+        tasks.add(task);
+    }
+
+    private void submit(long delayNs, Runnable task) {
+        try {
+            eventLoop.schedule(task, delayNs, TimeUnit.NANOSECONDS);
+        } catch (RejectedExecutionException e) {
+            if (!eventLoop.isShuttingDown()) {
+                throw e;
+            }
+        }
+    }
+
+    private static void runTask(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            NettyClientLoop.reportException(e);
+        }
+    }
+}
