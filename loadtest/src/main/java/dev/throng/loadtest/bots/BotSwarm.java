@@ -28,7 +28,7 @@ public final class BotSwarm {
     private final List<Bot> bots = new ArrayList<>();
     private final List<List<Bot>> slots = new ArrayList<>();
     private final long endTick;
-    private final Runnable dueSlotTask = this::runDueSlots;
+    private final Runnable dueSlotTask = this::runDueSlot;
     private Runnable onFinished = () -> {};
     private long tick;
     private int slotIndex;
@@ -66,21 +66,19 @@ public final class BotSwarm {
         environment.loop().schedule(getDueNs(), dueSlotTask);
     }
 
-    private void runDueSlots() {
-        long nowNs = environment.loop().nanoTime();
-        do {
-            if (slotIndex == 0 && isFinished()) {
-                bots.forEach(Bot::finish);
-                onFinished.run();
-                return;
-            }
-            List<Bot> slot = slots.get(slotIndex);
-            long dueNs = getDueNs();
-            for (int index = 0; index < slot.size(); index++) {
-                slot.get(index).onTick(tick, dueNs);
-            }
-            advanceSlot();
-        } while (getDueNs() - nowNs <= 0);
+    /** Runs one slot even if more are due. Clients that went unread meanwhile would probe their gateways, at more cost. */
+    private void runDueSlot() {
+        if (slotIndex == 0 && isFinished()) {
+            bots.forEach(Bot::finish);
+            onFinished.run();
+            return;
+        }
+        List<Bot> slot = slots.get(slotIndex);
+        long dueNs = getDueNs();
+        for (int index = 0; index < slot.size(); index++) {
+            slot.get(index).onTick(tick, dueNs);
+        }
+        advanceSlot();
         environment.loop().schedule(getDueNs(), dueSlotTask);
     }
 

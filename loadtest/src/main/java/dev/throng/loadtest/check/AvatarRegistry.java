@@ -158,7 +158,7 @@ final class AvatarRegistry {
             int lastSlot = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(activity.currentSlotMask());
             long currentUs = entry.toRunTimeUs(activity.second() * Run.SECOND_US + lastSlot * Activity.SLOT_US);
             for (Login login : get(activity.avatarId()).logins) {
-                if (login.loggedInUs <= currentUs && login.endedUs == Avatar.NEVER) {
+                if (login.loggedInUs <= currentUs && currentUs <= login.endedUs) {
                     login.currentUs = currentUs;
                 }
             }

@@ -19,6 +19,7 @@ public final class Checker {
     private final LoadCheck load;
     private final AdmissionCheck admission;
     private final PartitionCheck partition;
+    private final ArrivalTimes arrivals;
     private final List<Check> checks;
     private final ArrayDeque<Entry> unjudgedEntries = new ArrayDeque<>();
     private long nextSlot;
@@ -29,8 +30,10 @@ public final class Checker {
         load = new LoadCheck(run, plans);
         admission = new AdmissionCheck(run);
         partition = new PartitionCheck(run);
+        arrivals = new ArrivalTimes(run);
         checks = List.of(
                 load,
+                arrivals,
                 new OwnershipCheck(run),
                 new ItemCheck(run, load::isComplete),
                 new ViewCheck(run, latency),
@@ -120,6 +123,9 @@ public final class Checker {
                 latency.recovery.getWorstDistribution(),
                 admission.getLoginDistribution(),
                 admission.getTeleportDistribution(),
+                arrivals.getLoginToView(),
+                arrivals.getTeleportToView(),
+                arrivals.getReconnect(),
                 TimeSeries.round(series.sum(Metric.SERVER_CPU_SECONDS, 0, Integer.MAX_VALUE)),
                 (long) series.getMax(Metric.MAX_RESIDENT_BYTES),
                 load.getBytesPerClientPerSecond(),

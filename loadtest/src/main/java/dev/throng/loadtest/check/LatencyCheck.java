@@ -97,8 +97,8 @@ final class LatencyCheck implements Check {
                         voice,
                         run.avatars.get(sample.listenerId()),
                         run.avatars.get(sample.speakerId()),
-                        entry.toRunTimeUs(sample.sentUs()),
-                        sample.latencyUs());
+                        entry.timeUs() - sample.latencyMs() * 1000L,
+                        sample.latencyMs() * 1000L);
             }
             case HistoryRecord.RouteChanged route
             when route.handoffDelayUs() >= 0 -> {

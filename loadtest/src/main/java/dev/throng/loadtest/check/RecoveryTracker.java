@@ -63,9 +63,11 @@ final class RecoveryTracker {
                 .filter(incidentUs -> run.isJudgedSecond(Run.toSecond(incidentUs)))
                 .map(this::getDistribution)
                 .reduce(
-                        new Report.Distribution(0, 0),
+                        new Report.Distribution(0, 0, 0),
                         (first, second) -> new Report.Distribution(
-                                Math.max(first.p99(), second.p99()), Math.max(first.max(), second.max())));
+                                Math.max(first.p50(), second.p50()),
+                                Math.max(first.p99(), second.p99()),
+                                Math.max(first.max(), second.max())));
     }
 
     List<Report.Fault> getFaults() {

@@ -37,6 +37,9 @@ public record Report(
         Distribution recoveryMs,
         Distribution loginMs,
         Distribution teleportMs,
+        Distribution loginToViewMs,
+        Distribution teleportToViewMs,
+        Distribution reconnectMs,
         double serverCpuSeconds,
         long maxResidentBytes,
         double bytesPerClientPerSecond,
@@ -59,8 +62,8 @@ public record Report(
             double tradeP99,
             double voiceP99) {}
 
-    /** The tail of a distribution, in milliseconds. */
-    public record Distribution(double p99, double max) {}
+    /** A distribution of times, in milliseconds. */
+    public record Distribution(double p50, double p99, double max) {}
 
     /** The figures of one population's clients as observers. */
     public record Population(double worstWindowP99Ms, double bytesPerClientPerSecond) {}
@@ -107,6 +110,25 @@ public record Report(
                 bytesPerClientPerSecond * 8 / 1000));
         lines.add("partition   %d splits, %d merges, %d handoffs; %d regions at peak, %d at the end"
                 .formatted(splits, merges, handoffs, peakRegions, finalRegions));
+        lines.add(String.format(
+                Locale.ROOT,
+                "borders     p99 %.1f ms in a handoff and %.1f across a border, against %.1f overall",
+                latencyMs.handoffP99,
+                latencyMs.crossBorderP99,
+                latencyMs.p99));
+        venues.stream()
+                .filter(venue -> venue.peakAvatars > 0)
+                .forEach(venue -> lines.add("venue       %s: %d avatars and %d nodes at peak, %d nodes at the end"
+                        .formatted(venue.name, venue.peakAvatars, venue.peakNodes, venue.finalNodes)));
+        lines.add(String.format(
+                Locale.ROOT,
+                "p99 times   login %.0f ms, with its view %.0f; teleport %.0f, with its view %.0f; trade %.0f; reconnect %.0f",
+                loginMs.p99,
+                loginToViewMs.p99,
+                teleportMs.p99,
+                teleportToViewMs.p99,
+                latencyMs.tradeP99,
+                reconnectMs.p99));
         if (!faults.isEmpty()) {
             lines.add(String.format(
                     Locale.ROOT,

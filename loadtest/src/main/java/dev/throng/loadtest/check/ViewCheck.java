@@ -19,7 +19,7 @@ final class ViewCheck implements Check {
     static final int FIRST_TIER_COUNT = 100;
     static final int VIEW_RADIUS = 10_000;
     static final int PERFORMER_RADIUS = 100_000;
-    private static final int SECOND_TIER_COUNT = 1_000;
+    static final int SECOND_TIER_COUNT = 1_000;
 
     /** One second, and the latency goal for the frame that reports the change. */
     private static final long MAX_LAG_US = 1_100_000;

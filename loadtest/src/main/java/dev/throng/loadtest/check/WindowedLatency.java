@@ -24,7 +24,8 @@ final class WindowedLatency {
     }
 
     static Report.Distribution toDistribution(Histogram histogram) {
-        return new Report.Distribution(getPercentileMs(histogram, 99), getPercentileMs(histogram, 100));
+        return new Report.Distribution(
+                getPercentileMs(histogram, 50), getPercentileMs(histogram, 99), getPercentileMs(histogram, 100));
     }
 
     /** Records a sample in the second in which it was due, or in the oldest one that is still open. */

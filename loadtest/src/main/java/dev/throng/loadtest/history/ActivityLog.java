@@ -85,13 +85,13 @@ final class ActivityLog {
                 maxDelayDueUs,
                 observationCount,
                 markedCount,
-                byteCount));
+                byteCount - byteCount % HistoryRecord.Activity.BYTE_COUNT_UNIT));
         currentSlotMask = 0;
         inputCount = 0;
         lateInputCount = 0;
         maxDelayUs = 0;
         observationCount = 0;
         markedCount = 0;
-        byteCount = 0;
+        byteCount %= HistoryRecord.Activity.BYTE_COUNT_UNIT;
     }
 }

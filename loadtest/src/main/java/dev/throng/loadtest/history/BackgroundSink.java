@@ -5,11 +5,12 @@ import java.io.OutputStream;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Writes on its own thread, so that a busy disk does not delay the bots. {@link #close} reports a failed write. */
+/** Encodes and writes on its own thread, so that neither delays the bots. {@link #close} reports a failed write. */
 final class BackgroundSink implements HistorySink {
-    private static final int MAX_QUEUED_BLOCKS = 1024;
+    private static final int MAX_QUEUED_BLOCKS = 16;
 
     private final String name;
     private final OutputStream output;
@@ -24,15 +25,15 @@ final class BackgroundSink implements HistorySink {
     }
 
     @Override
-    public void write(byte[] bytes) {
+    public void write(Supplier<byte[]> encoder) {
         freeBlocks.acquireUninterruptibly();
         executor.execute(() -> {
             try {
                 if (failure == null) {
-                    output.write(bytes);
+                    output.write(encoder.get());
                 }
-            } catch (IOException e) {
-                failure = e;
+            } catch (IOException | RuntimeException e) {
+                failure = new IOException(e);
             } finally {
                 freeBlocks.release();
             }

@@ -3,6 +3,7 @@ package dev.throng.loadtest.history;
 import dev.throng.client.ClientListener;
 import dev.throng.protocol.client.CrowdSummary;
 import dev.throng.protocol.client.EntityView;
+import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
@@ -28,6 +29,7 @@ public final class BotRecorder implements ClientListener {
     private final LatencySampler latency;
     private final ViewSampler viewSampler;
     private final VoiceAudit voice;
+    private final ArrivalSampler arrivals;
     private long frameTimeUs = NO_TIME;
     private boolean reconnecting;
     private boolean reading = true;
@@ -36,7 +38,7 @@ public final class BotRecorder implements ClientListener {
     private int ownerNodeId = -1;
     private int gatewayNodeId = -1;
 
-    BotRecorder(Session session) {
+    BotRecorder(Session session, long loginDueUs) {
         this.session = session;
         history = session.history;
         var random = new SplittableRandom(history.plan.seed() * 31 + session.avatarId);
@@ -48,6 +50,7 @@ public final class BotRecorder implements ClientListener {
         view = new ViewAudit(session, new ChatAudit(session, relations), latency);
         viewSampler = new ViewSampler(session, relations, view, random);
         voice = new VoiceAudit(session, relations);
+        arrivals = new ArrivalSampler(session, view, loginDueUs);
     }
 
     /** Records an input that was due at {@code dueNs}. It also drives the periodic checks, so call it at 20 Hz. */
@@ -65,6 +68,9 @@ public final class BotRecorder implements ClientListener {
         inputs.onSent(sequence, input, dueUs);
         if (input.action() != null) {
             actions.onSent(sequence, input.action(), dueUs);
+            if (input.action() instanceof Action.Teleport) {
+                arrivals.onTeleportSent(dueUs);
+            }
         }
         if (!session.wasAbsentSince(nowUs)) {
             activity.countObservations(view.getFirstTier().size(), view.getMarkedCount());
@@ -89,6 +95,7 @@ public final class BotRecorder implements ClientListener {
     public void onReconnect(long delayMs) {
         reconnecting = true;
         view.onReconnect(delayMs);
+        arrivals.onReconnect(history.getTimeUs() + delayMs * 1000);
         updateAbsence();
     }
 
@@ -137,6 +144,7 @@ public final class BotRecorder implements ClientListener {
         activity.start(nowUs);
         view.start(nowUs);
         viewSampler.start(nowUs);
+        arrivals.onArrival(nowUs);
         session.online = true;
         history.getEntity(session.avatarId).session = session;
     }
@@ -200,6 +208,7 @@ public final class BotRecorder implements ClientListener {
     public void onUpdate(EntityView entity, List<EntityEvent> events) {
         if (session.online && view.onUpdate(entity, events, getFrameTimeUs())) {
             inputs.onOwnUpdate(events, frameTimeUs);
+            arrivals.onOwnUpdate(events, frameTimeUs);
             actions.onOwnUpdate(entity.version(), events, frameTimeUs);
         }
     }
@@ -212,6 +221,9 @@ public final class BotRecorder implements ClientListener {
         long nowUs = getFrameTimeUs();
         activity.advance(nowUs, inputs.isCurrent(nowUs));
         long delayUs = inputs.onAcknowledged(ownAvatar, lastInputSequence, nowUs);
+        if (!reconnecting) {
+            arrivals.onAcknowledged(nowUs);
+        }
         if (ownAvatar.regionId() != regionId || ownAvatar.ownerNodeId() != ownerNodeId) {
             boolean handoff = regionId != 0 && ownAvatar.regionId() != regionId;
             history.counters.handoffCount.add(handoff ? 1 : 0);
@@ -259,6 +271,7 @@ public final class BotRecorder implements ClientListener {
     @Override
     public void onFrameEnd() {
         view.onFrameEnd(getFrameTimeUs());
+        arrivals.onFrameEnd(frameTimeUs);
         frameTimeUs = NO_TIME;
     }
 

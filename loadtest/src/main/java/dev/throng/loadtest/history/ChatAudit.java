@@ -49,13 +49,13 @@ final class ChatAudit {
         if (speaker == null || speaker == session) {
             return;
         }
-        long lastVersion = Math.min(observation.version, speaker.version);
-        for (SpokenMessage recent : speaker.recentChats) {
+        long lastVersion = Math.min(observation.getVersion(), speaker.version);
+        for (SpokenMessage recent : speaker.recentChats.reversed()) {
             Message spoken = recent.message;
-            if (spoken.version > observation.chatCheckedVersion
-                    && spoken.version <= lastVersion
-                    && isAddressee(recent)
-                    && !observation.uncheckedChats.contains(spoken)) {
+            if (spoken.version <= observation.chatCheckedVersion) {
+                break;
+            }
+            if (spoken.version <= lastVersion && isAddressee(recent) && !observation.uncheckedChats.contains(spoken)) {
                 session.reportViolation(
                         Promise.P3,
                         "did not get chat %d of first-tier avatar %d intact in version %d",
@@ -89,7 +89,10 @@ final class ChatAudit {
         if (chat.groupId() != 0) {
             relations.onGroupDelivery(speakerId, "group chat", nowUs);
         }
-        observation.uncheckedChats = append(observation.uncheckedChats, new Message(observation.version, chat));
+        if (observation.entity.session != null) {
+            observation.uncheckedChats =
+                    append(observation.uncheckedChats, new Message(observation.getVersion(), chat));
+        }
     }
 
     /** A group chat is required only if this client was a member well before the speaker's client got the chat. */

@@ -9,15 +9,14 @@ import java.util.zip.CRC32C;
  * <pre>
  * history = "THRH" version block*
  * block   = payloadLength crc32c(payload) payload
- * payload = (zigzag varint timeUs, HistoryRecord)*      times never decrease
+ * payload = zlib((zigzag varint timeUs - previous timeUs, HistoryRecord)*)      times never decrease
  * </pre>
  */
 final class HistoryFormat {
     static final int MAGIC = 0x54485248;
     static final int VERSION = 1;
     static final int HEADER_BYTES = 2 * Integer.BYTES;
-    static final int TARGET_BLOCK_BYTES = 64 * 1024;
-    static final int MAX_BLOCK_BYTES = 16 * 1024 * 1024;
+    static final int MAX_BLOCK_BYTES = 256 * 1024 * 1024;
 
     private HistoryFormat() {}
 
@@ -25,17 +24,17 @@ final class HistoryFormat {
         return ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putInt(VERSION).array();
     }
 
-    static byte[] encodeBlock(byte[] payload, int length) {
-        return ByteBuffer.allocate(HEADER_BYTES + length)
-                .putInt(length)
-                .putInt(computeChecksum(payload, length))
-                .put(payload, 0, length)
+    static byte[] encodeBlock(byte[] payload) {
+        return ByteBuffer.allocate(HEADER_BYTES + payload.length)
+                .putInt(payload.length)
+                .putInt(computeChecksum(payload))
+                .put(payload)
                 .array();
     }
 
-    static int computeChecksum(byte[] payload, int length) {
+    static int computeChecksum(byte[] payload) {
         var checksum = new CRC32C();
-        checksum.update(payload, 0, length);
+        checksum.update(payload);
         return (int) checksum.getValue();
     }
 }

@@ -5,13 +5,18 @@ import dev.throng.protocol.codec.MalformedMessageException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Streams the records of one history. A truncated history ends at its last whole block; a corrupt one throws. */
 public final class HistoryReader implements AutoCloseable {
     private final String name;
     private final InputStream input;
-    private final ByteReader block = new ByteReader(new byte[0]);
+    private final ActivityCodec activityCodec = new ActivityCodec();
+    private final ArrayDeque<HistoryRecord> batchedRecords = new ArrayDeque<>();
+    private ByteReader block = new ByteReader(new byte[0]);
     private boolean headerRead;
     private int blockCount;
     private long timeUs;
@@ -31,11 +36,19 @@ public final class HistoryReader implements AutoCloseable {
             if (!headerRead) {
                 readHeader();
             }
-            if (!block.hasRemaining() && !readBlock()) {
-                return null;
+            while (batchedRecords.isEmpty()) {
+                if (!block.hasRemaining() && !readBlock()) {
+                    return null;
+                }
+                timeUs += block.readSigned();
+                switch (HistoryRecord.CODEC.read(block)) {
+                    case HistoryRecord.ActivityBatch batch -> activityCodec.decodeBatch(batch, batchedRecords::add);
+                    case HistoryRecord.ViewSample sample ->
+                        batchedRecords.add(sample.mapIds(HistoryReader::sumDifferences));
+                    case HistoryRecord record -> batchedRecords.add(record);
+                }
             }
-            timeUs = block.readSigned();
-            return HistoryRecord.CODEC.read(block);
+            return batchedRecords.remove();
         } catch (IOException | MalformedMessageException e) {
             throw new HistoryException("cannot read history=%s at block=%d".formatted(name, blockCount), e);
         }
@@ -44,6 +57,12 @@ public final class HistoryReader implements AutoCloseable {
     /** Returns the time of the record that was last read. */
     public long getTimeUs() {
         return timeUs;
+    }
+
+    private static List<Long> sumDifferences(List<Long> differences) {
+        var ids = new ArrayList<Long>(differences.size());
+        differences.forEach(difference -> ids.add(difference + (ids.isEmpty() ? 0 : ids.getLast())));
+        return ids;
     }
 
     private void readHeader() throws IOException {
@@ -74,10 +93,10 @@ public final class HistoryReader implements AutoCloseable {
         if (payload.length < length) {
             return false;
         }
-        if (header.getInt() != HistoryFormat.computeChecksum(payload, length)) {
+        if (header.getInt() != HistoryFormat.computeChecksum(payload)) {
             throw new MalformedMessageException("the block's checksum does not match");
         }
-        block.wrap(payload, 0, length);
+        block = Deflation.decompress(payload);
         return true;
     }
 

@@ -12,6 +12,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldStatus;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * One piece of evidence. Times are microseconds from the start of the scenario on the recording process's clock, and
@@ -114,12 +115,14 @@ public sealed interface HistoryRecord {
             implements HistoryRecord {}
 
     /**
-     * One second of one bot.
+     * One second of one bot. It is stored in an {@link ActivityBatch}, and read with a time up to 1 s after its own.
      *
      * @param coordinates x and y at the start of each of the second's slots, as differences from the previous slot
      * @param currentSlotMask the slots in which the client was online and its own avatar was up to date
      * @param lateInputCount the inputs that the bot itself sent more than one tick after they were due
-     * @param maxDelayUs the longest time from an input's due time, {@code maxDelayDueUs}, to its acknowledgement
+     * @param maxDelayUs the longest time from an input's due time, {@code maxDelayDueUs}, to its acknowledgement;
+     *     it is stored rounded up to a millisecond
+     * @param byteCount a multiple of {@link #BYTE_COUNT_UNIT}; the remainder counts in the next second
      * @param observationCount first-tier avatars summed over the bot's ticks, of which {@code markedCount} were stale
      */
     @Tag(15)
@@ -137,6 +140,7 @@ public sealed interface HistoryRecord {
             long byteCount)
             implements HistoryRecord {
         public static final int SLOTS_PER_SECOND = 4;
+        public static final int BYTE_COUNT_UNIT = 200;
         public static final long SLOT_US = 1_000_000 / SLOTS_PER_SECOND;
 
         public Activity {
@@ -159,6 +163,16 @@ public sealed interface HistoryRecord {
     @Tag(19)
     record VersionSeen(long entityId, long version, int ownerNodeId, int digest) implements HistoryRecord {}
 
+    /** {@link VersionSeen} records of the few seconds after this record's time; see {@link VersionColumns}. */
+    @Tag(24)
+    @SuppressWarnings("ArrayRecordComponent")
+    record VersionBatch(byte[] entityIds, byte[] versions, byte[] ownerNodeIds, byte[] digests)
+            implements HistoryRecord {}
+
+    /** {@link Activity} records as they are stored; {@link HistoryReader} returns them one by one. */
+    @Tag(25)
+    record ActivityBatch(List<byte[]> columns) implements HistoryRecord {}
+
     /** The process's first observation of a ground object. */
     @Tag(20)
     record ObjectSeen(long objectId, long itemId, int x, int y) implements HistoryRecord {}
@@ -180,9 +194,9 @@ public sealed interface HistoryRecord {
             boolean crossBorder)
             implements HistoryRecord {}
 
-    /** The time from sending a voice frame until one member had it; a lower bound if it never arrived. */
+    /** The time from sending a voice frame until one member had it, at the record's time, rounded up; a lower bound if it never arrived. */
     @Tag(22)
-    record VoiceSample(long listenerId, long speakerId, long sentUs, long latencyUs) implements HistoryRecord {}
+    record VoiceSample(long listenerId, long speakerId, int latencyMs) implements HistoryRecord {}
 
     /**
      * A client's whole view at the record's time.
@@ -197,7 +211,24 @@ public sealed interface HistoryRecord {
             List<Long> secondTierIds,
             List<Long> relatedIds,
             List<CrowdCells> crowd)
-            implements HistoryRecord {}
+            implements HistoryRecord {
+        ViewSample mapIds(UnaryOperator<List<Long>> mapper) {
+            return new ViewSample(
+                    observerId, mapper.apply(firstTierIds), mapper.apply(secondTierIds), relatedIds, crowd);
+        }
+    }
+
+    /** How a view filled after a login or an own teleport that was due at {@code dueUs} and landed at {@code arrivedUs}. */
+    @Tag(26)
+    record ViewFilled(long avatarId, boolean teleport, long dueUs, long arrivedUs, List<Step> steps)
+            implements HistoryRecord {
+        /** The view held {@code avatarCount} other avatars within 100 m at {@code elapsedUs} after the due time. */
+        public record Step(long elapsedUs, int avatarCount) {}
+    }
+
+    /** The time from the end of a deliberate absence until the client's first acknowledgement. */
+    @Tag(27)
+    record Reconnected(long avatarId, long durationUs) implements HistoryRecord {}
 
     /** A {@link CrowdSummary} that arrived at {@code receivedUs}. */
     record CrowdCells(long receivedUs, int minX, int minY, int cellSize, int columnCount, List<Integer> counts) {

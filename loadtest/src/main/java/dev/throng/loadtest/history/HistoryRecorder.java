@@ -43,7 +43,7 @@ public final class HistoryRecorder implements AutoCloseable {
     public BotRecorder startSession(Identity identity, String population, boolean slowReader, long loginDueNs) {
         int sessionId = sessionCount.incrementAndGet();
         append(new HistoryRecord.LoginStarted(sessionId, identity, population, slowReader, toTimeUs(loginDueNs)));
-        return new BotRecorder(new Session(this, sessionId, identity.avatarId(), slowReader));
+        return new BotRecorder(new Session(this, sessionId, identity.avatarId(), slowReader), toTimeUs(loginDueNs));
     }
 
     /** Records a fault directly before it is injected, and returns its identifier. */
@@ -110,6 +110,10 @@ public final class HistoryRecorder implements AutoCloseable {
 
     void append(HistoryRecord record) {
         writer.append(record);
+    }
+
+    void appendBatched(HistoryRecord.VersionSeen version) {
+        writer.appendBatched(version);
     }
 
     @SuppressWarnings("EnumOrdinal")

@@ -29,7 +29,7 @@ final class LatencySampler {
     void onUpdate(Observation observation, int regionId, long nowUs) {
         for (LatencyProbe probe : probes) {
             if (probe.observation == observation) {
-                probe.arrivals.addLong(observation.version);
+                probe.arrivals.addLong(observation.getVersion());
                 probe.arrivals.addLong(nowUs);
                 probe.subjectRegionId = regionId;
             }
@@ -47,7 +47,7 @@ final class LatencySampler {
     void poll(List<Observation> firstTier, int ownRegionId, long nowUs) {
         for (int index = probes.size() - 1; index >= 0; index--) {
             if (tryFinish(probes.get(index), ownRegionId, nowUs)) {
-                probes.remove(index).observation.probeCount--;
+                probes.remove(index).observation.addProbes(-1);
             }
         }
         if (nowUs >= nextProbeUs) {
@@ -77,7 +77,7 @@ final class LatencySampler {
                 int weight = member ? localCount : localCount * session.history.plan.shardCount();
                 var probe =
                         new LatencyProbe(observation, subject, nowUs, weight, relations.isRelated(subject.avatarId));
-                observation.probeCount++;
+                observation.addProbes(1);
                 probes.add(probe);
                 subject.latencyProbes.add(probe);
             }

@@ -3,14 +3,15 @@ package dev.throng.loadtest.history;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
+import java.util.function.Supplier;
 
 /** A history in memory, for the simulator and tests. */
 public final class MemoryHistory implements HistorySink, HistorySource {
     private final ByteArrayOutputStream content = new ByteArrayOutputStream();
 
     @Override
-    public void write(byte[] bytes) {
-        content.writeBytes(bytes);
+    public void write(Supplier<byte[]> encoder) {
+        content.writeBytes(encoder.get());
     }
 
     @Override

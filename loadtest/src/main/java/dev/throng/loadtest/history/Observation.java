@@ -2,21 +2,16 @@ package dev.throng.loadtest.history;
 
 import java.util.List;
 
-/** One client's knowledge of one entity, attached to its {@link EntityView}. */
+/** One client's knowledge of one entity, apart from the fields in its {@link ObservationTable}. */
 final class Observation {
+    final int index;
     final SharedEntity entity;
-    boolean firstTier;
-    long version;
-    long fingerprint;
-    long updatedUs;
 
-    /** The number of unfinished {@link LatencyProbe}s of this entity. */
-    int probeCount;
+    /** Whether {@link #index} has been given up. */
+    boolean removed;
 
     /** The index in the list of first-tier avatars, or -1. */
     int firstTierIndex = -1;
-
-    boolean marked;
 
     /** The version whose missed deadline was already recorded, or -1. */
     long reportedVersion = -1;
@@ -27,7 +22,24 @@ final class Observation {
     long lastChatSequence;
     List<ChatAudit.Message> uncheckedChats = List.of();
 
-    Observation(SharedEntity entity) {
+    private final ObservationTable table;
+    private int probeCount;
+
+    Observation(ObservationTable table, int index, SharedEntity entity) {
+        this.table = table;
+        this.index = index;
         this.entity = entity;
+    }
+
+    long getVersion() {
+        return table.getVersion(index);
+    }
+
+    /** Changes the number of unfinished {@link LatencyProbe}s of this entity. */
+    void addProbes(int count) {
+        probeCount += count;
+        if (!removed) {
+            table.setFlag(index, ObservationTable.PROBED, probeCount > 0);
+        }
     }
 }

@@ -8,30 +8,41 @@ import org.agrona.collections.Hashing;
  *
  * @param secondTierMask one in {@code secondTierMask + 1} second-tier pairs is followed
  * @param compareMask observers compare one in {@code compareMask + 1} versions within their process
- * @param publishMask one in {@code publishMask + 1} versions is compared between processes
+ * @param publishMask one in {@code publishMask + 1} versions is compared between processes in full
+ * @param batching whether one in {@link #BATCHED_VERSION_INTERVAL} others is compared by owner and an 8-bit digest
  */
 record Sampling(
         int secondTierMask,
         int compareMask,
         int publishMask,
+        boolean batching,
         long latencyIntervalUs,
         long viewIntervalUs,
 
-        int voiceFrameInterval) {
+        int voiceFrameInterval,
+        int arrivalInterval) {
+    static final int BATCHED_VERSION_INTERVAL = 64;
+
     private static final int MAX_FULLY_CHECKED_AVATARS = 1_000;
     private static final int LATENCY_SAMPLES_PER_SECOND = 5_000;
     private static final int VIEW_SAMPLES_PER_SECOND = 50;
+    private static final int AVATARS_WITH_SAMPLED_ARRIVALS = 300;
 
     static Sampling create(int avatarCount) {
         long latencyIntervalUs = Math.max(200_000, avatarCount * 1_000_000L / LATENCY_SAMPLES_PER_SECOND);
         long viewIntervalUs = Math.max(1_000_000, avatarCount * 1_000_000L / VIEW_SAMPLES_PER_SECOND);
+        int arrivalInterval = Math.max(1, avatarCount / AVATARS_WITH_SAMPLED_ARRIVALS);
         return avatarCount <= MAX_FULLY_CHECKED_AVATARS
-                ? new Sampling(0, 0, 3, latencyIntervalUs, viewIntervalUs, 4)
-                : new Sampling(7, 15, 63, latencyIntervalUs, viewIntervalUs, 20);
+                ? new Sampling(0, 0, 3, false, latencyIntervalUs, viewIntervalUs, 4, arrivalInterval)
+                : new Sampling(7, 15, 4095, true, latencyIntervalUs, viewIntervalUs, 20, arrivalInterval);
     }
 
     boolean isPairFollowed(long observerId, long entityId) {
         return (hashPair(observerId, entityId) & secondTierMask) == 0;
+    }
+
+    boolean isArrivalSampled(long avatarId) {
+        return Math.floorMod(hashPair(avatarId, 0), arrivalInterval) == 0;
     }
 
     boolean isCompared(long entityId, long version) {
@@ -39,7 +50,12 @@ record Sampling(
     }
 
     boolean isPublished(long entityId, long version) {
-        return ((entityId + version) & publishMask) == 0;
+        // The offset selects compared versions that are not batched.
+        return ((entityId + version + compareMask + 1) & publishMask) == 0;
+    }
+
+    boolean isBatched(long entityId, long version) {
+        return batching && (entityId + version) % BATCHED_VERSION_INTERVAL == 0;
     }
 
     private static int hashPair(long first, long second) {

@@ -1,14 +1,18 @@
 package dev.throng.loadtest.history;
 
 import dev.throng.protocol.client.EntityView;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /** What all observers in one process saw of one entity (P1). It is thread-safe. */
 final class SharedEntity {
+    static final int FINGERPRINT_BITS = 44;
+
+    private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int RETAINED_VERSIONS = 64;
-    private static final int VERSION_SHIFT = 44;
+    private static final int VERSION_SHIFT = FINGERPRINT_BITS;
     private static final int OWNER_MASK = 0xFFF;
 
     final long id;
@@ -20,7 +24,7 @@ final class SharedEntity {
     private final AtomicBoolean objectRecorded = new AtomicBoolean();
 
     /** Each element holds 20 bits of the version and then its fingerprint, or 0. */
-    private final AtomicLongArray recentVersions = new AtomicLongArray(RETAINED_VERSIONS);
+    final long[] recentVersions = new long[RETAINED_VERSIONS];
 
     SharedEntity(HistoryRecorder history, long id) {
         this.history = history;
@@ -41,6 +45,12 @@ final class SharedEntity {
         return (int) (fingerprint >>> 32) & OWNER_MASK;
     }
 
+    /** Returns whether an equal observation was the first of its version, so that {@link #compareVersion} would pass. */
+    static boolean isConfirmed(long[] recentVersions, long version, long fingerprint) {
+        return (long) ELEMENTS.getOpaque(recentVersions, (int) (version & (RETAINED_VERSIONS - 1)))
+                == (version << VERSION_SHIFT | fingerprint);
+    }
+
     void recordObject(EntityView object) {
         if (objectRecorded.compareAndSet(false, true)) {
             history.append(new HistoryRecord.ObjectSeen(id, object.itemId(), object.x(), object.y()));
@@ -53,7 +63,7 @@ final class SharedEntity {
         long observed = version << VERSION_SHIFT | fingerprint;
         long first;
         do {
-            first = recentVersions.get(index);
+            first = (long) ELEMENTS.getVolatile(recentVersions, index);
             if (first == observed) {
                 return;
             }
@@ -65,9 +75,15 @@ final class SharedEntity {
             if (first != 0 && versionDifference << VERSION_SHIFT < 0) {
                 return; // The observer is further behind than the retained versions.
             }
-        } while (!recentVersions.compareAndSet(index, first, observed));
-        if (history.plan.shardCount() > 1 && (ownerChanged || history.sampling.isPublished(id, version))) {
-            history.append(new HistoryRecord.VersionSeen(id, version, getOwnerNodeId(fingerprint), (int) fingerprint));
+        } while (!ELEMENTS.compareAndSet(recentVersions, index, first, observed));
+        if (history.plan.shardCount() > 1) {
+            var seen = new HistoryRecord.VersionSeen(id, version, getOwnerNodeId(fingerprint), (int) fingerprint);
+            if (ownerChanged || history.sampling.isPublished(id, version)) {
+                history.append(seen);
+            }
+            if (history.sampling.isBatched(id, version)) {
+                history.appendBatched(seen);
+            }
         }
     }
 

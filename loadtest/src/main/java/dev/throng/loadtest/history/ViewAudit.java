@@ -1,6 +1,7 @@
 package dev.throng.loadtest.history;
 
 import dev.throng.loadtest.history.HistoryRecord.DeadlineKind;
+import dev.throng.loadtest.history.ObservationTable.Slot;
 import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.game.EntityEvent;
@@ -32,6 +33,7 @@ final class ViewAudit {
     private final ChatAudit chat;
     private final LatencySampler latency;
     private final Long2ObjectHashMap<EntityView> entities = new Long2ObjectHashMap<>();
+    private final ObservationTable table = new ObservationTable();
     private final List<Observation> firstTier = new ArrayList<>();
     private final long[] departedIds = new long[RETAINED_DEPARTURES];
     private final long[] departedVersions = new long[RETAINED_DEPARTURES];
@@ -85,8 +87,8 @@ final class ViewAudit {
         if (attachment == NOT_FOLLOWED && entity.tier() == Tier.SECOND) {
             return false;
         }
-        if (!(attachment instanceof Observation observation)
-                || observation.firstTier != (entity.tier() == Tier.FIRST)) {
+        boolean first = entity.tier() == Tier.FIRST;
+        if (!(attachment instanceof Slot(int index)) || table.hasFlag(index, ObservationTable.FIRST_TIER) != first) {
             session.reportViolation(
                     Promise.P3,
                     "got version %d of entity %d in tier %s without an entry or tier change",
@@ -99,31 +101,32 @@ final class ViewAudit {
             return entity.id() == session.avatarId;
         }
         long version = entity.version();
-        if (version <= observation.version) {
-            reportRegression(entity, observation.version);
-        } else if (!observation.firstTier) {
-            checkSecondTierRate(entity, observation, nowUs);
-        } else if (version != observation.version + 1) {
+        long previousVersion = table.getVersion(index);
+        if (version <= previousVersion) {
+            reportRegression(entity, previousVersion);
+        } else if (!first) {
+            checkSecondTierRate(index, nowUs);
+        } else if (version != previousVersion + 1) {
             session.reportViolation(
                     Promise.P3,
                     "got version %d of first-tier entity %d directly after version %d",
                     version,
                     entity.id(),
-                    observation.version);
+                    previousVersion);
         }
-        setVersion(entity, observation, nowUs);
-        if (observation.probeCount > 0) {
-            latency.onUpdate(observation, entity.regionId(), nowUs);
+        setVersion(entity, index, nowUs);
+        if (table.hasFlag(index, ObservationTable.PROBED)) {
+            latency.onUpdate(table.get(index), entity.regionId(), nowUs);
         }
         if (!events.isEmpty()) {
-            chat.onEvents(observation, events, nowUs);
+            chat.onEvents(table.get(index), events, nowUs);
         }
         return entity.id() == session.avatarId;
     }
 
     void onTierChange(EntityView entity, long nowUs) {
-        if (entity.attachment() instanceof Observation observation && entity.version() < observation.version) {
-            reportRegression(entity, observation.version);
+        if (entity.attachment() instanceof Slot(int index) && entity.version() < table.getVersion(index)) {
+            reportRegression(entity, table.getVersion(index));
         }
         if (entities.put(entity.id(), entity) == null) {
             session.reportViolation(Promise.P3, "saw entity %d change tier without an entry", entity.id());
@@ -136,11 +139,14 @@ final class ViewAudit {
     }
 
     void onStaleChange(EntityView entity, long nowUs) {
-        if (entity.attachment() instanceof Observation observation && observation.firstTierIndex >= 0) {
-            if (entity.stale()) {
-                checkStaleness(observation, nowUs);
+        if (entity.attachment() instanceof Slot(int index)
+                && table.hasFlag(index, ObservationTable.FIRST_TIER_AVATAR)) {
+            long stallUs = session.getStallUs(nowUs);
+            // A stalled bot marks its whole view by its own timer, which says nothing about the servers.
+            if (entity.stale() && (stallUs <= Session.TICK_US || isSuspect(index, nowUs - stallUs))) {
+                checkStaleness(index, nowUs);
             }
-            setMarked(observation, entity.stale());
+            setMarked(index, entity.stale());
         }
     }
 
@@ -178,8 +184,7 @@ final class ViewAudit {
     }
 
     /**
-     * Checks the first tier before a frame's updates, when it is oldest. The loop's independent loads also bring the
-     * observations into the cache, where the updates would miss one at a time.
+     * Checks the first tier before a frame's updates, when it is oldest. The scan also brings the table into the cache.
      */
     void onFrameStart(long nowUs) {
         if (nowUs - scanUs >= Session.TICK_US / 2) {
@@ -197,11 +202,11 @@ final class ViewAudit {
     /** Runs the checks that otherwise wait for an entity's next update or exit. */
     void checkAll(long nowUs) {
         for (EntityView entity : entities.values()) {
-            if (entity.attachment() instanceof Observation observation) {
-                if (observation.firstTier) {
-                    chat.checkCompleteness(observation);
+            if (entity.attachment() instanceof Slot(int index)) {
+                if (table.hasFlag(index, ObservationTable.FIRST_TIER)) {
+                    chat.checkCompleteness(table.get(index));
                 } else {
-                    checkSecondTierRate(entity, observation, nowUs);
+                    checkSecondTierRate(index, nowUs);
                 }
             }
         }
@@ -213,12 +218,17 @@ final class ViewAudit {
 
     private void scanFirstTier(long nowUs) {
         scanUs = nowUs;
-        for (int index = 0; index < firstTier.size(); index++) {
-            Observation observation = firstTier.get(index);
-            if (nowUs - observation.updatedUs > MAX_UNMARKED_US || observation.probeCount > 0) {
-                checkStaleness(observation, nowUs);
+        long unstalledUs = nowUs - session.getStallUs(nowUs);
+        for (int index = 0, endIndex = table.getEndIndex(); index < endIndex; index++) {
+            if (table.hasFlag(index, ObservationTable.FIRST_TIER_AVATAR) && isSuspect(index, unstalledUs)) {
+                checkStaleness(index, nowUs);
             }
         }
+    }
+
+    /** Returns whether the entity had been silent for too long at {@code timeUs}, or is sampled by a probe. */
+    private boolean isSuspect(int index, long timeUs) {
+        return timeUs - table.getUpdatedUs(index) > MAX_UNMARKED_US || table.hasFlag(index, ObservationTable.PROBED);
     }
 
     private void follow(EntityView entity, long nowUs) {
@@ -228,17 +238,18 @@ final class ViewAudit {
             entity.attach(NOT_FOLLOWED);
             return;
         }
-        var observation = new Observation(session.history.getEntity(entity.id()));
-        observation.firstTier = first;
+        Slot slot = table.add(session.history.getEntity(entity.id()), first);
+        Observation observation = table.get(slot.index());
         observation.chatCheckedVersion = entity.version();
-        entity.attach(observation);
-        setVersion(entity, observation, nowUs);
+        entity.attach(slot);
+        setVersion(entity, slot.index(), nowUs);
         if (!avatar) {
             observation.entity.recordObject(entity);
         } else if (first) {
             observation.firstTierIndex = firstTier.size();
             firstTier.add(observation);
-            setMarked(observation, entity.stale());
+            table.setFlag(slot.index(), ObservationTable.FIRST_TIER_AVATAR, true);
+            setMarked(slot.index(), entity.stale());
         }
     }
 
@@ -250,84 +261,103 @@ final class ViewAudit {
     }
 
     private void unfollow(EntityView entity, long nowUs) {
-        if (entity.attachment() instanceof Observation observation && observation.firstTierIndex >= 0) {
-            chat.checkCompleteness(observation);
-            setMarked(observation, false);
-            if (observation.probeCount > 0) {
-                latency.onExit(observation, nowUs);
+        if (entity.attachment() instanceof Slot(int index)) {
+            Observation observation = table.get(index);
+            if (observation.firstTierIndex >= 0) {
+                removeFromFirstTier(observation, nowUs);
             }
-            Observation last = firstTier.removeLast();
-            if (last != observation) {
-                last.firstTierIndex = observation.firstTierIndex;
-                firstTier.set(last.firstTierIndex, last);
-            }
-            observation.firstTierIndex = -1;
+            table.remove(index);
         }
         entity.attach(null);
     }
 
+    private void removeFromFirstTier(Observation observation, long nowUs) {
+        chat.checkCompleteness(observation);
+        setMarked(observation.index, false);
+        if (table.hasFlag(observation.index, ObservationTable.PROBED)) {
+            latency.onExit(observation, nowUs);
+        }
+        Observation last = firstTier.removeLast();
+        if (last != observation) {
+            last.firstTierIndex = observation.firstTierIndex;
+            firstTier.set(last.firstTierIndex, last);
+        }
+    }
+
     /** A fork ends in a change of owner, so the versions on both sides of each change are always compared. */
-    private void setVersion(EntityView entity, Observation observation, long nowUs) {
+    private void setVersion(EntityView entity, int index, long nowUs) {
         long version = entity.version();
         long entityId = entity.id();
         long fingerprint = SharedEntity.computeFingerprint(entity);
-        boolean ownerChanged = observation.fingerprint != 0
-                && SharedEntity.getOwnerNodeId(fingerprint) != SharedEntity.getOwnerNodeId(observation.fingerprint);
+        long previous = table.getFingerprint(index);
+        boolean ownerChanged =
+                previous != 0 && SharedEntity.getOwnerNodeId(fingerprint) != SharedEntity.getOwnerNodeId(previous);
         if (ownerChanged) {
-            observation.entity.compareVersion(session.avatarId, observation.version, observation.fingerprint, true);
+            compareVersion(index, table.getVersion(index), previous, true);
         }
         if (ownerChanged || entityId == session.avatarId || sampling.isCompared(entityId, version)) {
-            observation.entity.compareVersion(session.avatarId, version, fingerprint, ownerChanged);
+            compareVersion(index, version, fingerprint, ownerChanged);
         }
-        observation.version = version;
-        observation.fingerprint = fingerprint;
-        observation.updatedUs = nowUs;
+        table.setVersion(index, version, fingerprint, nowUs);
     }
 
-    private void setMarked(Observation observation, boolean marked) {
-        markedCount += (marked ? 1 : 0) - (observation.marked ? 1 : 0);
-        observation.marked = marked;
+    private void compareVersion(int index, long version, long fingerprint, boolean ownerChanged) {
+        if (!SharedEntity.isConfirmed(table.getRecentVersions(index), version, fingerprint)) {
+            table.get(index).entity.compareVersion(session.avatarId, version, fingerprint, ownerChanged);
+        }
     }
 
-    private void checkStaleness(Observation observation, long nowUs) {
-        Session subject = observation.entity.session;
-        if (subject == null || observation.marked || observation.reportedVersion == observation.version) {
+    private void setMarked(int index, boolean marked) {
+        markedCount += (marked ? 1 : 0) - (table.hasFlag(index, ObservationTable.MARKED_STALE) ? 1 : 0);
+        table.setFlag(index, ObservationTable.MARKED_STALE, marked);
+    }
+
+    private void checkStaleness(int index, long nowUs) {
+        if (table.hasFlag(index, ObservationTable.MARKED_STALE)) {
             return;
         }
-        long supersededUs = subject.findSupersededTimeUs(observation.version);
+        Observation observation = table.get(index);
+        long version = table.getVersion(index);
+        Session subject = observation.entity.session;
+        if (subject == null || observation.reportedVersion == version) {
+            return;
+        }
+        long supersededUs = subject.findSupersededTimeUs(version);
         if (supersededUs < nowUs - MAX_UNMARKED_US - session.getStallUs(nowUs)) {
-            observation.reportedVersion = observation.version;
+            observation.reportedVersion = version;
             session.reportMissedDeadline(
                     DeadlineKind.UNMARKED_STALENESS,
                     subject.avatarId,
                     supersededUs,
                     "showed superseded version %d of first-tier avatar %d without a stale mark",
-                    observation.version,
+                    version,
                     subject.avatarId);
         }
     }
 
-    private void checkSecondTierRate(EntityView entity, Observation observation, long nowUs) {
-        if (nowUs - observation.updatedUs <= MAX_SECOND_TIER_AGE_US) {
+    private void checkSecondTierRate(int index, long nowUs) {
+        if (nowUs - table.getUpdatedUs(index) <= MAX_SECOND_TIER_AGE_US + session.getStallUs(nowUs)) {
             return;
         }
+        Observation observation = table.get(index);
+        long version = table.getVersion(index);
         Session subject = observation.entity.session;
-        if (subject == null || observation.reportedVersion == observation.version) {
+        if (subject == null || observation.reportedVersion == version) {
             return;
         }
-        long supersededUs = subject.findSupersededTimeUs(observation.version);
+        long supersededUs = subject.findSupersededTimeUs(version);
         if (supersededUs < nowUs - MAX_SECOND_TIER_AGE_US - session.getStallUs(nowUs)
                 && !session.wasAbsentSince(supersededUs)
                 && Math.max(session.teleportedUs, subject.teleportedUs) < supersededUs - MAX_SELECTION_LAG_US
                 && Position.isWithin(subject.x - session.x, subject.y - session.y, VIEW_RADIUS)) {
-            observation.reportedVersion = observation.version;
+            observation.reportedVersion = version;
             session.reportMissedDeadline(
                     DeadlineKind.SECOND_TIER_RATE,
-                    entity.id(),
+                    subject.avatarId,
                     supersededUs,
                     "got no update of second-tier avatar %d after its superseded version %d",
-                    entity.id(),
-                    observation.version);
+                    subject.avatarId,
+                    version);
         }
     }
 

@@ -72,7 +72,7 @@ final class VoiceAudit {
     private void recordSample(Probe probe, long nowUs) {
         if (isRequired(probe, session)) {
             session.history.append(new HistoryRecord.VoiceSample(
-                    session.avatarId, probe.speaker.avatarId, probe.sentUs, nowUs - probe.sentUs));
+                    session.avatarId, probe.speaker.avatarId, (int) Math.ceilDiv(nowUs - probe.sentUs, 1000)));
         }
     }
 

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Renders the JSON report as one page that has no script and loads nothing. */
 final class HtmlReport {
@@ -19,6 +20,7 @@ final class HtmlReport {
             new Plot("Avatars", List.of("avatars")),
             new Plot("Regions, and the nodes that lead them", List.of("regions", "activeNodes")),
             new Plot("Input-to-visible latency (ms)", List.of("windowP99Ms", "p99Ms", "p50Ms")),
+            new Plot("Latency at borders (ms)", List.of("p99Ms", "handoffP99Ms", "crossBorderP99Ms")),
             new Plot("Handoffs per second", List.of("handoffs", "repartitionMoves")),
             new Plot("Longest input delay and recovery (ms)", List.of("maxInputDelayMs", "maxRecoveryMs")),
             new Plot("Longest tick (ms)", List.of("maxTickMs")),
@@ -48,7 +50,8 @@ final class HtmlReport {
         page.appendList(
                 "Findings",
                 report.path("findings").valueStream().map(JsonNode::asText).toList());
-        PLOTS.forEach(plot -> page.appendPlot(plot, report.path("timeSeries"), events));
+        Stream.concat(PLOTS.stream(), report.path("venues").valueStream().flatMap(HtmlReport::listVenuePlots))
+                .forEach(plot -> page.appendPlot(plot, report.path("timeSeries"), events));
         page.appendList(
                 "Events",
                 events.stream()
@@ -59,6 +62,13 @@ final class HtmlReport {
                 .filter(field -> !NON_FIGURE_FIELD_NAMES.contains(field.getKey()))
                 .forEach(field -> page.appendFigures(field.getKey(), field.getValue()));
         return page.html + "</table>\n</html>\n";
+    }
+
+    private static Stream<Plot> listVenuePlots(JsonNode venue) {
+        String name = venue.path("name").asText();
+        return Stream.of(
+                new Plot("Avatars in venue " + name, List.of("venue." + name + ".avatars")),
+                new Plot("Nodes of venue " + name, List.of("venue." + name + ".nodes")));
     }
 
     private void appendList(String heading, List<String> items) {

@@ -12,7 +12,9 @@ import java.time.Instant;
 record RunClock(long startNs) {
     static RunClock startingAt(Instant start) {
         Instant now = Instant.now();
-        return new RunClock(System.nanoTime() + Duration.between(now, start).toNanos());
+        long startNs = System.nanoTime() + Duration.between(now, start).toNanos();
+        // A client loop's timers fire on whole milliseconds, and any lag behind an input's due time counts as latency.
+        return new RunClock(startNs - Math.floorMod(startNs, 1_000_000));
     }
 
     /** Returns the time since the start, which is negative before it. */

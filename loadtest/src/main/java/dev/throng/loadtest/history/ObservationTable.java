@@ -1,0 +1,104 @@
+package dev.throng.loadtest.history;
+
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's {@link Observation}s. The fields that every update needs lie in one array, which a frame reads in
+ * order; an object per entity would cost a cache miss per update. See journal/bot-cost.md.
+ */
+final class ObservationTable {
+    /** An entity's attachment. All clients share the instances, so reading one is a cache hit. */
+    record Slot(int index) {}
+
+    static final int FIRST_TIER = 1;
+
+    static final int FIRST_TIER_AVATAR = 2;
+    static final int MARKED_STALE = 8;
+
+    /** The entity has an unfinished {@link LatencyProbe}. */
+    static final int PROBED = 4;
+
+    private static final Slot[] SHARED_SLOTS =
+            IntStream.range(0, 2_048).mapToObj(Slot::new).toArray(Slot[]::new);
+    private static final int VERSION = 0;
+    private static final int FINGERPRINT_AND_FLAGS = 1;
+    private static final int UPDATED_US = 2;
+    private static final int FIELD_COUNT = 3;
+    private static final int FLAG_SHIFT = SharedEntity.FINGERPRINT_BITS;
+    private static final long FINGERPRINT_MASK = (1L << FLAG_SHIFT) - 1;
+
+    private final IntArrayList freeIndexes = new IntArrayList();
+    private @Nullable Observation[] observations = new Observation[16];
+    private long[][] recentVersions = new long[observations.length][];
+    private long[] fields = new long[observations.length * FIELD_COUNT];
+    private int endIndex;
+
+    /** Returns the index after the last one that was ever used. An unused index has no flag. */
+    int getEndIndex() {
+        return endIndex;
+    }
+
+    Slot add(SharedEntity entity, boolean firstTier) {
+        int index = freeIndexes.isEmpty() ? endIndex++ : freeIndexes.removeAt(freeIndexes.size() - 1);
+        if (index == observations.length) {
+            observations = Arrays.copyOf(observations, index + index / 2);
+            recentVersions = Arrays.copyOf(recentVersions, observations.length);
+            fields = Arrays.copyOf(fields, observations.length * FIELD_COUNT);
+        }
+        observations[index] = new Observation(this, index, entity);
+        recentVersions[index] = entity.recentVersions;
+        setFlag(index, FIRST_TIER, firstTier);
+        return index < SHARED_SLOTS.length ? SHARED_SLOTS[index] : new Slot(index);
+    }
+
+    void remove(int index) {
+        get(index).removed = true;
+        observations[index] = null;
+        fields[index * FIELD_COUNT + FINGERPRINT_AND_FLAGS] = 0;
+        freeIndexes.addInt(index);
+    }
+
+    Observation get(int index) {
+        return Objects.requireNonNull(observations[index]);
+    }
+
+    /** Returns {@link SharedEntity#recentVersions} without loading the observation and the entity. */
+    long[] getRecentVersions(int index) {
+        return recentVersions[index];
+    }
+
+    long getVersion(int index) {
+        return fields[index * FIELD_COUNT + VERSION];
+    }
+
+    /** Returns 0 before the first {@link #setVersion}. */
+    long getFingerprint(int index) {
+        return fields[index * FIELD_COUNT + FINGERPRINT_AND_FLAGS] & FINGERPRINT_MASK;
+    }
+
+    long getUpdatedUs(int index) {
+        return fields[index * FIELD_COUNT + UPDATED_US];
+    }
+
+    void setVersion(int index, long version, long fingerprint, long updatedUs) {
+        int offset = index * FIELD_COUNT;
+        fields[offset + VERSION] = version;
+        fields[offset + FINGERPRINT_AND_FLAGS] =
+                (fields[offset + FINGERPRINT_AND_FLAGS] & ~FINGERPRINT_MASK) | fingerprint;
+        fields[offset + UPDATED_US] = updatedUs;
+    }
+
+    boolean hasFlag(int index, int flag) {
+        return (fields[index * FIELD_COUNT + FINGERPRINT_AND_FLAGS] & (long) flag << FLAG_SHIFT) != 0;
+    }
+
+    void setFlag(int index, int flag, boolean value) {
+        int offset = index * FIELD_COUNT + FINGERPRINT_AND_FLAGS;
+        long bit = (long) flag << FLAG_SHIFT;
+        fields[offset] = value ? fields[offset] | bit : fields[offset] & ~bit;
+    }
+}
