@@ -164,6 +164,8 @@ public final class Gateway implements Component {
                 // After a start, the first sessions should not wait a second for their standbys.
                 refreshDueNs = Math.min(refreshDueNs, context.nanoTime() + SESSION_SWEEP_INTERVAL_NS);
             }
+        } else {
+            directory.update(advertisement);
         }
     }
 

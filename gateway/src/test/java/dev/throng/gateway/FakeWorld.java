@@ -23,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * A home shard and two regions that meet at {@link #BORDER_X}, with perfect replication. A shard whose leader is not
@@ -69,6 +70,8 @@ final class FakeWorld {
     private final ClusterDefinition definition;
     private final Map<Integer, Shard> shards = new LinkedHashMap<>();
     private final int homeId;
+    private static final int SUSPICION_TICKS = 40;
+    private final Map<Integer, Advertisement.Node> lastNodeAdvertisements = new TreeMap<>();
     private long tickCount;
 
     FakeWorld(FakeCluster cluster, ClusterDefinition definition) {
@@ -287,7 +290,12 @@ final class FakeWorld {
         List<Advertisement> advertisements = new ArrayList<>();
         for (NodeDescriptor node : definition.founders()) {
             if (cluster.getNode(node.nodeId()).health == FakeCluster.Health.UP) {
-                advertisements.add(new Advertisement.Node(node, tickCount, false, 0, 0));
+                lastNodeAdvertisements.put(node.nodeId(), new Advertisement.Node(node, tickCount, false, 0, 0));
+            }
+            Advertisement.Node last = lastNodeAdvertisements.get(node.nodeId());
+            if (last != null) {
+                boolean silent = tickCount - last.sequence() >= SUSPICION_TICKS;
+                advertisements.add(silent ? new Advertisement.Suspicion(last) : last);
             }
         }
         var west = new Leaf(new Rectangle(0, 0, BORDER_X, Limits.WORLD_SIZE + 1), WEST_ID);

@@ -225,6 +225,11 @@ final class SimulatedCluster {
     void gossipAdvertisements() {
         for (SimulatedNode sender : nodes) {
             for (SimulatedNode receiver : nodes) {
+                Advertisement.Node known = receiver.isRunning() ? receiver.directory.findNode(sender.nodeId) : null;
+                if (known != null) {
+                    // A sender that is reachable refutes this at once.
+                    receiver.directory.update(new Advertisement.Suspicion(known));
+                }
                 if (sender.isRunning() && receiver.isRunning() && blockCounts[sender.nodeId][receiver.nodeId] == 0) {
                     receiver.directory.update(
                             new Advertisement.Node(sender.descriptor, eventCount++, sender.draining, 0, 0));

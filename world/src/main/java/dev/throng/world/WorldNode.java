@@ -46,7 +46,7 @@ public final class WorldNode implements Component {
     private final InitialLayout layout;
     private final LogicalClock clock;
     private final Gossip gossip;
-    private final NodeLoad nodeLoad = new NodeLoad();
+    private final NodeLoad nodeLoad;
     private final Advertiser advertiser;
     private final Partitioner partitioner;
     private final ItemGrants itemGrants;
@@ -63,6 +63,7 @@ public final class WorldNode implements Component {
             RegionStreams streams,
             GameRules rules) {
         this.context = new NodeContext(environment, node, cluster);
+        this.nodeLoad = new NodeLoad(context);
         this.streams = streams;
         this.rules = rules;
         this.layout = new InitialLayout(cluster);
@@ -125,7 +126,7 @@ public final class WorldNode implements Component {
         }
         if (tickDue) {
             context.sendToGateway(context.getNodeId(), new WorldNotice.TickPhase(tickNs));
-            partitioner.onTick(leaderships.values());
+            partitioner.onTick(leaderships.values(), advertiser.isDraining());
             advertiser.onTick(leaderships.values());
             itemGrants.onTick();
         }
@@ -198,7 +199,8 @@ public final class WorldNode implements Component {
 
     private boolean isReady() {
         ClusterDefinition cluster = context.getCluster();
-        return isSubtreeLed(cluster.getRootRegionId(), 0)
+        return gossip.isConnected()
+                && isSubtreeLed(cluster.getRootRegionId(), 0)
                 && IntStream.range(0, cluster.getHomeCount())
                         .allMatch(index -> isSubtreeLed(cluster.getHomeShardId(index), 0));
     }
@@ -221,7 +223,7 @@ public final class WorldNode implements Component {
                     leadership.onMessage(senderNodeId, forShard);
                 }
             }
-            case WorldMessage.GossipBatch batch -> gossip.onGossipBatch(senderNodeId, batch);
+            case WorldMessage.ForGossip forGossip -> gossip.onMessage(senderNodeId, forGossip);
             case WorldMessage.ClaimRequest request -> {
                 partitioner.getSplitPlanner().onClaimRequest(senderNodeId, request, advertiser.isDraining());
                 advertiser.advertiseNode();

@@ -11,10 +11,28 @@ public sealed interface Advertisement {
      * @param sequence grows with each advertisement, also across restarts
      * @param load the avatars of the regions that the node leads, with reserved and promised seats
      * @param spareCount the idle regions that the node leads, which a split can claim
+     * @param avatarCount the part of {@code load} that has arrived
+     * @param peakLoad the greatest recent {@code load}, which a swaying crowd will bring back
      */
     @Tag(1)
-    record Node(NodeDescriptor descriptor, long sequence, boolean draining, int load, int spareCount)
-            implements Advertisement {}
+    record Node(
+            NodeDescriptor descriptor,
+            long sequence,
+            boolean draining,
+            int load,
+            int spareCount,
+            int avatarCount,
+            int peakLoad)
+            implements Advertisement {
+        /** Creates the advertisement of a node without reservations or history. */
+        public Node(NodeDescriptor descriptor, long sequence, boolean draining, int load, int spareCount) {
+            this(descriptor, sequence, draining, load, spareCount, load, load);
+        }
+    }
+
+    /** A peer has stopped hearing the node whose latest advertisement is {@code node}. A newer one refutes this. */
+    @Tag(3)
+    record Suspicion(Node node) implements Advertisement {}
 
     /**
      * A home shard or region, as its leader sees it. A greater ({@code term}, {@code sequence}) is newer.

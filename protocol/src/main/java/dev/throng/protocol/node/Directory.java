@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One thread's cache of advertisements: which nodes exist, who leads each shard, and the split tree. */
 public final class Directory {
-    /** Nodes advertise at least once a second. */
-    private static final long LIVENESS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+    /** How long a suspected node has to refute the suspicion. */
+    public static final long REFUTATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private record NodeEntry(Advertisement.Node advertisement, long receivedNs) {}
+    private record NodeEntry(Advertisement.Node advertisement, boolean suspected, long receivedNs) {}
 
     private final ClusterDefinition cluster;
     private final Clock clock;
@@ -37,7 +37,16 @@ public final class Directory {
                 if (known != null && known.sequence() >= node.sequence()) {
                     return false;
                 }
-                nodes.put(node.descriptor().nodeId(), new NodeEntry(node, clock.nanoTime()));
+                nodes.put(node.descriptor().nodeId(), new NodeEntry(node, false, clock.nanoTime()));
+            }
+            case Advertisement.Suspicion(Advertisement.Node node) -> {
+                NodeEntry known = nodes.get(node.descriptor().nodeId());
+                if (known != null
+                        && (known.advertisement.sequence() > node.sequence()
+                                || (known.advertisement.sequence() == node.sequence() && known.suspected))) {
+                    return false;
+                }
+                nodes.put(node.descriptor().nodeId(), new NodeEntry(node, true, clock.nanoTime()));
             }
             case Advertisement.Shard shard -> {
                 Advertisement.Shard known = findShard(shard.shardId());
@@ -67,9 +76,15 @@ public final class Directory {
         return shard == null ? 0 : shard.leaderNodeId();
     }
 
+    /** Returns whether the node is known, and has left no suspicion unrefuted for {@link #REFUTATION_TIMEOUT_NS}. */
     public boolean isLive(int nodeId) {
         NodeEntry entry = nodes.get(nodeId);
-        return entry != null && clock.nanoTime() - entry.receivedNs < LIVENESS_TIMEOUT_NS;
+        return entry != null && isLive(entry);
+    }
+
+    public boolean isSuspected(int nodeId) {
+        NodeEntry entry = nodes.get(nodeId);
+        return entry != null && entry.suspected;
     }
 
     public List<Advertisement.Node> listNodes() {
@@ -78,9 +93,14 @@ public final class Directory {
 
     /** Returns the live nodes that are not draining. */
     public List<Advertisement.Node> listAvailableNodes() {
-        return listNodes().stream()
-                .filter(node -> !node.draining() && isLive(node.descriptor().nodeId()))
+        return nodes.values().stream()
+                .filter(entry -> !entry.advertisement.draining() && isLive(entry))
+                .map(NodeEntry::advertisement)
                 .toList();
+    }
+
+    private boolean isLive(NodeEntry entry) {
+        return !entry.suspected || clock.nanoTime() - entry.receivedNs < REFUTATION_TIMEOUT_NS;
     }
 
     public Collection<Advertisement.Shard> getShards() {

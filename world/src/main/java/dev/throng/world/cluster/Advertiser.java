@@ -1,28 +1,39 @@
 package dev.throng.world.cluster;
 
+import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.world.region.NodeLoad;
 import dev.throng.world.region.RegionLeader;
+import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.Leadership;
 import dev.throng.world.shard.NodeContext;
 import java.util.Collection;
+import java.util.Objects;
 
-/** Decides when a node advertises itself and the shards that it leads. */
+/**
+ * Decides when a node advertises itself and the shards that it leads. Every node receives each advertisement, so only
+ * significant changes go out promptly. The others wait for an interval that grows with the cluster.
+ */
 public final class Advertiser {
     private static final int COVERAGE_INTERVAL_TICKS = 3;
-    private static final int CHANGED_NODE_INTERVAL_TICKS = 5;
-    private static final int NODE_INTERVAL_TICKS = 15;
-    private static final int CHANGED_SHARD_INTERVAL_TICKS = 20;
-    private static final int SHARD_INTERVAL_TICKS = 60;
+    private static final int NODE_INTERVAL_TICKS = 5;
+    private static final int SHARD_INTERVAL_TICKS = 30;
 
-    /** Smaller changes of load wait for the regular advertisement. */
-    private static final double SIGNIFICANT_LOAD_FRACTION = 0.02;
+    /** With this, the whole cluster sends at most four insignificant advertisements of nodes a second. */
+    private static final int REFRESH_TICKS_PER_NODE = 5;
+
+    /** Significant changes: of a node's load as a fraction of its capacity, and of a region's relative to its size. */
+    private static final double LOAD_FRACTION = 0.03;
+
+    private static final double RELATIVE_CHANGE = 0.2;
+    private static final int PERFORMER_DISTANCE = 1_000;
 
     private final NodeContext context;
     private final Gossip gossip;
     private final NodeLoad nodeLoad;
     private boolean draining;
     private long tickCount;
+    private long nodeAdvertisedTick;
 
     public Advertiser(NodeContext context, Gossip gossip, NodeLoad nodeLoad) {
         this.context = context;
@@ -40,7 +51,9 @@ public final class Advertiser {
     }
 
     public void advertiseNode() {
-        gossip.advertiseNode(draining, nodeLoad.getLoad(), countSpares());
+        nodeAdvertisedTick = tickCount;
+        gossip.advertiseNode(
+                draining, nodeLoad.getLoad(), countSpares(), nodeLoad.countAvatars(), nodeLoad.getPeakLoad());
     }
 
     /** Advertises at once the regions whose part of the split tree has changed. */
@@ -54,32 +67,66 @@ public final class Advertiser {
 
     public void onTick(Collection<Leadership> leaderships) {
         tickCount++;
-        Advertisement.Node known = context.getDirectory().findNode(context.getNodeId());
-        boolean changed = known == null
-                || known.spareCount() != countSpares()
-                || Math.abs(known.load() - nodeLoad.getLoad()) >= context.getCapacity() * SIGNIFICANT_LOAD_FRACTION;
-        if (tickCount % (changed ? CHANGED_NODE_INTERVAL_TICKS : NODE_INTERVAL_TICKS) == 0) {
+        if (tickCount - nodeAdvertisedTick >= NODE_INTERVAL_TICKS && isNodeDue()) {
             advertiseNode();
         }
         leaderships.forEach(this::advertiseIfDue);
     }
 
+    private boolean isNodeDue() {
+        Advertisement.Node known = Objects.requireNonNull(context.getDirectory().findNode(context.getNodeId()));
+        int change = Math.max(
+                Math.abs(known.load() - nodeLoad.getLoad()),
+                Math.max(
+                        Math.abs(known.avatarCount() - nodeLoad.countAvatars()),
+                        Math.abs(known.peakLoad() - nodeLoad.getPeakLoad())));
+        return known.spareCount() != countSpares()
+                || change >= context.getCapacity() * LOAD_FRACTION
+                || (change > 0
+                        && tickCount - nodeAdvertisedTick >= (long) REFRESH_TICKS_PER_NODE * gossip.getNodeCount());
+    }
+
     private void advertiseIfDue(Leadership leadership) {
         long phase = tickCount + leadership.getShardId();
-        if (phase % COVERAGE_INTERVAL_TICKS != 0 && phase % CHANGED_SHARD_INTERVAL_TICKS != 0) {
+        if (phase % COVERAGE_INTERVAL_TICKS != 0) {
             return;
         }
         Advertisement.Shard known = context.getDirectory().findShard(leadership.getShardId());
         Advertisement.Shard shard = leadership.createAdvertisement();
-        boolean changed = known == null
-                || known.avatarCount() != shard.avatarCount()
-                || known.peakLoad() != shard.peakLoad()
-                || !known.coverage().equals(shard.coverage())
-                || !known.performers().equals(shard.performers());
-        if (Gossip.changesRouting(known, shard)
-                || phase % (changed ? CHANGED_SHARD_INTERVAL_TICKS : SHARD_INTERVAL_TICKS) == 0) {
+        if (known == null
+                || changesRouting(known, shard)
+                || (phase % SHARD_INTERVAL_TICKS == 0 && changesPlanning(known, shard))) {
             gossip.advertiseShard(shard);
         }
+    }
+
+    private static boolean changesRouting(Advertisement.Shard known, Advertisement.Shard shard) {
+        return known.term() != shard.term()
+                || !known.leaves().equals(shard.leaves())
+                || (known.avatarCount() == 0 && shard.avatarCount() > 0)
+                || !shard.coverage().stream()
+                        .allMatch(bounds -> known.coverage().stream()
+                                .anyMatch(outer -> outer.union(bounds).equals(outer)))
+                || known.performers().size() != shard.performers().size()
+                || !shard.performers().stream().allMatch(performer -> isAdvertised(performer, known));
+    }
+
+    private static boolean isAdvertised(Advertisement.Performer performer, Advertisement.Shard known) {
+        return known.performers().stream()
+                .anyMatch(other -> other.avatarId() == performer.avatarId()
+                        && Position.isWithin(other.x() - performer.x(), other.y() - performer.y(), PERFORMER_DISTANCE));
+    }
+
+    private boolean changesPlanning(Advertisement.Shard known, Advertisement.Shard shard) {
+        double fragment = context.getCapacity() * Capacity.FRAGMENT;
+        return !known.coverage().equals(shard.coverage())
+                || (known.avatarCount() > 0 && shard.avatarCount() == 0)
+                || (known.peakLoad() <= fragment) != (shard.peakLoad() <= fragment)
+                || (known.peakLoad() > 0 && shard.peakLoad() == 0)
+                || Math.abs(known.peakLoad() - shard.peakLoad())
+                        > Math.max(
+                                context.getCapacity() * LOAD_FRACTION,
+                                Math.min(known.peakLoad(), shard.peakLoad()) * RELATIVE_CHANGE);
     }
 
     private int countSpares() {

@@ -3,56 +3,52 @@ package dev.throng.world.cluster;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
-import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Floods advertisements over an overlay in which each node talks to the live nodes 1, 4, 16, ... positions away in
- * identifier order, and carries the logical clock to those and to the leaders of adjacent regions.
+ * Floods changed advertisements over the {@link Overlay}. Nothing is repeated: a quiet cluster sends only heartbeats,
+ * {@link DirectorySync} repairs losses, and a silent node is reported by a flooded suspicion, which it can refute.
  */
 public final class Gossip {
-    private static final int OVERLAY_BASE = 4;
     private static final long FLUSH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long URGENT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(3);
-    private static final long REFRESH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** The probes of dead nodes that the whole cluster sends in each flush interval, on average. */
+    private static final int PROBES_PER_INTERVAL = 3;
 
     /** Exceeds the advertisements of an earlier run that the peer which corrected this node has not heard yet. */
     private static final long RESTART_SEQUENCE_MARGIN = 1_000;
 
     private final NodeContext context;
     private final Directory directory;
-    private final LogicalClock clock;
-
-    /** By shard identifier, or the negated node identifier. */
-    private final Map<Integer, Advertisement> unsent = new LinkedHashMap<>();
-
+    private final Overlay overlay;
+    private final DirectorySync sync;
+    private final ClockExchange clocks;
+    private final Map<Integer, Advertisement> unsentByKey = new LinkedHashMap<>();
     private final List<Advertisement> unreported = new ArrayList<>();
-    private final Set<Integer> overlayNodeIds = new TreeSet<>();
-    private final Set<Integer> adjacentNodeIds = new TreeSet<>();
     private long nodeSequence;
+    private long floodCount;
     private boolean urgent = true;
     private boolean leaderChanged;
     private long lastFlushNs;
     private long lastPeriodicFlushNs;
-    private long refreshNs;
 
     public Gossip(NodeContext context, LogicalClock clock) {
         this.context = context;
         this.directory = context.getDirectory();
-        this.clock = clock;
-        this.refreshNs = context.nanoTime();
-        this.lastFlushNs = refreshNs - FLUSH_INTERVAL_NS;
+        this.overlay = new Overlay(context);
+        this.sync = new DirectorySync(context);
+        this.clocks = new ClockExchange(context, clock);
+        this.lastFlushNs = context.nanoTime() - FLUSH_INTERVAL_NS;
         this.lastPeriodicFlushNs = lastFlushNs;
     }
 
@@ -61,45 +57,29 @@ public final class Gossip {
         var advertisement = new Advertisement.Node(node, 0, false, 0, 0);
         if (directory.update(advertisement)) {
             unreported.add(advertisement);
+            overlay.onMembershipChanged();
         }
     }
 
-    public void advertiseNode(boolean draining, int load, int spareCount) {
-        accept(new Advertisement.Node(context.getNode(), ++nodeSequence, draining, load, spareCount));
+    /** Returns whether this node has heard some peer recently. */
+    public boolean isConnected() {
+        return overlay.isConnected();
+    }
+
+    public void onMessage(int senderNodeId, WorldMessage.ForGossip message) {
+        switch (message) {
+            case WorldMessage.ClockSample sample -> clocks.onSample(sample);
+            case WorldMessage.GossipBatch batch -> onBatch(senderNodeId, batch);
+            case WorldMessage.SyncRequest request -> sync.onRequest(senderNodeId, request, floodCount);
+            case WorldMessage.SyncReply reply -> {
+                reply.advertisements().forEach(this::receive);
+                sync.onReply(senderNodeId, reply);
+            }
+        }
     }
 
     public void advertiseShard(Advertisement.Shard shard) {
         accept(shard);
-    }
-
-    public void onGossipBatch(int senderNodeId, WorldMessage.GossipBatch batch) {
-        long leadNs = clock.follow(batch.clockNs());
-        if (batch.clockSettled() && clock.isSettled()) {
-            context.getMetrics().recordSkew(leadNs);
-        }
-        boolean senderMissedUpdates = false;
-        for (Advertisement advertisement : batch.advertisements()) {
-            if (advertisement instanceof Advertisement.Node node) {
-                int nodeId = node.descriptor().nodeId();
-                if (nodeId == context.getNodeId()) {
-                    nodeSequence =
-                            node.sequence() > nodeSequence ? node.sequence() + RESTART_SEQUENCE_MARGIN : nodeSequence;
-                    continue;
-                }
-                Advertisement.Node known = directory.findNode(nodeId);
-                senderMissedUpdates |= nodeId == senderNodeId
-                        && (known == null
-                                || !directory.isLive(nodeId)
-                                || known.descriptor().bootNonce()
-                                        != node.descriptor().bootNonce());
-            }
-            accept(advertisement);
-        }
-        if (senderMissedUpdates) {
-            List<Advertisement> all = new ArrayList<>(directory.listNodes());
-            all.addAll(directory.getShards());
-            send(senderNodeId, all);
-        }
     }
 
     /** Returns whether some shard's leader has changed since the last call. */
@@ -111,113 +91,125 @@ public final class Gossip {
 
     /** Sends what is due, and returns the time until more is. */
     public long poll(long nowNs) {
+        boolean periodic = nowNs - lastPeriodicFlushNs >= FLUSH_INTERVAL_NS;
+        if (periodic) {
+            lastPeriodicFlushNs = nowNs;
+            overlay.checkPeers().forEach(this::suspect);
+            clocks.sendSamples(overlay.getPeerIds());
+            probeDeadNode();
+        }
+        if (periodic || (urgent && nowNs - lastFlushNs >= URGENT_INTERVAL_NS)) {
+            floodCount += unsentByKey.isEmpty() ? 0 : 1;
+            context.sendToNodes(overlay.getPeerIds(), createBatch(List.copyOf(unsentByKey.values())));
+            unsentByKey.clear();
+            urgent = false;
+            lastFlushNs = nowNs;
+        }
         if (!unreported.isEmpty()) {
             context.sendToGateway(context.getNodeId(), new WorldNotice.Advertised(unreported));
             unreported.clear();
         }
-        if (nowNs - refreshNs >= 0) {
-            refreshNs = nowNs + REFRESH_INTERVAL_NS;
-            refreshOverlay();
-            refreshAdjacentNodes();
-        }
-        boolean periodic = nowNs - lastPeriodicFlushNs >= FLUSH_INTERVAL_NS;
-        if (periodic || (urgent && nowNs - lastFlushNs >= URGENT_INTERVAL_NS)) {
-            List<Advertisement> advertisements = List.copyOf(unsent.values());
-            overlayNodeIds.forEach(nodeId -> send(nodeId, advertisements));
-            unsent.clear();
-            urgent = false;
-            lastFlushNs = nowNs;
-        }
-        if (periodic) {
-            lastPeriodicFlushNs = nowNs;
-            adjacentNodeIds.forEach(nodeId -> send(nodeId, List.of()));
-        }
         return (urgent ? lastFlushNs + URGENT_INTERVAL_NS : lastPeriodicFlushNs + FLUSH_INTERVAL_NS) - nowNs;
     }
 
-    /** Returns whether routing depends on the difference between two advertisements of a shard. */
-    public static boolean changesRouting(Advertisement.@Nullable Shard known, Advertisement.Shard shard) {
-        return known == null
-                || known.term() != shard.term()
-                || !known.leaves().equals(shard.leaves())
-                || !known.coverage().containsAll(shard.coverage())
-                || !listPerformerIds(known).equals(listPerformerIds(shard));
+    int getNodeCount() {
+        return overlay.getNodeCount();
     }
 
-    private static List<Long> listPerformerIds(Advertisement.Shard shard) {
-        return shard.performers().stream()
-                .map(Advertisement.Performer::avatarId)
-                .sorted()
-                .toList();
+    void advertiseNode(boolean draining, int load, int spareCount, int avatarCount, int peakLoad) {
+        accept(new Advertisement.Node(
+                context.getNode(), ++nodeSequence, draining, load, spareCount, avatarCount, peakLoad));
     }
 
-    private void accept(Advertisement advertisement) {
-        switch (advertisement) {
-            case Advertisement.Node node -> {
-                Advertisement.Node known = directory.findNode(node.descriptor().nodeId());
-                if (!directory.update(node)) {
-                    return;
-                }
-                urgent |= known == null || known.draining() != node.draining();
-                unsent.put(-node.descriptor().nodeId(), node);
-            }
-            case Advertisement.Shard shard -> {
-                Advertisement.Shard known = directory.findShard(shard.shardId());
-                if (!directory.update(shard)) {
-                    return;
-                }
-                boolean newLeader = known == null || known.term() != shard.term();
-                leaderChanged |= newLeader;
-                urgent |= newLeader || (known != null && !known.leaves().equals(shard.leaves()));
-                unsent.put(shard.shardId(), shard);
-            }
+    private void onBatch(int senderNodeId, WorldMessage.GossipBatch batch) {
+        clocks.onSample(batch.clock());
+        overlay.onHeard(senderNodeId);
+        batch.advertisements().forEach(this::receive);
+        sync.onBatch(senderNodeId, batch);
+        Advertisement.Node sender = directory.findNode(senderNodeId);
+        if (sender != null
+                && (directory.isSuspected(senderNodeId) || sender.descriptor().bootNonce() != batch.bootNonce())) {
+            // The sender has yet to refute this, and may be in nobody's overlay. A reply vouches for no flood at count
+            // 0.
+            context.sendToNode(
+                    senderNodeId,
+                    new WorldMessage.SyncReply(
+                            context.getNode().bootNonce(), 0, List.of(new Advertisement.Suspicion(sender))));
         }
-        unreported.add(advertisement);
     }
 
-    private void send(int nodeId, List<Advertisement> advertisements) {
-        context.sendToNode(nodeId, new WorldMessage.GossipBatch(clock.getTimeNs(), clock.isSettled(), advertisements));
+    private void receive(Advertisement advertisement) {
+        Advertisement.Node node = findSubject(advertisement);
+        if (node == null || node.descriptor().nodeId() != context.getNodeId()) {
+            accept(advertisement);
+            return;
+        }
+        boolean earlierRun = node.descriptor().bootNonce() != context.getNode().bootNonce();
+        if (node.sequence() >= nodeSequence && (earlierRun || advertisement instanceof Advertisement.Suspicion)) {
+            nodeSequence = node.sequence() + (earlierRun ? RESTART_SEQUENCE_MARGIN : 0);
+            Advertisement.Node own = Objects.requireNonNull(directory.findNode(context.getNodeId()));
+            advertiseNode(own.draining(), own.load(), own.spareCount(), own.avatarCount(), own.peakLoad());
+            urgent = true;
+        }
     }
 
-    private void refreshOverlay() {
-        List<Integer> liveIds = new ArrayList<>();
-        List<Integer> silentIds = new ArrayList<>();
-        for (Advertisement.Node node : directory.listNodes()) {
+    private void suspect(int nodeId) {
+        if (accept(new Advertisement.Suspicion(Objects.requireNonNull(directory.findNode(nodeId))))) {
+            context.getMetrics().increment("nodesSuspected");
+        }
+    }
+
+    /** Stores and floods {@code advertisement} if it is new, and returns whether it was. */
+    private boolean accept(Advertisement advertisement) {
+        Advertisement.Node node = findSubject(advertisement);
+        if (node != null) {
             int nodeId = node.descriptor().nodeId();
-            (directory.isLive(nodeId) || nodeId == context.getNodeId() ? liveIds : silentIds).add(nodeId);
+            Advertisement.Node known = directory.findNode(nodeId);
+            boolean wasSuspected = directory.isSuspected(nodeId);
+            if (!directory.update(advertisement)) {
+                return false;
+            }
+            if (known == null || wasSuspected != directory.isSuspected(nodeId)) {
+                overlay.onMembershipChanged();
+                urgent = true;
+            } else {
+                urgent |= known.draining() != node.draining()
+                        || !known.descriptor().equals(node.descriptor());
+            }
+        } else if (advertisement instanceof Advertisement.Shard shard) {
+            Advertisement.Shard known = directory.findShard(shard.shardId());
+            if (!directory.update(shard)) {
+                return false;
+            }
+            boolean newLeader = known == null || known.term() != shard.term();
+            leaderChanged |= newLeader;
+            urgent |= newLeader || (known != null && !known.leaves().equals(shard.leaves()));
+            clocks.onShardChanged();
         }
-        Collections.sort(liveIds);
-        int ownIndex = liveIds.indexOf(context.getNodeId());
-        overlayNodeIds.clear();
-        for (int distance = 1; distance < liveIds.size(); distance *= OVERLAY_BASE) {
-            overlayNodeIds.add(liveIds.get(Math.floorMod(ownIndex + distance, liveIds.size())));
-            overlayNodeIds.add(liveIds.get(Math.floorMod(ownIndex - distance, liveIds.size())));
-        }
-        // The ring's second neighbours keep a small overlay connected through two failures.
-        overlayNodeIds.add(liveIds.get((ownIndex + 2) % liveIds.size()));
-        overlayNodeIds.add(liveIds.get(Math.floorMod(ownIndex - 2, liveIds.size())));
-        overlayNodeIds.remove(context.getNodeId());
-        Advertisement.Node own = directory.findNode(context.getNodeId());
-        if (own != null && !silentIds.isEmpty()) {
-            // Probing a silent node joins the overlay again after a partition.
-            send(silentIds.get(context.getRandom().nextInt(silentIds.size())), List.of(own));
+        unsentByKey.put(DirectorySync.getVersion(advertisement).key(), advertisement);
+        unreported.add(advertisement);
+        return true;
+    }
+
+    private static Advertisement.@Nullable Node findSubject(Advertisement advertisement) {
+        return switch (advertisement) {
+            case Advertisement.Node node -> node;
+            case Advertisement.Suspicion suspicion -> suspicion.node();
+            case Advertisement.Shard _ -> null;
+        };
+    }
+
+    /** Joins the overlay again after a partition: the probed node syncs, learns of its suspicion and refutes it. */
+    private void probeDeadNode() {
+        List<Integer> deadNodeIds = overlay.getDeadNodeIds();
+        if (!deadNodeIds.isEmpty() && context.getRandom().nextInt(overlay.getNodeCount()) < PROBES_PER_INTERVAL) {
+            context.sendToNode(
+                    deadNodeIds.get(context.getRandom().nextInt(deadNodeIds.size())), createBatch(List.of()));
         }
     }
 
-    private void refreshAdjacentNodes() {
-        List<Rectangle> ownBounds = directory.getShards().stream()
-                .filter(shard -> shard.leaderNodeId() == context.getNodeId() && shard.avatarCount() > 0)
-                .flatMap(shard -> shard.coverage().stream())
-                .toList();
-        adjacentNodeIds.clear();
-        for (Advertisement.Shard shard : directory.getShards()) {
-            if (shard.avatarCount() > 0
-                    && shard.coverage().stream()
-                            .anyMatch(bounds -> ownBounds.stream().anyMatch(bounds::intersects))) {
-                adjacentNodeIds.add(shard.leaderNodeId());
-            }
-        }
-        adjacentNodeIds.remove(context.getNodeId());
-        adjacentNodeIds.removeAll(overlayNodeIds);
+    private WorldMessage.GossipBatch createBatch(List<Advertisement> advertisements) {
+        return new WorldMessage.GossipBatch(
+                clocks.createSample(), context.getNode().bootNonce(), floodCount, advertisements);
     }
 }

@@ -1,24 +1,18 @@
 package dev.throng.world.home;
 
 import dev.throng.protocol.game.Position;
-import dev.throng.protocol.node.Advertisement;
-import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.FrameReference;
-import dev.throng.protocol.node.ShardIds;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Seat;
 import dev.throng.world.shard.SeatClient;
-import java.util.Comparator;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finds a region for a login. It asks the owner of the spawn point, and if that region cannot make room in time, the
- * node with the most free seats: ownership need not match geometry.
+ * Finds a region for a login. It asks the owner of the spawn point, and if that region cannot make room in time, any node with free seats: ownership need not match geometry.
  */
 final class SeatSearch {
-    private static final long FALLBACK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
+    private static final long FALLBACK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(2_500);
     private static final long STRAGGLER_FALLBACK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final long FALLBACK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(4_000);
@@ -29,8 +23,10 @@ final class SeatSearch {
     private final long deadlineNs;
     private long fallbackNs;
     private int fallbackRegionId;
+    private boolean noNodeHasRoom;
     private int grantedRegionId;
     private boolean refused;
+    private boolean askedWhileFull;
 
     SeatSearch(NodeContext context, SeatClient seats, long key, Position spawn, int count, Seat.Kind kind) {
         this.context = context;
@@ -58,7 +54,13 @@ final class SeatSearch {
         long nowNs = context.nanoTime();
         if (nowNs - fallbackNs >= 0) {
             fallbackNs = nowNs + FALLBACK_INTERVAL_NS;
-            fallbackRegionId = chooseFallbackRegionId();
+            // Only the spawn point's owner can tell whether a cluster this full refuses the entry.
+            boolean asksOwner = !askedWhileFull
+                    && seat.kind() == Seat.Kind.ENTRY
+                    && context.getClusterLoad().isFull(seat.count(), Capacity.HOTSPOT_ENTRY);
+            askedWhileFull |= asksOwner;
+            fallbackRegionId = asksOwner ? 0 : chooseFallbackRegionId();
+            noNodeHasRoom = !asksOwner && fallbackRegionId == 0;
             context.getMetrics().increment("loginFallbacks");
         }
         SeatClient.Request request = fallbackRegionId == 0
@@ -68,7 +70,7 @@ final class SeatSearch {
         FrameReference target = request.getTarget();
         if (target != null) {
             grantedRegionId = target.shardId();
-        } else if (request.isRefused() || (nowNs - deadlineNs >= 0 && fallbackRegionId == 0)) {
+        } else if (request.isRefused() || (nowNs - deadlineNs >= 0 && noNodeHasRoom)) {
             refused = true;
             context.getMetrics().recordRefusal(seat.count());
         }
@@ -76,21 +78,15 @@ final class SeatSearch {
 
     /** Returns the busiest region of a random node with room, or 0. */
     private int chooseFallbackRegionId() {
-        double fraction = seat.kind() == Seat.Kind.STRAGGLER ? 1 : Capacity.HOTSPOT_ENTRY;
-        Directory directory = context.getDirectory();
-        List<Advertisement.Node> nodes = directory.listAvailableNodes().stream()
-                .filter(node -> Capacity.countFreeSeats(node, fraction) >= seat.count())
-                .toList();
-        if (nodes.isEmpty()) {
-            return 0;
-        }
-        int nodeId = nodes.get(context.getRandom().nextInt(nodes.size()))
-                .descriptor()
-                .nodeId();
-        return directory.getShards().stream()
-                .filter(shard -> shard.leaderNodeId() == nodeId && !ShardIds.isHome(shard.shardId()))
-                .max(Comparator.comparingInt(Advertisement.Shard::avatarCount))
-                .map(Advertisement.Shard::shardId)
-                .orElse(0);
+        return context.getClusterLoad()
+                .chooseRegionId(
+                        context.getRandom(),
+                        node -> seat.kind() == Seat.Kind.STRAGGLER
+                                ? Capacity.countFreeSeats(node, 1) >= seat.count()
+                                : Capacity.admitsEntry(
+                                        node.load(),
+                                        seat.count(),
+                                        node.descriptor().capacity(),
+                                        Capacity.ENTRY));
     }
 }

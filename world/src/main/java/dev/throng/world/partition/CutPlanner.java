@@ -26,6 +26,11 @@ public final class CutPlanner {
 
     public record Share(int regionId, double weight) {}
 
+    /** How much an avatar near a cut counts, for a cut along each axis: the crowd's relative speed across that cut. */
+    public record CrossingWeights(double alongX, double alongY) {
+        public static final CrossingWeights EQUAL = new CrossingWeights(1, 1);
+    }
+
     private record Candidate(Cut cut, double cost) {}
 
     private CutPlanner() {}
@@ -35,30 +40,41 @@ public final class CutPlanner {
      *
      * @param tolerance the demand by which a part may miss its share for the sake of a gap
      */
-    public static List<Leaf> partition(Rectangle bounds, List<Point> points, List<Share> shares, double tolerance) {
+    public static List<Leaf> partition(
+            Rectangle bounds, List<Point> points, List<Share> shares, double tolerance, CrossingWeights weights) {
         List<Share> lowerShares = shares.subList(0, shares.size() / 2);
         List<Share> upperShares = shares.subList(shares.size() / 2, shares.size());
-        Cut cut =
-                lowerShares.isEmpty() ? null : chooseCut(points, sumShares(lowerShares) / sumShares(shares), tolerance);
+        Cut cut = lowerShares.isEmpty()
+                ? null
+                : chooseCut(points, sumShares(lowerShares) / sumShares(shares), tolerance, weights);
         if (cut == null) {
             return List.of(new Leaf(bounds, shares.getFirst().regionId));
         }
         List<Leaf> leaves = new ArrayList<>();
         for (boolean lower : new boolean[] {true, false}) {
             Rectangle part = lower ? cut.getLower(bounds) : cut.getUpper(bounds);
-            List<Point> inside = points.stream()
-                    .filter(point -> part.contains(point.x, point.y))
-                    .toList();
-            leaves.addAll(partition(part, inside, lower ? lowerShares : upperShares, tolerance));
+            leaves.addAll(
+                    partition(part, listWithin(points, part), lower ? lowerShares : upperShares, tolerance, weights));
         }
         return leaves;
+    }
+
+    static List<Point> listWithin(List<Point> points, Rectangle bounds) {
+        return points.stream()
+                .filter(point -> bounds.contains(point.x, point.y))
+                .toList();
+    }
+
+    static double sumWeights(List<Point> points) {
+        return points.stream().mapToDouble(Point::weight).sum();
     }
 
     private static double sumShares(List<Share> shares) {
         return shares.stream().mapToDouble(Share::weight).sum();
     }
 
-    private static @Nullable Cut chooseCut(List<Point> points, double lowerFraction, double tolerance) {
+    private static @Nullable Cut chooseCut(
+            List<Point> points, double lowerFraction, double tolerance, CrossingWeights weights) {
         if (points.size() < 2) {
             return null;
         }
@@ -70,7 +86,8 @@ public final class CutPlanner {
         for (Projection axis : List.of(xAxis, yAxis)) {
             double aspectCost =
                     ASPECT_WEIGHT * (1 - (double) axis.getExtent() / (xAxis.getExtent() + yAxis.getExtent()));
-            Candidate candidate = axis.findBestCut(lowerFraction, tolerance, band, aspectCost);
+            double bandWeight = BAND_WEIGHT * (axis.alongX ? weights.alongX : weights.alongY);
+            Candidate candidate = axis.findBestCut(lowerFraction, tolerance, band, bandWeight, aspectCost);
             if (candidate != null && (best == null || candidate.cost < best.cost)) {
                 best = candidate;
             }
@@ -106,7 +123,7 @@ public final class CutPlanner {
         }
 
         @Nullable
-        Candidate findBestCut(double lowerFraction, double tolerance, int band, double aspectCost) {
+        Candidate findBestCut(double lowerFraction, double tolerance, int band, double bandWeight, double aspectCost) {
             double total = prefixWeights[coordinates.length];
             double maxImbalance = Math.min(tolerance / total, 0.5 * Math.min(lowerFraction, 1 - lowerFraction));
             Candidate best = null;
@@ -127,7 +144,7 @@ public final class CutPlanner {
                 double bandFraction = (prefixWeights[bandEnd] - prefixWeights[bandStart]) / total;
                 double cost = imbalance
                         + 100 * Math.max(0, imbalance - maxImbalance)
-                        + BAND_WEIGHT * bandFraction
+                        + bandWeight * bandFraction
                         + aspectCost;
                 if (best == null || cost < best.cost) {
                     best = new Candidate(new Cut(alongX, coordinate), cost);

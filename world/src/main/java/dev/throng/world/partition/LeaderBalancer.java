@@ -2,67 +2,97 @@ package dev.throng.world.partition;
 
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.node.WorldStatus;
 import dev.throng.world.region.RegionLeader;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.Leadership;
 import dev.throng.world.shard.NodeContext;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Moves whole shards by leadership transfer, which hands off nobody: back to their preferred node after a failure, and
- * from an overloaded node with several regions to a replica that has room.
+ * Moves whole shards by leadership transfer, which hands off nobody: back to their preferred node after a failure, from an
+ * overloaded node with several regions to a replica that has room, and off a draining node whose replicas all drain too.
  */
-public final class LeaderBalancer {
+final class LeaderBalancer {
     private static final long MIN_TENURE_NS = TimeUnit.SECONDS.toNanos(3);
-    private static final long TRANSFER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long TRANSFER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** The least demand, as a fraction of capacity, that is worth a transfer, and that a transfer must leave behind. */
+    private static final double MIN_DEMAND = Capacity.SPLIT - Capacity.MOVE;
 
     private final NodeContext context;
     private int transferredShardId;
     private long transferDeadlineNs;
 
-    public LeaderBalancer(NodeContext context) {
+    LeaderBalancer(NodeContext context) {
         this.context = context;
-        this.transferDeadlineNs = context.nanoTime() - TRANSFER_TIMEOUT_NS;
+        this.transferDeadlineNs = context.nanoTime() - MIN_TENURE_NS;
     }
 
-    public void returnToPreferredNodes(Collection<Leadership> leaderships) {
+    void returnToPreferredNodes(Collection<Leadership> leaderships) {
         for (Leadership leadership : leaderships) {
-            if (leadership.getShardId() == transferredShardId && isTransferring()) {
-                continue;
+            if (leadership.getShardId() != transferredShardId || !isTransferring()) {
+                int nodeId = ShardIds.getPreferredNodeId(leadership.getShardId());
+                boolean returns = nodeId != context.getNodeId()
+                        && context.nanoTime() - leadership.getStartNs() >= MIN_TENURE_NS
+                        && shouldReturn(leadership, nodeId);
+                leadership.getReplica().setPreferredLeader(returns ? nodeId : 0);
             }
-            int nodeId = ShardIds.getPreferredNodeId(leadership.getShardId());
-            int demand = leadership.getLeader() instanceof RegionLeader region ? region.getDemand() : 0;
-            boolean returns = nodeId != context.getNodeId()
-                    && context.nanoTime() - leadership.getStartNs() >= MIN_TENURE_NS
-                    && countFreeSeats(nodeId) >= demand;
-            leadership.getReplica().setPreferredLeader(returns ? nodeId : 0);
+        }
+    }
+
+    /** Names a successor for each shard that this draining node still leads, unless one of its replicas can take it. */
+    void evacuate(Collection<Leadership> leaderships) {
+        List<Advertisement.Node> nodes = context.getDirectory().listAvailableNodes();
+        for (Leadership leadership : leaderships) {
+            List<Integer> healthyIds = leadership.getReplica().getHealthyNodeIds();
+            boolean stranded =
+                    !nodes.isEmpty() && healthyIds.stream().noneMatch(nodeId -> findAvailableNode(nodeId) != null);
+            // The lesser load of two random choices, so that nodes which drain together choose different successors.
+            int nodeId = !stranded
+                    ? 0
+                    : context.getRandom()
+                            .ints(2, 0, nodes.size())
+                            .mapToObj(nodes::get)
+                            .min(Comparator.comparingInt(Advertisement.Node::load))
+                            .orElseThrow()
+                            .descriptor()
+                            .nodeId();
+            leadership.getReplica().setPreferredLeader(nodeId);
         }
     }
 
     /** Tries to move one region off the overloaded node, and returns whether a transfer is under way. */
-    public boolean relieve(Collection<Leadership> leaderships, int nodeDemand) {
-        if (isTransferring()) {
-            return leaderships.stream().anyMatch(leadership -> leadership.getShardId() == transferredShardId);
+    boolean relieve(Collection<Leadership> leaderships, Overload overload) {
+        if (leaderships.stream().anyMatch(leadership -> leadership.getShardId() == transferredShardId)) {
+            if (isTransferring()) {
+                return true;
+            }
+            // After a transfer that failed, a split gets its turn.
+            if (context.nanoTime() - transferDeadlineNs < MIN_TENURE_NS) {
+                return false;
+            }
         }
-        // After a transfer that did not help, a split gets its turn.
-        if (context.nanoTime() - transferDeadlineNs < TRANSFER_TIMEOUT_NS) {
-            return false;
-        }
+        double minDemand = context.getCapacity() * MIN_DEMAND;
         for (Leadership leadership : leaderships) {
             if (leadership.getLeader() instanceof RegionLeader region
-                    && nodeDemand - region.getDemand() <= context.getCapacity() * Capacity.MOVE
-                    && nodeDemand - region.getDemand() >= context.getCapacity() * (Capacity.SPLIT - Capacity.MOVE)) {
+                    && region.getDemand() >= minDemand
+                    && overload.demand() - region.getDemand() >= minDemand) {
+                int forecast = (int) ((long) region.getDemand() * overload.forecast() / overload.demand());
                 int nodeId = leadership.getReplica().getHealthyNodeIds().stream()
-                        .filter(id -> id != context.getNodeId() && countFreeSeats(id) >= region.getDemand())
-                        .max(Comparator.comparingInt(id -> countFreeSeats(id)))
+                        .filter(id -> id != context.getNodeId() && countFreeSeats(id, overload) >= forecast)
+                        .max(Comparator.comparingInt(id -> countFreeSeats(id, overload)))
                         .orElse(0);
                 if (nodeId != 0) {
                     leadership.getReplica().setPreferredLeader(nodeId);
                     transferredShardId = leadership.getShardId();
                     transferDeadlineNs = context.nanoTime() + TRANSFER_TIMEOUT_NS;
                     context.getMetrics().increment("reliefTransfers");
+                    context.getMetrics().add(WorldStatus.REPARTITION_MOVES, region.countAvatars());
                     return true;
                 }
             }
@@ -70,15 +100,29 @@ public final class LeaderBalancer {
         return false;
     }
 
+    /** A populated region returns only to an idle node, since its sessions follow it. An emptied one waits for its merge. */
+    private boolean shouldReturn(Leadership leadership, int nodeId) {
+        Advertisement.Node node = findAvailableNode(nodeId);
+        if (node == null || !(leadership.getLeader() instanceof RegionLeader region)) {
+            return node != null;
+        }
+        double fragment = context.getCapacity() * Capacity.FRAGMENT;
+        return region.getDemand() <= fragment
+                ? region.getArea().leaves().isEmpty() || region.getPeakDemand() <= fragment
+                : node.peakLoad() <= fragment && region.getDemand() <= Capacity.countFreeSeats(node, Capacity.SPLIT);
+    }
+
     private boolean isTransferring() {
         return context.nanoTime() - transferDeadlineNs < 0;
     }
 
-    /** Returns -1 for a node that is unavailable. */
-    private int countFreeSeats(int nodeId) {
+    private int countFreeSeats(int nodeId, Overload overload) {
+        Advertisement.Node node = findAvailableNode(nodeId);
+        return node == null ? 0 : (int) (node.descriptor().capacity() * Capacity.MOVE) - overload.getLoad(node);
+    }
+
+    private Advertisement.@Nullable Node findAvailableNode(int nodeId) {
         Advertisement.Node node = context.getDirectory().findNode(nodeId);
-        return node == null || node.draining() || !context.getDirectory().isLive(nodeId)
-                ? -1
-                : Math.max(0, Capacity.countFreeSeats(node, Capacity.MOVE));
+        return node == null || node.draining() || !context.getDirectory().isLive(nodeId) ? null : node;
     }
 }

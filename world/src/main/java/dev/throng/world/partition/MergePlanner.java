@@ -10,21 +10,18 @@ import dev.throng.world.shard.NodeContext;
 import java.util.List;
 
 /** Recalls the area of a child that has no children, once its peak demand and the parent's fit well on one node. */
-public final class MergePlanner {
-    /** A child with a smaller peak is a fragment, which also merges into a busy parent. */
-    private static final double FRAGMENT = 0.03;
-
+final class MergePlanner {
     private final NodeContext context;
     private final NodeLoad nodeLoad;
 
-    public MergePlanner(NodeContext context, NodeLoad nodeLoad) {
+    MergePlanner(NodeContext context, NodeLoad nodeLoad) {
         this.context = context;
         this.nodeLoad = nodeLoad;
     }
 
-    /** Starts at most one merge that adds load to this node, and any number of empty ones. */
-    public void mergeIdleChildren() {
+    void mergeIdleChildren() {
         int capacity = context.getCapacity();
+        int addedLoad = 0;
         for (RegionLeader parent : nodeLoad.getLeaders()) {
             for (Leaf leaf : parent.getArea().listChildren().reversed()) {
                 Advertisement.Shard child = context.getDirectory().findShard(leaf.regionId());
@@ -34,17 +31,17 @@ public final class MergePlanner {
                     continue;
                 }
                 int peak = child.peakLoad();
-                boolean fitsRegion =
-                        peak <= capacity * FRAGMENT || parent.getPeakDemand() + peak < capacity * Capacity.MERGE;
-                boolean fitsNode = peak == 0 || nodeLoad.getLoad() + peak <= capacity * Capacity.MOVE;
-                if (fitsRegion && fitsNode) {
-                    String reason = "peak demand %d over %d s"
-                            .formatted(peak, parent.getArea().mergeWindowMs() / 1000);
-                    parent.changeTree(new Command.Merge(leaf), reason);
-                    if (peak > 0) {
-                        parent.addToPeakDemand(peak);
-                        return;
-                    }
+                boolean fits = peak <= capacity * Capacity.FRAGMENT
+                        ? peak == 0
+                                || nodeLoad.getLoad() + addedLoad + peak
+                                        <= capacity * Capacity.HOTSPOT_ENTRY - capacity * Capacity.FRAGMENT
+                        : parent.getPeakDemand() + peak < capacity * Capacity.MERGE
+                                && nodeLoad.getPeakLoad() + addedLoad + peak <= capacity * Capacity.MOVE;
+                if (fits) {
+                    parent.changeTree(
+                            new Command.Merge(leaf), "peak demand %d within the merge window".formatted(peak));
+                    parent.addToPeakDemand(peak);
+                    addedLoad += peak;
                 }
             }
         }

@@ -3,17 +3,13 @@ package dev.throng.world.partition;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.world.region.NodeLoad;
-import dev.throng.world.region.RegionLeader;
-import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.Leadership;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
 import java.util.Collection;
-import java.util.List;
 
 /** Runs a node's placement policy. It uses soft state only, and acts by log commands and leadership transfers. */
 public final class Partitioner {
-    private static final int SPLIT_INTERVAL_TICKS = 2;
     private static final int MERGE_INTERVAL_TICKS = 20;
     private static final int MIN_SPARE_COUNT = 2;
 
@@ -21,7 +17,7 @@ public final class Partitioner {
     private static final int FIRST_SPARE_REQUEST_TICK = 100;
 
     private final NodeContext context;
-    private final NodeLoad nodeLoad;
+    private final OverloadDetector detector;
     private final SplitPlanner splits;
     private final MergePlanner merges;
     private final LeaderBalancer balancer;
@@ -29,7 +25,7 @@ public final class Partitioner {
 
     public Partitioner(NodeContext context, NodeLoad nodeLoad) {
         this.context = context;
-        this.nodeLoad = nodeLoad;
+        this.detector = new OverloadDetector(context, nodeLoad);
         this.splits = new SplitPlanner(context, nodeLoad);
         this.merges = new MergePlanner(context, nodeLoad);
         this.balancer = new LeaderBalancer(context);
@@ -39,20 +35,21 @@ public final class Partitioner {
         return splits;
     }
 
-    public void onTick(Collection<Leadership> leaderships) {
+    public void onTick(Collection<Leadership> leaderships, boolean draining) {
         tickCount++;
-        if (tickCount % SPLIT_INTERVAL_TICKS == 0) {
-            nodeLoad.getLeaders().forEach(RegionLeader::measureDemand);
-            int demand = nodeLoad.getLeaders().stream()
-                    .mapToInt(RegionLeader::getDemand)
-                    .sum();
-            if (demand <= context.getCapacity() * Capacity.SPLIT || !balancer.relieve(leaderships, demand)) {
-                splits.relieve(demand);
+        if (tickCount % OverloadDetector.INTERVAL_TICKS == 0) {
+            Overload overload = detector.measure();
+            if (!splits.advancePlan() && overload != null && !balancer.relieve(leaderships, overload)) {
+                splits.relieve(overload);
             }
         }
         if (tickCount % MERGE_INTERVAL_TICKS == 1) {
             merges.mergeIdleChildren();
-            balancer.returnToPreferredNodes(leaderships);
+            if (draining) {
+                balancer.evacuate(leaderships);
+            } else {
+                balancer.returnToPreferredNodes(leaderships);
+            }
             if (tickCount >= FIRST_SPARE_REQUEST_TICK) {
                 replenishSpares();
             }
@@ -60,19 +57,16 @@ public final class Partitioner {
     }
 
     private void replenishSpares() {
-        List<Advertisement.Shard> ownRegions = context.getDirectory().getShards().stream()
-                .filter(shard -> ShardIds.getPreferredNodeId(shard.shardId()) == context.getNodeId()
-                        && !ShardIds.isHome(shard.shardId()))
-                .toList();
-        if (ownRegions.stream()
-                        .filter(shard ->
-                                shard.coverage().isEmpty() && shard.leaves().isEmpty())
-                        .count()
-                < MIN_SPARE_COUNT) {
-            int knownShardId = ownRegions.stream()
-                    .mapToInt(Advertisement.Shard::shardId)
-                    .max()
-                    .orElse(0);
+        int spareCount = 0;
+        int knownShardId = 0;
+        for (int slot = ShardIds.HOME_SLOT + 1; slot < ShardIds.SLOT_COUNT; slot++) {
+            Advertisement.Shard shard = context.getDirectory().findShard(ShardIds.of(context.getNodeId(), slot));
+            if (shard != null) {
+                spareCount += shard.coverage().isEmpty() && shard.leaves().isEmpty() ? 1 : 0;
+                knownShardId = shard.shardId();
+            }
+        }
+        if (spareCount < MIN_SPARE_COUNT) {
             context.sendToShard(
                     new WorldMessage.SpareRequest(context.getCluster().getHomeShardId(0), knownShardId));
         }

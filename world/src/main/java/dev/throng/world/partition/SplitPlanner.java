@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -26,87 +27,60 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Choose the least loaded nodes, and the level to which this node and those can be brought.
  *   <li>Claim a spare region from each. A node declines if its load has risen meanwhile.
- *   <li>Cut the busiest leaf by the granted shares, and propose that. Ordinary handoffs then move the avatars.
+ *   <li>Divide the busiest leaf by the granted shares, and propose that. Ordinary handoffs then move the avatars.
  * </ol>
  */
 public final class SplitPlanner {
-    private static final int MAX_CHILDREN_PER_SPLIT = 15;
-    private static final long CLAIM_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MAX_CHILDREN_PER_SPLIT = 31;
     private static final int MAX_MERGE_WINDOW_MS = 560_000;
+
+    /** How long to wait for the remaining claims once one is granted, and for the first grant. */
+    private static final long CLAIM_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(90);
+
+    private static final long FIRST_CLAIM_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(490);
+
+    /** A node that did not answer is skipped for as long as its failure takes to be detected. */
+    private static final long SKIP_NS = TimeUnit.SECONDS.toNanos(3);
 
     /** The least worthwhile part, as a fraction of capacity: normally, and when entries are about to wait. */
     private static final double MIN_PART = 0.15;
 
-    private static final double MIN_URGENT_PART = 0.04;
+    private static final double MIN_URGENT_PART = 0.06;
 
     /** How much a claimed node's load may have grown since its advertisement. */
     private static final double LOAD_TOLERANCE = 0.05;
 
-    private record Candidate(Advertisement.Node node, double fraction, double order) {}
+    private record Candidate(Advertisement.Node node, int load, double order) {}
 
     private static final class Plan {
         final long claimId;
         final int regionId;
-        final long deadlineNs;
+        final long startNs;
         final double level;
-        final String reason;
-        final Map<Integer, Integer> claimedSeatsByNodeId = new HashMap<>();
+        final Overload overload;
+
+        /** In units of the present demand. */
+        final Map<Integer, Double> claimedDemandByNodeId = new TreeMap<>();
+
         final List<CutPlanner.Share> shares = new ArrayList<>();
 
-        Plan(long claimId, int regionId, long deadlineNs, double level, String reason) {
+        Plan(long claimId, int regionId, long startNs, double level, Overload overload) {
             this.claimId = claimId;
             this.regionId = regionId;
-            this.deadlineNs = deadlineNs;
+            this.startNs = startNs;
             this.level = level;
-            this.reason = reason;
+            this.overload = overload;
         }
     }
 
     private final NodeContext context;
     private final NodeLoad nodeLoad;
+    private final Map<Integer, Long> skippedUntilNsByNodeId = new HashMap<>();
     private @Nullable Plan plan;
 
-    public SplitPlanner(NodeContext context, NodeLoad nodeLoad) {
+    SplitPlanner(NodeContext context, NodeLoad nodeLoad) {
         this.context = context;
         this.nodeLoad = nodeLoad;
-    }
-
-    /** Starts a split if the node, whose regions have {@code demand} together, is overloaded and others have room. */
-    public void relieve(int demand) {
-        if (plan != null) {
-            if (context.nanoTime() - plan.deadlineNs >= 0) {
-                proposeSplit(plan);
-            }
-            return;
-        }
-        int capacity = context.getCapacity();
-        if (demand <= capacity * Capacity.SPLIT
-                || nodeLoad.getLeaders().stream().anyMatch(RegionLeader::isChangingTree)) {
-            return;
-        }
-        RegionLeader region = Collections.max(nodeLoad.getLeaders(), Comparator.comparingInt(RegionLeader::getDemand));
-        double minPart = demand >= capacity * Capacity.HOTSPOT_ENTRY ? MIN_URGENT_PART : MIN_PART;
-        List<Candidate> chosen = new ArrayList<>();
-        double totalLoad = demand;
-        double totalCapacity = capacity;
-        for (Candidate candidate : listCandidates()) {
-            double loadWithCandidate = totalLoad + candidate.node.load();
-            double capacityWithCandidate =
-                    totalCapacity + candidate.node.descriptor().capacity();
-            if (totalLoad / totalCapacity <= Capacity.TARGET
-                    || chosen.size() == MAX_CHILDREN_PER_SPLIT
-                    || Math.min(Capacity.HOTSPOT_ENTRY, loadWithCandidate / capacityWithCandidate) - candidate.fraction
-                            < minPart) {
-                break;
-            }
-            chosen.add(candidate);
-            totalLoad = loadWithCandidate;
-            totalCapacity = capacityWithCandidate;
-        }
-        if (!chosen.isEmpty()) {
-            String reason = "demand %d on node %d with capacity %d".formatted(demand, context.getNodeId(), capacity);
-            claimSpares(region, chosen, Math.min(Capacity.HOTSPOT_ENTRY, totalLoad / totalCapacity), reason);
-        }
     }
 
     public void onClaimRequest(int senderNodeId, WorldMessage.ClaimRequest request, boolean draining) {
@@ -125,45 +99,94 @@ public final class SplitPlanner {
     }
 
     public void onClaimReply(int senderNodeId, WorldMessage.ClaimReply reply) {
+        skippedUntilNsByNodeId.remove(senderNodeId);
         if (plan == null || plan.claimId != reply.claimId()) {
             return;
         }
-        Integer seatCount = plan.claimedSeatsByNodeId.remove(senderNodeId);
-        if (seatCount != null && reply.spareRegionId() != 0) {
-            plan.shares.add(new CutPlanner.Share(reply.spareRegionId(), seatCount));
+        Double demand = plan.claimedDemandByNodeId.remove(senderNodeId);
+        if (demand != null && reply.spareRegionId() != 0) {
+            plan.shares.add(new CutPlanner.Share(reply.spareRegionId(), demand));
         }
-        if (plan.claimedSeatsByNodeId.isEmpty()) {
+        if (plan.claimedDemandByNodeId.isEmpty()) {
             proposeSplit(plan);
         }
     }
 
-    /** Returns the nodes with a spare region, least loaded first; nearly equal ones in random order, to avoid contention. */
-    private List<Candidate> listCandidates() {
-        return context.getDirectory().listAvailableNodes().stream()
-                .filter(node -> node.spareCount() > 0 && node.descriptor().nodeId() != context.getNodeId())
-                .map(node -> {
-                    double fraction = (double) node.load() / node.descriptor().capacity();
-                    return new Candidate(
-                            node, fraction, fraction + context.getRandom().nextDouble(LOAD_TOLERANCE));
-                })
-                .sorted(Comparator.comparingDouble(Candidate::order))
-                .toList();
+    /** Ends a plan whose claims have timed out, and returns whether a change of the tree is under way. */
+    boolean advancePlan() {
+        long nowNs = context.nanoTime();
+        if (plan != null
+                && nowNs - plan.startNs >= (plan.shares.isEmpty() ? FIRST_CLAIM_TIMEOUT_NS : CLAIM_TIMEOUT_NS)) {
+            plan.claimedDemandByNodeId.keySet().forEach(nodeId -> skippedUntilNsByNodeId.put(nodeId, nowNs + SKIP_NS));
+            proposeSplit(plan);
+        }
+        return plan != null || nodeLoad.getLeaders().stream().anyMatch(RegionLeader::isChangingTree);
     }
 
-    private void claimSpares(RegionLeader region, List<Candidate> candidates, double level, String reason) {
-        plan = new Plan(
-                context.getRandom().nextLong(),
-                region.getRegionId(),
-                context.nanoTime() + CLAIM_TIMEOUT_NS,
-                level,
-                reason);
-        for (Candidate candidate : candidates) {
+    /** Starts a split if other nodes have room. */
+    void relieve(Overload overload) {
+        // In a nearly full cluster, levelling nodes that are close to the mean would only fragment the crowd.
+        double fraction = (double) overload.demand() / context.getCapacity();
+        boolean urgent =
+                fraction >= Capacity.HOTSPOT_ENTRY && !context.getClusterLoad().isFull(0, fraction - MIN_PART);
+        if (!claimSpares(overload, MIN_PART) && urgent) {
+            claimSpares(new Overload(overload.demand(), overload.forecast(), false), MIN_URGENT_PART);
+        }
+    }
+
+    /** Claims a spare on each node that would get at least {@code minPart}, and returns whether there was one. */
+    private boolean claimSpares(Overload overload, double minPart) {
+        List<Candidate> chosen = new ArrayList<>();
+        double totalLoad = overload.forecast();
+        double totalCapacity = context.getCapacity();
+        for (Candidate candidate : listCandidates(overload)) {
+            int capacity = candidate.node.descriptor().capacity();
+            double level = Math.min(Capacity.HOTSPOT_ENTRY, (totalLoad + candidate.load) / (totalCapacity + capacity));
+            if (totalLoad / totalCapacity <= Capacity.TARGET || chosen.size() == MAX_CHILDREN_PER_SPLIT) {
+                break;
+            }
+            if (level - (double) candidate.load / capacity >= minPart) {
+                chosen.add(candidate);
+                totalLoad += candidate.load;
+                totalCapacity += capacity;
+            }
+        }
+        if (chosen.isEmpty()) {
+            return false;
+        }
+        RegionLeader region = Collections.max(nodeLoad.getLeaders(), Comparator.comparingInt(RegionLeader::getDemand));
+        double level = Math.min(Capacity.HOTSPOT_ENTRY, totalLoad / totalCapacity);
+        plan = new Plan(context.getRandom().nextLong(), region.getRegionId(), context.nanoTime(), level, overload);
+        for (Candidate candidate : chosen) {
             NodeDescriptor node = candidate.node.descriptor();
-            int seatCount = Math.max(1, Capacity.countFreeSeats(candidate.node, level));
-            int maxLoad = candidate.node.load() + (int) (node.capacity() * LOAD_TOLERANCE);
-            plan.claimedSeatsByNodeId.put(node.nodeId(), seatCount);
+            int seatCount = Math.max(1, (int) (node.capacity() * level) - candidate.load);
+            int maxLoad = candidate.load + (int) (node.capacity() * LOAD_TOLERANCE);
+            plan.claimedDemandByNodeId.put(node.nodeId(), (double) seatCount * overload.demand() / overload.forecast());
             context.sendToNode(node.nodeId(), new WorldMessage.ClaimRequest(plan.claimId, seatCount, maxLoad));
         }
+        return true;
+    }
+
+    /** Returns the nodes with a spare region, least loaded first; nearly equal ones in random order, to avoid contention. */
+    private List<Candidate> listCandidates(Overload overload) {
+        skippedUntilNsByNodeId.values().removeIf(untilNs -> context.nanoTime() - untilNs >= 0);
+        List<Candidate> candidates = new ArrayList<>();
+        for (Advertisement.Node node : context.getDirectory().listAvailableNodes()) {
+            int nodeId = node.descriptor().nodeId();
+            double fraction =
+                    (double) overload.getLoad(node) / node.descriptor().capacity();
+            if (node.spareCount() > 0
+                    && fraction < Capacity.HOTSPOT_ENTRY
+                    && nodeId != context.getNodeId()
+                    && !skippedUntilNsByNodeId.containsKey(nodeId)) {
+                candidates.add(new Candidate(
+                        node,
+                        overload.getLoad(node),
+                        fraction + context.getRandom().nextDouble(LOAD_TOLERANCE)));
+            }
+        }
+        candidates.sort(Comparator.comparingDouble(Candidate::order));
+        return candidates;
     }
 
     private void proposeSplit(Plan finished) {
@@ -172,25 +195,27 @@ public final class SplitPlanner {
         if (region == null || finished.shares.isEmpty()) {
             return;
         }
-        List<CutPlanner.Point> points = new ArrayList<>();
-        region.forEachDemand((x, y, weight) -> points.add(new CutPlanner.Point(x, y, weight)));
+        int capacity = context.getCapacity();
+        var sample = new DemandSample(region.getDemand(), finished.shares.size() + 1);
+        region.forEachDemand(sample);
         Rectangle bounds = region.getArea().listOwnBounds().stream()
-                .max(Comparator.comparingDouble(leaf -> sumWeights(points, leaf)))
+                .max(Comparator.comparingDouble(sample::sumWithin))
                 .orElse(null);
         if (bounds == null) {
             return;
         }
-        points.removeIf(point -> !bounds.contains(point.x(), point.y()));
-        double leafDemand = sumWeights(points, bounds);
-        double grantedSeats =
-                finished.shares.stream().mapToDouble(CutPlanner.Share::weight).sum();
-        List<CutPlanner.Share> shares = new ArrayList<>(finished.shares);
-        double keptDemand = Math.max(leafDemand - grantedSeats, leafDemand * MIN_PART / shares.size());
-        shares.addFirst(new CutPlanner.Share(region.getRegionId(), keptDemand));
-        double tolerance = context.getCapacity() * Math.clamp(Capacity.MOVE - finished.level, 0.01, 0.15);
-        List<Leaf> parts = CutPlanner.partition(bounds, points, shares, tolerance);
-        if (parts.size() > 1) {
-            region.changeTree(new Command.Split(bounds, parts, chooseMergeWindowMs(region)), finished.reason);
+        double tolerance = capacity * Math.clamp(Capacity.MOVE - finished.level, 0.01, 0.15);
+        var divider = new LeafDivider(
+                new Leaf(bounds, region.getRegionId()),
+                finished.shares,
+                tolerance,
+                region.getFlow().getSpeedX(),
+                region.getFlow().getSpeedY());
+        List<Leaf> parts = divider.divide(sample.listWithin(bounds));
+        if (parts.stream().anyMatch(part -> part.regionId() != region.getRegionId())) {
+            String reason = "demand %d on node %d with capacity %d"
+                    .formatted(finished.overload.demand(), context.getNodeId(), capacity);
+            region.changeTree(new Command.Split(bounds, parts, chooseMergeWindowMs(region)), reason);
         }
     }
 
@@ -200,12 +225,5 @@ public final class SplitPlanner {
         return region.hasMergedWithin(TimeUnit.MILLISECONDS.toNanos(2L * windowMs))
                 ? Math.min(MAX_MERGE_WINDOW_MS, 2 * windowMs)
                 : windowMs;
-    }
-
-    private static double sumWeights(List<CutPlanner.Point> points, Rectangle bounds) {
-        return points.stream()
-                .filter(point -> bounds.contains(point.x(), point.y()))
-                .mapToDouble(CutPlanner.Point::weight)
-                .sum();
     }
 }

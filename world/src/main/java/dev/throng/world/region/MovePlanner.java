@@ -34,7 +34,7 @@ final class MovePlanner {
     private static final long GATHER_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** A teleport without an answer lands with its current owner, which already has seats for it. */
-    private static final int TELEPORT_TIMEOUT_MS = 3_000;
+    private static final int TELEPORT_TIMEOUT_MS = 4_000;
 
     private record Gathering(int regionId, long expiryNs) {}
 

@@ -12,7 +12,6 @@ import dev.throng.world.entity.EntityTable;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.NodeContext;
-import dev.throng.world.shard.PeakWindow;
 import dev.throng.world.shard.ShardLeader;
 import dev.throng.world.shard.WorldMessage;
 import java.util.ArrayList;
@@ -33,7 +32,8 @@ public final class RegionLeader implements ShardLeader {
     private final SeatLedger ledger;
     private final MovePlanner moves;
     private final Attachments attachments;
-    private final PeakWindow peakDemand = new PeakWindow(TimeUnit.SECONDS.toNanos(1));
+    private final DemandHistory history;
+    private final Flow flow = new Flow();
     private final List<Entry.InputBatch> inputs = new ArrayList<>();
     private final ByteWriter deferredInputs = new ByteWriter();
     private final List<Command> treeCommands = new ArrayList<>();
@@ -58,8 +58,8 @@ public final class RegionLeader implements ShardLeader {
         // Without the previous leader's history, the peak is unknown for one merge window.
         boolean hasHistory =
                 previous != null && previous.parentId() == getArea().parentId();
-        peakDemand.record(
-                context.nanoTime(), previous != null && hasHistory ? previous.peakLoad() : context.getCapacity());
+        this.history = new DemandHistory(context);
+        history.record(previous != null && hasHistory ? previous.peakLoad() : context.getCapacity());
         state.setLeader(new Observer());
         nodeLoad.add(this);
     }
@@ -196,8 +196,8 @@ public final class RegionLeader implements ShardLeader {
     public void measureDemand() {
         demand = 0;
         forEachDemand((_, _, weight) -> demand += weight);
-        peakDemand.record(
-                context.nanoTime(), Math.max(getDemand(), state.getEntities().getAvatarCount()));
+        history.record(Math.max(getDemand(), state.getEntities().getAvatarCount()));
+        flow.measure(state.getEntities(), context.nanoTime());
     }
 
     public int getDemand() {
@@ -205,14 +205,21 @@ public final class RegionLeader implements ShardLeader {
     }
 
     public int getPeakDemand() {
-        return (int) peakDemand.getPeak(
-                context.nanoTime(), TimeUnit.MILLISECONDS.toNanos(getArea().mergeWindowMs()));
+        return history.getPeak(getArea().mergeWindowMs());
+    }
+
+    public Flow getFlow() {
+        return flow;
+    }
+
+    public int countAvatars() {
+        return state.getEntities().getAvatarCount();
     }
 
     /** Adds a child's peak to this region's, since the child's history does not come with its area. */
     public void addToPeakDemand(int childPeak) {
         if (childPeak > 0) {
-            peakDemand.record(context.nanoTime(), (long) getPeakDemand() + childPeak);
+            history.addChildPeak(childPeak, getArea().mergeWindowMs());
         }
     }
 
@@ -262,15 +269,12 @@ public final class RegionLeader implements ShardLeader {
     }
 
     int getLoad() {
-        return Math.max(countSeats(), context.nanoTime() - promiseExpiryNs < 0 ? promisedSeatCount : 0);
+        return Math.max(
+                Math.max(countSeats(), getDemand()), context.nanoTime() - promiseExpiryNs < 0 ? promisedSeatCount : 0);
     }
 
-    int countAvatarsWithin(int x, int y, int distance) {
-        int count = 0;
-        for (Entity entity : state.getEntities().getAll()) {
-            count += entity instanceof Avatar && entity.isWithin(x, y, distance) ? 1 : 0;
-        }
-        return count;
+    List<Entity> getEntities() {
+        return state.getEntities().getAll();
     }
 
     private final class Observer implements RegionObserver {
@@ -304,11 +308,13 @@ public final class RegionLeader implements ShardLeader {
         @Override
         public void onAssigned() {
             // A new child has no history, which also keeps it from merging within one window of its split.
-            peakDemand.record(context.nanoTime(), context.getCapacity());
+            history.record(context.getCapacity());
+            nodeLoad.onAreaAssigned();
         }
 
         @Override
         public void onSplit(Leaf child) {
+            nodeLoad.onAreaShed();
             context.getMetrics().recordTreeChange(false, getRegionId(), child, treeChangeReason);
         }
 

@@ -1,11 +1,11 @@
 package dev.throng.world.region;
 
 import dev.throng.world.shard.Capacity;
+import dev.throng.world.shard.ClusterLoad;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Seat;
 import dev.throng.world.shard.WorldMessage;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,23 +112,30 @@ final class SeatLedger {
     private void answer(WorldMessage.SeatRequest request) {
         List<Long> grantedKeys = new ArrayList<>();
         List<Long> refusedKeys = new ArrayList<>();
-        var admission = new Admission();
+        int otherSeatCount = nodeLoad.countSeats() - reservedCount;
         for (Seat seat : request.seats()) {
             if (!seat.anywhere() && !state.getTerritory().contains(seat.x(), seat.y())) {
                 continue;
             }
             Claim previous = reservations.remove(seat.key());
             reservedCount -= previous == null ? 0 : previous.remainingCount;
-            waiting.remove(seat.key());
-            boolean paced = seat.kind() != Seat.Kind.STRAGGLER && grantedInTickCount >= MAX_SEATS_PER_TICK;
-            if (!paced && admission.hasRoom(seat)) {
+            boolean repeated = waiting.remove(seat.key()) != null || previous != null;
+            boolean entersHere = seat.kind() == Seat.Kind.ENTRY && !seat.anywhere();
+            if (entersHere && isRefused(seat)) {
+                refusedKeys.add(seat.key());
+                continue;
+            }
+            if (entersHere && !repeated) {
+                nodeLoad.recordEntries(seat.count());
+            }
+            boolean paced = (seat.kind() != Seat.Kind.STRAGGLER && grantedInTickCount >= MAX_SEATS_PER_TICK)
+                    || (entersHere && nodeLoad.areEntriesPaused());
+            if (!paced && hasRoom(seat, otherSeatCount + reservedCount)) {
                 long lifetimeNs = seat.key() < 0 ? GROUP_RESERVATION_LIFETIME_NS : RESERVATION_LIFETIME_NS;
                 reservations.put(seat.key(), new Claim(seat, context.nanoTime() + lifetimeNs));
                 reservedCount += seat.count();
                 grantedInTickCount += Math.max(1, seat.count());
                 grantedKeys.add(seat.key());
-            } else if (!paced && seat.kind() == Seat.Kind.ENTRY && admission.isClusterFull(seat)) {
-                refusedKeys.add(seat.key());
             } else {
                 waiting.put(seat.key(), new Claim(seat, context.nanoTime() + WAITING_LIFETIME_NS));
             }
@@ -139,42 +146,23 @@ final class SeatLedger {
         }
     }
 
-    /** The capacity checks of one request, which share what is expensive to compute. */
-    private final class Admission {
-        private final int otherSeatCount = nodeLoad.countSeats() - reservedCount;
-        private final Map<Long, Double> entryFractionByCell = new HashMap<>();
-        private final Map<Double, Integer> maxFreeSeatsByFraction = new HashMap<>();
+    /** A hotspot closes first, so that the last seats of the cluster remain for the rest of the world. */
+    private boolean isRefused(Seat seat) {
+        ClusterLoad cluster = context.getClusterLoad();
+        return cluster.isFull(seat.count(), Capacity.HOTSPOT_ENTRY)
+                && (cluster.isFull(seat.count(), Capacity.ENTRY) || nodeLoad.isHotspot(seat.x(), seat.y()));
+    }
 
-        boolean hasRoom(Seat seat) {
-            double fraction = (double) (otherSeatCount + reservedCount + seat.count()) / context.getCapacity();
-            return seat.count() == 0
-                    || switch (seat.kind()) {
-                        case ENTRY -> fraction <= Capacity.HOTSPOT_ENTRY || fraction <= getEntryFraction(seat);
-                        case CROSSING -> fraction <= Capacity.CROSSING;
-                        case STRAGGLER -> fraction <= 1;
-                    };
-        }
-
-        boolean isClusterFull(Seat seat) {
-            return seat.count()
-                    > maxFreeSeatsByFraction.computeIfAbsent(getEntryFraction(seat), this::findMaxFreeSeats);
-        }
-
-        private int findMaxFreeSeats(double fraction) {
-            return context.getDirectory().listAvailableNodes().stream()
-                    .filter(node -> node.descriptor().nodeId() != context.getNodeId())
-                    .mapToInt(node -> Capacity.countFreeSeats(node, fraction))
-                    .max()
-                    .orElse(0);
-        }
-
-        private double getEntryFraction(Seat seat) {
-            long cell = ((long) (seat.x() >> 14) << 32) | (seat.y() >> 14);
-            return entryFractionByCell.computeIfAbsent(
-                    cell,
-                    _ -> seat.anywhere() || nodeLoad.isHotspot(seat.x(), seat.y(), context.getCapacity())
-                            ? Capacity.HOTSPOT_ENTRY
-                            : Capacity.ENTRY);
-        }
+    private boolean hasRoom(Seat seat, int seatCount) {
+        int capacity = context.getCapacity();
+        return seat.count() == 0
+                || switch (seat.kind()) {
+                    case ENTRY ->
+                        Capacity.admitsEntry(seatCount, seat.count(), capacity, Capacity.HOTSPOT_ENTRY)
+                                || (Capacity.admitsEntry(seatCount, seat.count(), capacity, Capacity.ENTRY)
+                                        && (seat.anywhere() || !nodeLoad.isHotspot(seat.x(), seat.y())));
+                    case CROSSING -> seatCount + seat.count() <= capacity * Capacity.CROSSING;
+                    case STRAGGLER -> seatCount + seat.count() <= capacity;
+                };
     }
 }

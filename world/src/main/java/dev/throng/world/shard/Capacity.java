@@ -13,9 +13,13 @@ public final class Capacity {
     /** A merge or a leadership transfer may fill a node to this. */
     public static final double MOVE = 0.6;
 
+    /** A node splits above this, unless it has carried nearly as much before. */
     public static final double SPLIT = 0.7;
 
-    /** Logins and teleports into a dense crowd may fill a node to this. */
+    /** A region below this is a fragment, which merges into a busy parent too. */
+    public static final double FRAGMENT = 0.05;
+
+    /** Logins and teleports into a dense crowd wait above this on a node, and are refused above it in the cluster. */
     public static final double HOTSPOT_ENTRY = 0.85;
 
     /** Logins and teleports elsewhere may fill it further, so that a full hotspot does not starve the world. */
@@ -25,6 +29,11 @@ public final class Capacity {
     public static final double CROSSING = 0.95;
 
     private Capacity() {}
+
+    /** Returns whether a node with {@code load} takes {@code seatCount} entries. The last group may pass {@code fraction}. */
+    public static boolean admitsEntry(int load, int seatCount, int capacity, double fraction) {
+        return load < capacity * fraction && load + seatCount <= capacity * CROSSING;
+    }
 
     /** Returns the seats that {@code node} has left below {@code fraction} of its capacity. */
     public static int countFreeSeats(Advertisement.Node node, double fraction) {

@@ -6,6 +6,7 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.WorldNotice;
+import java.util.Collection;
 import java.util.random.RandomGenerator;
 
 /** What the shards of one node share. */
@@ -13,13 +14,15 @@ public final class NodeContext {
     private final NodeEnvironment environment;
     private final NodeDescriptor node;
     private final Directory directory;
+    private final ClusterLoad clusterLoad;
     private final WorldMetrics metrics;
 
     public NodeContext(NodeEnvironment environment, NodeDescriptor node, ClusterDefinition cluster) {
         this.environment = environment;
         this.node = node;
         this.directory = new Directory(cluster, environment.clock());
-        this.metrics = new WorldMetrics(environment.clock(), directory);
+        this.clusterLoad = new ClusterLoad(directory, environment.clock());
+        this.metrics = new WorldMetrics(environment.clock(), clusterLoad);
     }
 
     public int getNodeId() {
@@ -50,12 +53,22 @@ public final class NodeContext {
         return directory.getCluster();
     }
 
+    public ClusterLoad getClusterLoad() {
+        return clusterLoad;
+    }
+
     public WorldMetrics getMetrics() {
         return metrics;
     }
 
     public void sendToNode(int nodeId, WorldMessage message) {
         environment.transport().send(nodeId, Service.WORLD, WorldMessage.CODEC.encode(message));
+    }
+
+    /** Sends one encoding of {@code message} to each of {@code nodeIds}. */
+    public void sendToNodes(Collection<Integer> nodeIds, WorldMessage message) {
+        byte[] bytes = WorldMessage.CODEC.encode(message);
+        nodeIds.forEach(nodeId -> environment.transport().send(nodeId, Service.WORLD, bytes));
     }
 
     /** Sends to the shard's advertised leader, if one is known. */

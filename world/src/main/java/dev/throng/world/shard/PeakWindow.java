@@ -30,6 +30,10 @@ public final class PeakWindow {
         samples.add(new Sample(nowNs + resolutionNs, value));
     }
 
+    public void clear() {
+        samples.clear();
+    }
+
     public long getPeak(long nowNs, long windowNs) {
         while (!samples.isEmpty() && nowNs - samples.getFirst().endNs > windowNs) {
             samples.removeFirst();

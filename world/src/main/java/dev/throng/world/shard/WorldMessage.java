@@ -19,10 +19,32 @@ public sealed interface WorldMessage {
         int shardId();
     }
 
-    /** Advertisements, possibly none, and the sender's logical clock. */
+    /** A message of the gossip protocol. */
+    sealed interface ForGossip extends WorldMessage {}
+
+    /** The sender's logical clock. */
+    @Tag(14)
+    record ClockSample(long timeNs, boolean settled) implements ForGossip {}
+
+    /**
+     * New advertisements; a heartbeat has none.
+     *
+     * @param floodCount the batches with advertisements that this run of the sender has flooded, this one included
+     */
     @Tag(1)
-    record GossipBatch(long clockNs, boolean clockSettled, List<Advertisement> advertisements)
-            implements WorldMessage {}
+    record GossipBatch(ClockSample clock, long bootNonce, long floodCount, List<Advertisement> advertisements)
+            implements ForGossip {}
+
+    /** Asks for every advertisement that is newer than {@code versions}. */
+    @Tag(15)
+    record SyncRequest(List<Version> versions) implements ForGossip {}
+
+    /** The position of an advertisement in its order. {@code key} is a shard identifier, or a negated node identifier. */
+    record Version(int key, long major, long minor) {}
+
+    /** What the requester lacks of all that the sender knew at {@code floodCount}. */
+    @Tag(16)
+    record SyncReply(long bootNonce, long floodCount, List<Advertisement> advertisements) implements ForGossip {}
 
     @Tag(2)
     record ChannelBatch(int shardId, Channels.Batch batch) implements ForShard {}

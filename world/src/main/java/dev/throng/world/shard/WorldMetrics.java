@@ -1,9 +1,7 @@
 package dev.throng.world.shard;
 
 import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Clock;
-import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.WorldStatus;
 import java.util.ArrayDeque;
@@ -22,16 +20,16 @@ public final class WorldMetrics {
     private record Timed<T>(long timeNs, Function<Long, T> withAgeMs) {}
 
     private final Clock clock;
-    private final Directory directory;
+    private final ClusterLoad clusterLoad;
     private final Map<String, Long> counters = new TreeMap<>();
     private final ArrayDeque<Timed<WorldStatus.TreeChange>> changes = new ArrayDeque<>();
     private final ArrayDeque<Timed<WorldStatus.Refusal>> refusals = new ArrayDeque<>();
     private final PeakWindow tickMicros = new PeakWindow(TimeUnit.MILLISECONDS.toNanos(250));
     private final PeakWindow skewMicros = new PeakWindow(TimeUnit.MILLISECONDS.toNanos(250));
 
-    WorldMetrics(Clock clock, Directory directory) {
+    WorldMetrics(Clock clock, ClusterLoad clusterLoad) {
         this.clock = clock;
-        this.directory = directory;
+        this.clusterLoad = clusterLoad;
         List.of(
                         WorldStatus.HANDOFFS,
                         WorldStatus.REPARTITION_MOVES,
@@ -47,6 +45,10 @@ public final class WorldMetrics {
     /** Adds 1 to a counter, and returns its previous value. */
     public long increment(String name) {
         return counters.merge(name, 1L, Long::sum) - 1;
+    }
+
+    public void add(String name, long amount) {
+        counters.merge(name, amount, Long::sum);
     }
 
     public void recordTick(long durationNs) {
@@ -72,10 +74,8 @@ public final class WorldMetrics {
 
     public void recordRefusal(int seatCount) {
         long index = increment(WorldStatus.REFUSALS);
-        List<Advertisement.Node> nodes = directory.listAvailableNodes();
-        long load = nodes.stream().mapToLong(Advertisement.Node::load).sum();
-        long capacity =
-                nodes.stream().mapToLong(node -> node.descriptor().capacity()).sum();
+        long load = clusterLoad.countAvatars();
+        long capacity = clusterLoad.sumCapacity();
         append(refusals, ageMs -> new WorldStatus.Refusal(index, ageMs, seatCount, load, capacity));
     }
 

@@ -1,0 +1,209 @@
+package dev.throng.simulation.crowd;
+
+import dev.throng.loadtest.bots.RunPlans;
+import dev.throng.loadtest.history.RunPlan;
+import dev.throng.loadtest.scenario.Plan;
+import dev.throng.loadtest.scenario.Scenario;
+import dev.throng.loadtest.scenario.ScenarioSource;
+import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.simulation.runtime.EventLoop;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A scenario on world components alone, sampled once a second: an instrument for placement policy that is about a hundred
+ * times as fast as the whole simulator. The scenario's faults are not injected.
+ */
+final class CrowdRun {
+    /** The cluster at one second of the scenario. {@code avatarCounts} has one element for each running node. */
+    record Sample(
+            int second,
+            List<Integer> avatarCounts,
+            int regionCount,
+            int misplacedCount,
+            Map<String, Long> counters,
+            long maxSkewMicros,
+            List<WorldStatus> statuses) {
+        int getAvatarCount() {
+            return avatarCounts.stream().mapToInt(Integer::intValue).sum();
+        }
+
+        int getMaxAvatarCount() {
+            return Collections.max(avatarCounts);
+        }
+
+        long countBusyNodes() {
+            return avatarCounts.stream().filter(count -> count > 0).count();
+        }
+
+        long getCounter(String name) {
+            return counters.getOrDefault(name, 0L);
+        }
+
+        /** Returns the nodes that lead an area which intersects {@code bounds}. */
+        long countNodes(Rectangle bounds) {
+            return statuses.stream()
+                    .filter(status -> status.shards().stream()
+                            .anyMatch(shard -> shard.area().stream().anyMatch(bounds::intersects)))
+                    .count();
+        }
+    }
+
+    final EventLoop loop = new EventLoop();
+    final SyntheticCrowd crowd;
+    final WorldCluster cluster;
+    final List<Sample> samples = new ArrayList<>();
+    private final Scenario scenario;
+
+    CrowdRun(Scenario scenario, int nodeCount, int nodeCapacity) {
+        this.scenario = scenario;
+        crowd = new SyntheticCrowd(loop, Plan.create(scenario));
+        cluster = new WorldCluster(loop, nodeCount, nodeCapacity, scenario.seed(), crowd, crowd::onNotice);
+        loop.runFor(TimeUnit.SECONDS.toNanos(4));
+        if (!cluster.listStatuses().stream().allMatch(WorldStatus::ready)) {
+            throw new IllegalStateException(
+                    "the cluster with nodeCount=%d is not ready after 4 s".formatted(nodeCount));
+        }
+        crowd.start(cluster);
+        samples.add(takeSample(0));
+    }
+
+    /** Runs {@code FILE NODES SCALE CAPACITY [SEED [SECONDS]]}, and prints the progress and a summary. */
+    static void main(String[] arguments) {
+        Long seed = arguments.length > 4 ? Long.valueOf(arguments[4]) : null;
+        Scenario scenario = ScenarioSource.read(Path.of(arguments[0]), Double.parseDouble(arguments[2]), seed)
+                .load();
+        var run = new CrowdRun(scenario, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[3]));
+        int endSecond = arguments.length > 5 ? Integer.parseInt(arguments[5]) : (int) scenario.durationSeconds();
+        int intervalSeconds = Integer.getInteger("intervalSeconds", 10);
+        for (int second = intervalSeconds; second <= endSecond; second += intervalSeconds) {
+            run.resetMeters();
+            System.out.println(run.formatProgress(run.runUntil(second), intervalSeconds));
+        }
+        System.out.println(run.formatSummary());
+    }
+
+    static Scenario loadScenario(String name, double scale, long seed) {
+        return ScenarioSource.read(Path.of("..", "scenarios", name + ".json"), scale, seed)
+                .load();
+    }
+
+    /** Runs until {@code second} of the scenario, and returns its sample. */
+    Sample runUntil(int second) {
+        while (samples.size() <= second) {
+            loop.runFor(TimeUnit.SECONDS.toNanos(1));
+            samples.add(takeSample(samples.size()));
+        }
+        return samples.get(second);
+    }
+
+    Sample runToEnd() {
+        return runUntil((int) scenario.durationSeconds());
+    }
+
+    List<Rectangle> listVenues() {
+        return RunPlans.create(scenario, 0, 1, 0, true).venues().stream()
+                .map(RunPlan.Venue::bounds)
+                .toList();
+    }
+
+    int findMaxAvatarsOnNode() {
+        return samples.stream().mapToInt(Sample::getMaxAvatarCount).max().orElseThrow();
+    }
+
+    void resetMeters() {
+        for (WorldCluster.Node node : cluster.listRunningNodes()) {
+            node.peerIds.clear();
+            node.sentMessageCount = 0;
+            node.sentBytes = 0;
+            node.computeNs = 0;
+        }
+    }
+
+    private Sample takeSample(int second) {
+        List<WorldStatus> statuses = cluster.listStatuses();
+        Map<Integer, List<Rectangle>> areaByRegionId = new HashMap<>();
+        statuses.forEach(status -> status.shards().stream()
+                .filter(shard -> !shard.area().isEmpty())
+                .forEach(shard -> areaByRegionId.put(shard.shardId(), shard.area())));
+        return new Sample(
+                second,
+                statuses.stream()
+                        .map(status -> status.shards().stream()
+                                .mapToInt(WorldStatus.ShardStatus::avatarCount)
+                                .sum())
+                        .toList(),
+                areaByRegionId.size(),
+                crowd.countMisplaced(areaByRegionId),
+                cluster.sumCounters(),
+                statuses.stream()
+                        .mapToLong(WorldStatus::maxNeighbourSkewMicros)
+                        .max()
+                        .orElseThrow(),
+                statuses);
+    }
+
+    private String formatProgress(Sample sample, int intervalSeconds) {
+        List<WorldCluster.Node> nodes = cluster.listRunningNodes();
+        double nodeSeconds = (double) nodes.size() * intervalSeconds;
+        return "%3d s: avatars=%d misplaced=%d regions=%d nodes=%d max=%d handoffs=%d moves=%d splits=%d merges=%d refused=%d venueNodes=%s | per node: messages/s=%.0f kB/s=%.1f peers=%.0f maxPeers=%d ms/s=%.1f"
+                .formatted(
+                        sample.second,
+                        sample.getAvatarCount(),
+                        sample.misplacedCount,
+                        sample.regionCount,
+                        sample.countBusyNodes(),
+                        sample.getMaxAvatarCount(),
+                        crowd.handoffCount,
+                        sample.getCounter(WorldStatus.REPARTITION_MOVES),
+                        sample.getCounter(WorldStatus.SPLITS),
+                        sample.getCounter(WorldStatus.MERGES),
+                        crowd.refusedGroupCount,
+                        listVenues().stream().map(sample::countNodes).toList(),
+                        nodes.stream().mapToLong(node -> node.sentMessageCount).sum() / nodeSeconds,
+                        nodes.stream().mapToLong(node -> node.sentBytes).sum() / nodeSeconds / 1e3,
+                        nodes.stream()
+                                .mapToInt(node -> node.peerIds.size())
+                                .average()
+                                .orElseThrow(),
+                        nodes.stream()
+                                .mapToInt(node -> node.peerIds.size())
+                                .max()
+                                .orElseThrow(),
+                        nodes.stream().mapToLong(node -> node.computeNs).sum() / nodeSeconds / 1e6);
+    }
+
+    private String formatSummary() {
+        Sample last = samples.getLast();
+        return ("summary: handoffs=%d moves=%d splits=%d merges=%d meanNodes=%.1f maxOnNode=%d maxMisplaced=%d refused=%d partlyRefused=%d"
+                        + " loginMs=%.0f/%d teleportMs=%.0f/%d secondHops=%d/%d maxInputDelayMs=%d%n%s%n%s")
+                .formatted(
+                        crowd.handoffCount,
+                        last.getCounter(WorldStatus.REPARTITION_MOVES),
+                        last.getCounter(WorldStatus.SPLITS),
+                        last.getCounter(WorldStatus.MERGES),
+                        samples.stream()
+                                .mapToLong(Sample::countBusyNodes)
+                                .average()
+                                .orElseThrow(),
+                        findMaxAvatarsOnNode(),
+                        samples.stream().mapToInt(Sample::misplacedCount).max().orElseThrow(),
+                        crowd.refusedGroupCount,
+                        crowd.countPartlyRefusedGroups(),
+                        crowd.loginNs.getAverage() / 1e6,
+                        crowd.loginNs.getMax() / 1_000_000,
+                        crowd.teleportNs.getAverage() / 1e6,
+                        Math.max(0, crowd.teleportNs.getMax()) / 1_000_000,
+                        crowd.secondHopCount,
+                        crowd.teleportedAvatarCount,
+                        crowd.maxInputDelayNs / 1_000_000,
+                        last.avatarCounts.subList(0, Math.min(64, last.avatarCounts.size())),
+                        last.counters);
+    }
+}

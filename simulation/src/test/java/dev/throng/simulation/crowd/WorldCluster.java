@@ -1,0 +1,222 @@
+package dev.throng.simulation.crowd;
+
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.Component;
+import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.RegionStreams;
+import dev.throng.protocol.node.Service;
+import dev.throng.protocol.node.Transport;
+import dev.throng.protocol.node.WorldNotice;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.replication.ReplicationLimits;
+import dev.throng.replication.ShardHosts;
+import dev.throng.replication.storage.MemoryStorage;
+import dev.throng.rules.GameRules;
+import dev.throng.simulation.network.PeerNetwork;
+import dev.throng.simulation.runtime.DriftingClock;
+import dev.throng.simulation.runtime.EventLoop;
+import dev.throng.simulation.runtime.Latency;
+import dev.throng.simulation.runtime.SimulatedThread;
+import dev.throng.world.WorldNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** World components with real replication and no gateways, in virtual time. */
+final class WorldCluster {
+    private static final long MAX_CLOCK_ORIGIN_NS = TimeUnit.DAYS.toNanos(30);
+
+    /** One node. It meters what its world component sends to other nodes, and the real time that it computes. */
+    final class Node implements Component {
+        final int nodeId;
+        final DriftingClock clock;
+        final IntHashSet peerIds = new IntHashSet();
+        long sentMessageCount;
+        long sentBytes;
+        long computeNs;
+        boolean running;
+        private final MemoryStorage storage;
+        private final Transport transport;
+        private @Nullable WorldNode world;
+        private @Nullable SimulatedThread thread;
+
+        private Node(int nodeId) {
+            this.nodeId = nodeId;
+            clock = new DriftingClock(loop, random.nextLong(MAX_CLOCK_ORIGIN_NS));
+            clock.setDriftPpm(random.nextDouble(-50, 50));
+            storage = new MemoryStorage(clock, random.split());
+            storage.setLatency(200_000, 2_000_000);
+            transport = network.attachNode(nodeId, this::receiveMessage);
+        }
+
+        WorldNode getWorld() {
+            return Objects.requireNonNull(world);
+        }
+
+        SimulatedThread getThread() {
+            return Objects.requireNonNull(thread);
+        }
+
+        /** Sends {@code request} as this node's gateway would. */
+        void sendRequest(GatewayRequest request) {
+            int leaderNodeId = getWorld().getDirectory().findLeaderNodeId(request.shardId());
+            if (leaderNodeId != 0) {
+                transport.send(leaderNodeId, Service.GATEWAY_REQUEST, GatewayRequest.CODEC.encode(request));
+            }
+        }
+
+        void kill() {
+            running = false;
+            getThread().stop();
+            storage.crashProcess();
+            getWorld().getCounters().forEach((name, value) -> stoppedCounters.merge(name, value, Long::sum));
+        }
+
+        void restart() {
+            start(createDescriptor(nodeId));
+        }
+
+        void setDraining(boolean draining) {
+            getThread().execute(() -> getWorld().setDraining(draining));
+        }
+
+        @Override
+        public void onMessage(int senderNodeId, Service service, byte[] message) {
+            long startNs = System.nanoTime();
+            getWorld().onMessage(senderNodeId, service, message);
+            computeNs += System.nanoTime() - startNs;
+        }
+
+        @Override
+        public long poll() {
+            long startNs = System.nanoTime();
+            long dueNs = getWorld().poll();
+            computeNs += System.nanoTime() - startNs;
+            return dueNs;
+        }
+
+        private void start(NodeDescriptor descriptor) {
+            var environment = new NodeEnvironment(nodeId, clock, random.split(), this::sendMessage);
+            world = new WorldNode(
+                    environment,
+                    descriptor,
+                    definition,
+                    ShardHosts.createFactory(storage, REPLICATION_LIMITS),
+                    streams,
+                    GameRules.NONE);
+            thread = new SimulatedThread("nodeId=" + nodeId, loop, clock, this);
+            running = true;
+        }
+
+        private void sendMessage(int targetNodeId, Service service, byte[] message) {
+            if (targetNodeId != nodeId && !service.isGatewayService()) {
+                peerIds.add(targetNodeId);
+                sentMessageCount++;
+                sentBytes += message.length;
+            }
+            if (service != Service.WORLD_NOTICE || targetNodeId != nodeId || isLoginNotice(message)) {
+                transport.send(targetNodeId, service, message);
+            }
+        }
+
+        private void receiveMessage(int senderNodeId, Service service, byte[] message) {
+            if (running && service == Service.WORLD_NOTICE) {
+                noticeListener.accept(WorldNotice.CODEC.decode(message));
+            } else if (running) {
+                getThread().deliverMessage(senderNodeId, service, message);
+            }
+        }
+    }
+
+    private static final ReplicationLimits REPLICATION_LIMITS = new ReplicationLimits(1 << 20, 256 << 10, 256 << 10);
+    private static final byte LOGIN_REFUSED_TAG = WorldNotice.CODEC.encode(new WorldNotice.LoginRefused(1))[0];
+
+    final EventLoop loop;
+    final PeerNetwork network;
+    final ClusterDefinition definition;
+    private final SplittableRandom random;
+    private final int nodeCapacity;
+    private final RegionStreams streams;
+    private final Consumer<WorldNotice> noticeListener;
+    private final List<Node> nodes = new ArrayList<>();
+    private final Map<String, Long> stoppedCounters = new TreeMap<>();
+
+    WorldCluster(
+            EventLoop loop,
+            int nodeCount,
+            int nodeCapacity,
+            long seed,
+            RegionStreams streams,
+            Consumer<WorldNotice> noticeListener) {
+        this.loop = loop;
+        this.random = new SplittableRandom(seed);
+        this.nodeCapacity = nodeCapacity;
+        this.streams = streams;
+        this.noticeListener = noticeListener;
+        network = new PeerNetwork(loop, random.split(), Latency.ofMicros(100, 100));
+        definition = new ClusterDefinition(
+                seed,
+                IntStream.rangeClosed(1, nodeCount)
+                        .mapToObj(this::createDescriptor)
+                        .toList());
+        for (NodeDescriptor founder : definition.founders()) {
+            var node = new Node(founder.nodeId());
+            nodes.add(node);
+            loop.scheduleAfter(random.nextLong(200_000_000), () -> node.start(founder));
+        }
+    }
+
+    Node getNode(int nodeId) {
+        return nodes.get(nodeId - 1);
+    }
+
+    List<Node> listRunningNodes() {
+        return nodes.stream().filter(node -> node.running).toList();
+    }
+
+    /** Returns the node {@code nodeId}, or the next one that is running. */
+    Node findRunningNode(long nodeId) {
+        Node node = nodes.get(Math.floorMod(nodeId - 1, nodes.size()));
+        return node.running ? node : findRunningNode(nodeId + 1);
+    }
+
+    List<WorldStatus> listStatuses() {
+        return listRunningNodes().stream()
+                .map(node -> node.getWorld().getStatus())
+                .toList();
+    }
+
+    Map<String, Long> sumCounters() {
+        Map<String, Long> totals = new TreeMap<>(stoppedCounters);
+        listRunningNodes()
+                .forEach(node ->
+                        node.getWorld().getCounters().forEach((name, value) -> totals.merge(name, value, Long::sum)));
+        return totals;
+    }
+
+    private static boolean isLoginNotice(byte[] message) {
+        return message[0] == LOGIN_REFUSED_TAG;
+    }
+
+    private NodeDescriptor createDescriptor(int nodeId) {
+        String host = "node-%d.invalid".formatted(nodeId);
+        return new NodeDescriptor(
+                nodeId,
+                random.nextLong(),
+                host,
+                host + ":7001",
+                "ws://%s:7002/".formatted(host),
+                "http://%s:7003".formatted(host),
+                nodeCapacity);
+    }
+}

@@ -1,0 +1,119 @@
+package dev.throng.world.cluster;
+
+import dev.throng.protocol.node.Directory;
+import dev.throng.world.shard.NodeContext;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The peers of a node's gossip, and their failure detection. On the ring of all known nodes, they are the two nearest
+ * live nodes on each side and the live ones 4, 16, 64, ... positions away. A failure thus changes few links.
+ */
+final class Overlay {
+    private static final int DISTANCE_BASE = 4;
+    private static final int RING_PEERS_PER_SIDE = 2;
+    private static final long SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /** After a longer stall of this node, the silence of its peers proves nothing. */
+    private static final long MAX_STALL_NS = TimeUnit.MILLISECONDS.toNanos(700);
+
+    /** A node is cut off itself if it has heard no peer for this long. */
+    private static final long ISOLATION_TIMEOUT_NS = SILENCE_TIMEOUT_NS / 2;
+
+    private final NodeContext context;
+    private final Directory directory;
+    private Map<Integer, Long> heardNsByPeerId = new TreeMap<>();
+    private List<Integer> deadNodeIds = List.of();
+    private int nodeCount = 1;
+    private long lastHeardNs;
+    private long lastCheckNs;
+
+    /** Liveness can change until then without a further advertisement. */
+    private long changingUntilNs;
+
+    private boolean changing = true;
+
+    Overlay(NodeContext context) {
+        this.context = context;
+        this.directory = context.getDirectory();
+        this.lastCheckNs = context.nanoTime();
+        this.lastHeardNs = lastCheckNs;
+        this.changingUntilNs = lastCheckNs;
+    }
+
+    Set<Integer> getPeerIds() {
+        return heardNsByPeerId.keySet();
+    }
+
+    List<Integer> getDeadNodeIds() {
+        return deadNodeIds;
+    }
+
+    int getNodeCount() {
+        return nodeCount;
+    }
+
+    boolean isConnected() {
+        return context.nanoTime() - lastHeardNs < SILENCE_TIMEOUT_NS + Directory.REFUTATION_TIMEOUT_NS;
+    }
+
+    void onHeard(int nodeId) {
+        lastHeardNs = context.nanoTime();
+        heardNsByPeerId.replace(nodeId, lastHeardNs);
+    }
+
+    /** Call it when a node becomes known, is suspected, or refutes a suspicion. */
+    void onMembershipChanged() {
+        changing = true;
+        changingUntilNs = context.nanoTime() + Directory.REFUTATION_TIMEOUT_NS;
+    }
+
+    /** Brings the peers up to date, and returns those that have fallen silent. */
+    List<Integer> checkPeers() {
+        long nowNs = context.nanoTime();
+        if (changing) {
+            changing = nowNs - changingUntilNs <= 0;
+            choosePeers(nowNs);
+        }
+        boolean unreliable = nowNs - lastCheckNs > MAX_STALL_NS || nowNs - lastHeardNs > ISOLATION_TIMEOUT_NS;
+        lastCheckNs = nowNs;
+        if (unreliable) {
+            heardNsByPeerId.replaceAll((_, _) -> nowNs);
+        }
+        return heardNsByPeerId.entrySet().stream()
+                .filter(peer -> nowNs - peer.getValue() >= SILENCE_TIMEOUT_NS)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private void choosePeers(long nowNs) {
+        int[] ring = directory.listNodes().stream()
+                .mapToInt(node -> node.descriptor().nodeId())
+                .sorted()
+                .toArray();
+        int ownIndex = Arrays.binarySearch(ring, context.getNodeId());
+        Map<Integer, Long> peers = new TreeMap<>();
+        for (int direction : new int[] {1, -1}) {
+            int ringPeerCount = 0;
+            int nextDistance = DISTANCE_BASE;
+            for (int distance = 1; distance < ring.length; distance++) {
+                int nodeId = ring[Math.floorMod(ownIndex + direction * distance, ring.length)];
+                if ((ringPeerCount < RING_PEERS_PER_SIDE || distance == nextDistance) && directory.isLive(nodeId)) {
+                    ringPeerCount++;
+                    peers.put(nodeId, heardNsByPeerId.getOrDefault(nodeId, nowNs));
+                }
+                nextDistance *= distance == nextDistance ? DISTANCE_BASE : 1;
+            }
+        }
+        heardNsByPeerId = peers;
+        nodeCount = ring.length;
+        deadNodeIds = Arrays.stream(ring)
+                .filter(nodeId -> !directory.isLive(nodeId))
+                .boxed()
+                .toList();
+    }
+}

@@ -1,0 +1,117 @@
+package dev.throng.world.partition;
+
+import dev.throng.protocol.game.Limits;
+import dev.throng.world.region.NodeLoad;
+import dev.throng.world.shard.Capacity;
+import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.PeakWindow;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a node must shed load.
+ *
+ * <p>The threshold is {@link Capacity#SPLIT}, or up to {@link Capacity#HOTSPOT_ENTRY} on a node that carried nearly as much
+ * over a minute ago. Otherwise the noise on a swaying crowd's peaks would split some node every few minutes for ever.
+ *
+ * <p>In a rush of logins or teleports it first pauses entries, so that one split sees most of the crowd before it lands.
+ */
+final class OverloadDetector {
+    static final int INTERVAL_TICKS = 2;
+    private static final int SAMPLES_PER_SECOND = 1000 / Limits.TICK_MS / INTERVAL_TICKS;
+
+    private static final double NOISE_MARGIN = Capacity.HOTSPOT_ENTRY - Capacity.SPLIT;
+    private static final int HISTORY_DELAY_SAMPLES = 60 * SAMPLES_PER_SECOND;
+    private static final long HISTORY_WINDOW_NS = TimeUnit.MINUTES.toNanos(10);
+
+    /** Load counts as arriving by entries while they bring this fraction of capacity in 10 s. */
+    private static final double ENTERING_FRACTION = 0.02;
+
+    private static final int ENTRY_WINDOW_SAMPLES = 10 * SAMPLES_PER_SECOND;
+
+    /** A rush brings this fraction of capacity in half a second, and more than two whole groups. */
+    private static final double RUSH_FRACTION = 0.25;
+
+    private static final int RUSH_WINDOW_SAMPLES = SAMPLES_PER_SECOND / 2;
+    private static final long MAX_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(1_400);
+
+    /** A pause goes on until its split has committed, but no longer than this. */
+    private static final long SPLIT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** No pause starts this soon after a pause or a change of area, so no entry waits through two. */
+    private static final long PAUSE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private final NodeContext context;
+    private final NodeLoad nodeLoad;
+    private final IntArrayQueue recentDemands = new IntArrayQueue();
+    private final PeakWindow earlierPeak = new PeakWindow(TimeUnit.SECONDS.toNanos(1));
+
+    /** A ring of {@link NodeLoad#getEntryCount} at each sample. */
+    private final long[] entryCounts = new long[ENTRY_WINDOW_SAMPLES + 1];
+
+    private long sampleIndex;
+    private long areaChangeCount;
+    private boolean accumulating;
+    private long accumulationEndNs;
+    private long nextPauseNs;
+
+    OverloadDetector(NodeContext context, NodeLoad nodeLoad) {
+        this.context = context;
+        this.nodeLoad = nodeLoad;
+        this.nextPauseNs = context.nanoTime();
+        this.accumulationEndNs = nextPauseNs - SPLIT_TIMEOUT_NS;
+    }
+
+    /** Takes one sample, and returns the overload to act on now, if any. Call it every {@link #INTERVAL_TICKS}. */
+    @Nullable
+    Overload measure() {
+        long nowNs = context.nanoTime();
+        int demand = nodeLoad.measureDemand();
+        int capacity = context.getCapacity();
+        recordSample(nowNs, demand);
+        int rushCount = countEntries(RUSH_WINDOW_SAMPLES);
+        boolean rush = rushCount > Math.max(capacity * RUSH_FRACTION, 2 * Limits.MAX_GROUP_SIZE);
+        if (accumulating && (!rush || nowNs - accumulationEndNs >= 0)) {
+            accumulating = false;
+            accumulationEndNs = nowNs;
+        } else if (!accumulating
+                && rush
+                && demand + 2 * rushCount > capacity * Capacity.SPLIT
+                && nowNs - nextPauseNs >= 0) {
+            accumulating = true;
+            accumulationEndNs = nowNs + MAX_PAUSE_NS;
+            nextPauseNs = accumulationEndNs + PAUSE_INTERVAL_NS;
+            context.getMetrics().increment("entryPauses");
+        }
+        double earlier = (double) earlierPeak.getPeak(nowNs, HISTORY_WINDOW_NS) / capacity;
+        boolean overloaded =
+                demand > capacity * Math.clamp(earlier + NOISE_MARGIN, Capacity.SPLIT, Capacity.HOTSPOT_ENTRY);
+        nodeLoad.setEntriesPaused(accumulating || (overloaded && nowNs - accumulationEndNs < SPLIT_TIMEOUT_NS));
+        // Avatars that walk in, or come with a dead node's regions, cannot be kept waiting.
+        if (!overloaded || (accumulating && nodeLoad.countAvatars() < capacity * Capacity.HOTSPOT_ENTRY)) {
+            return null;
+        }
+        boolean entering = countEntries(ENTRY_WINDOW_SAMPLES) >= capacity * ENTERING_FRACTION;
+        return new Overload(demand, demand + Math.min(demand, rushCount), !entering);
+    }
+
+    private void recordSample(long nowNs, int demand) {
+        entryCounts[(int) (++sampleIndex % entryCounts.length)] = nodeLoad.getEntryCount();
+        if (areaChangeCount != nodeLoad.getAreaChangeCount()) {
+            areaChangeCount = nodeLoad.getAreaChangeCount();
+            recentDemands.clear();
+            earlierPeak.clear();
+            nextPauseNs = nowNs + PAUSE_INTERVAL_NS;
+        }
+        recentDemands.addInt(demand);
+        if (recentDemands.size() > HISTORY_DELAY_SAMPLES) {
+            earlierPeak.record(nowNs, recentDemands.pollInt());
+        }
+    }
+
+    private int countEntries(int sampleCount) {
+        return (int)
+                (nodeLoad.getEntryCount() - entryCounts[Math.floorMod(sampleIndex - sampleCount, entryCounts.length)]);
+    }
+}

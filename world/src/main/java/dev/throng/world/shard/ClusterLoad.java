@@ -1,0 +1,89 @@
+package dev.throng.world.shard;
+
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Clock;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.ShardIds;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A summary of the available nodes. It is computed on demand and at most ten times a second, however many requests read it. */
+public final class ClusterLoad {
+    private static final long MAX_AGE_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final Directory directory;
+    private final Clock clock;
+    private List<Advertisement.Node> nodes = List.of();
+    private @Nullable Map<Integer, Advertisement.Shard> busiestRegionByNodeId;
+    private long avatarCount;
+    private long capacity;
+    private long refreshedNs;
+
+    ClusterLoad(Directory directory, Clock clock) {
+        this.directory = directory;
+        this.clock = clock;
+        this.refreshedNs = clock.nanoTime() - MAX_AGE_NS;
+    }
+
+    /**
+     * Returns whether {@code seatCount} more avatars would fill more than {@code fraction} of the cluster. Reservations do not
+     * count, since a teleporting avatar would be counted twice.
+     */
+    public boolean isFull(int seatCount, double fraction) {
+        return countAvatars() + seatCount > sumCapacity() * fraction;
+    }
+
+    /** Returns the busiest region of a node that is {@code eligible}, searching from a random one, or 0. */
+    public int chooseRegionId(RandomGenerator random, Predicate<Advertisement.Node> eligible) {
+        refresh();
+        if (busiestRegionByNodeId == null) {
+            Map<Integer, Advertisement.Shard> regions = new HashMap<>();
+            directory.getShards().stream()
+                    .filter(shard -> !ShardIds.isHome(shard.shardId()))
+                    .forEach(shard -> regions.merge(
+                            shard.leaderNodeId(),
+                            shard,
+                            (first, second) -> second.avatarCount() > first.avatarCount() ? second : first));
+            busiestRegionByNodeId = regions;
+        }
+        int startIndex = random.nextInt(Math.max(1, nodes.size()));
+        for (int offset = 0; offset < nodes.size(); offset++) {
+            Advertisement.Node node = nodes.get((startIndex + offset) % nodes.size());
+            Advertisement.Shard region = eligible.test(node)
+                    ? busiestRegionByNodeId.get(node.descriptor().nodeId())
+                    : null;
+            if (region != null) {
+                return region.shardId();
+            }
+        }
+        return 0;
+    }
+
+    long countAvatars() {
+        refresh();
+        return avatarCount;
+    }
+
+    long sumCapacity() {
+        refresh();
+        return capacity;
+    }
+
+    private void refresh() {
+        if (clock.nanoTime() - refreshedNs >= MAX_AGE_NS) {
+            refreshedNs = clock.nanoTime();
+            nodes = directory.listAvailableNodes();
+            busiestRegionByNodeId = null;
+            avatarCount =
+                    nodes.stream().mapToLong(Advertisement.Node::avatarCount).sum();
+            capacity = nodes.stream()
+                    .mapToLong(node -> node.descriptor().capacity())
+                    .sum();
+        }
+    }
+}
