@@ -1,6 +1,7 @@
 package dev.throng.cli;
 
 import dev.throng.loadtest.check.Report;
+import dev.throng.loadtest.scenario.Fault;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.loadtest.scenario.ScenarioException;
 import dev.throng.loadtest.scenario.ScenarioReader;
@@ -62,10 +63,13 @@ final class SimulateCommand implements Callable<Integer> {
     Integer seedCount;
 
     @Option(names = "--workload", paramLabel = "NAME", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
-    List<Workload> workloads = List.of(Workload.values());
+    List<Workload> workloads = List.of(Workload.SURGE, Workload.CROSSING, Workload.OVERLOAD, Workload.TELEPORT);
 
     @Option(names = "--no-faults", description = "Omits the generated faults.")
     boolean faultFree;
+
+    @Option(names = "--fail-fast", description = "Starts no further seed after one has failed.")
+    boolean failFast;
 
     @Option(names = "--threads", paramLabel = "COUNT", description = "The seeds that run at once.")
     int threadCount = Runtime.getRuntime().availableProcessors();
@@ -93,7 +97,12 @@ final class SimulateCommand implements Callable<Integer> {
         UsageException.requireRange("--seeds", count, 1, Integer.MAX_VALUE);
         UsageException.requireRange("--threads", threadCount, 1, MAX_THREAD_COUNT);
         CampaignReport report = Campaign.runSeeds(
-                Objects.requireNonNullElse(firstSeed, 1L), count, threadCount, this::generateSpec, this::printSeed);
+                Objects.requireNonNullElse(firstSeed, 1L),
+                count,
+                threadCount,
+                failFast,
+                this::generateSpec,
+                this::printSeed);
         System.out.println(report.formatSummary());
         writeReport(report.toJson());
         return report.listFailedSeeds().isEmpty() ? 0 : 1;
@@ -101,17 +110,18 @@ final class SimulateCommand implements Callable<Integer> {
 
     private SimulationSpec generateSpec(long seed) {
         SimulationSpec spec = SpecGenerator.generateSpec(seed, workloads);
-        return faultFree ? spec.withoutRandomFaults() : spec;
+        return faultFree ? spec.withoutFaults() : spec;
     }
 
     private void printSeed(SeedResult result) {
         System.out.printf(
-                "seed %d %s: %s, %,d handoffs, %d faults, trace %016x%n",
+                "seed %d %s: %s, %,d handoffs, %d faults, %strace %016x%n",
                 result.seed(),
                 result.scenarioName(),
                 result.isPassed() ? "pass" : "FAIL",
                 result.handoffCount(),
                 result.faultLog().size(),
+                formatRecovery(result),
                 result.traceHash());
         if (!result.isPassed()) {
             printFailure(result);
@@ -119,6 +129,13 @@ final class SimulateCommand implements Callable<Integer> {
                     "  Replay: throng simulate --seed %d --workload %s%s%n",
                     result.seed(), result.scenarioName().toUpperCase(Locale.ROOT), faultFree ? " --no-faults" : "");
         }
+    }
+
+    private static String formatRecovery(SeedResult result) {
+        Report report = result.report();
+        return report != null && result.scenarioName().equals(Fault.formatName(Workload.RECOVERY))
+                ? "recovery p99 %.0f ms, ".formatted(report.recoveryMs().p99())
+                : "";
     }
 
     private static void printFailure(SeedResult result) {

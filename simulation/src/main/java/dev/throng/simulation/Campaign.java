@@ -14,11 +14,12 @@ import java.util.function.LongFunction;
 public final class Campaign {
     private Campaign() {}
 
-    /** Runs the seeds, and passes each result to {@code listener}, one at a time. */
+    /** Runs the seeds, and passes each result to {@code listener}, one at a time. With {@code failFast}, no seed starts after a failure. */
     public static CampaignReport runSeeds(
             long firstSeed,
             int seedCount,
             int threadCount,
+            boolean failFast,
             LongFunction<SimulationSpec> specs,
             Consumer<SeedResult> listener)
             throws InterruptedException, ExecutionException {
@@ -30,6 +31,9 @@ public final class Campaign {
                 synchronized (report) {
                     report.addResult(result);
                     listener.accept(result);
+                }
+                if (failFast && !result.isPassed()) {
+                    nextIndex.set(seedCount);
                 }
             }
         };

@@ -3,6 +3,7 @@ package dev.throng.simulation;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.simulation.cluster.ClusterProfile;
 import dev.throng.simulation.fault.RandomFaults;
+import java.util.List;
 
 /**
  * Everything that decides a run.
@@ -28,7 +29,14 @@ public record SimulationSpec(
                 NO_POPULATION);
     }
 
-    public SimulationSpec withoutRandomFaults() {
-        return new SimulationSpec(scenario, cluster, RandomFaults.Profile.NONE, timingChecked, churnPopulationIndex);
+    public SimulationSpec withoutFaults() {
+        var faultFree = new Scenario(
+                scenario.name(),
+                scenario.seed(),
+                scenario.durationSeconds(),
+                scenario.warmupSeconds(),
+                scenario.populations(),
+                List.of());
+        return new SimulationSpec(faultFree, cluster, RandomFaults.Profile.NONE, timingChecked, churnPopulationIndex);
     }
 }

@@ -24,6 +24,10 @@ import java.util.stream.Stream;
 public final class SpecGenerator {
     private static final double WORLD_CENTRE_METRES = Scenario.WORLD_SIZE_METRES / 2;
     private static final double JOIN_SECONDS = 3;
+    private static final double WARMUP_SECONDS = 8;
+    private static final int TIMED_FAULT_COUNT = 6;
+    private static final List<Fault.Target> TIMED_FAULT_TARGETS =
+            List.of(Fault.Target.BUSIEST, Fault.Target.BUSIEST_AND_REPLICA, Fault.Target.RANDOM, Fault.Target.GATEWAY);
 
     /** The smallest cluster with two home shards. */
     private static final int LARGE_NODE_COUNT = 16;
@@ -40,7 +44,9 @@ public final class SpecGenerator {
 
     /** Returns the run of {@code seed}. Its workload is one of {@code workloads}, in rotation. */
     public static SimulationSpec generateSpec(long seed, List<Workload> workloads) {
-        return new SpecGenerator(seed).drawSpec(workloads.get(Math.floorMod(seed, workloads.size())));
+        Workload workload = workloads.get(Math.floorMod(seed, workloads.size()));
+        var generator = new SpecGenerator(seed);
+        return workload == Workload.RECOVERY ? generator.drawTimedSpec() : generator.drawSpec(workload);
     }
 
     private SimulationSpec drawSpec(Workload workload) {
@@ -61,20 +67,72 @@ public final class SpecGenerator {
             case CROSSING -> drawCrossing(capacity);
             case OVERLOAD -> drawOverload(seatCount);
             case TELEPORT -> drawTeleports(seatCount);
+            case RECOVERY -> throw new IllegalArgumentException("workload=RECOVERY needs a timed spec");
         };
         return new SimulationSpec(
                 scenario, cluster, drawFaults(), false, scenario.populations().size() - 1);
+    }
+
+    /** Draws faults as a scenario file has them, far enough apart for the contract's deadlines to apply to each. */
+    private SimulationSpec drawTimedSpec() {
+        List<Fault> faults = new ArrayList<>();
+        double at = WARMUP_SECONDS;
+        while (faults.size() < TIMED_FAULT_COUNT) {
+            var fault = new Fault(
+                    at + random.nextDouble(),
+                    drawElement(List.of(Fault.Kind.values())),
+                    drawElement(TIMED_FAULT_TARGETS),
+                    random.nextInt(1, RandomFaults.TOLERATED_FAILURE_COUNT + 1),
+                    0.1 * Math.pow(80, random.nextDouble()));
+            faults.add(fault);
+            at = fault.atSeconds()
+                    + switch (fault.action()) {
+                        case KILL, WIPE, ROLLBACK, POWER_CUT -> fault.durationSeconds() + 11;
+                        // A client that does not read holds up a drain for 10 s.
+                        case RESTART -> fault.count() * (fault.durationSeconds() + 13);
+                        case PAUSE, PARTITION, PARTITION_ONE_WAY, CLOCK_SKEW, DRAIN -> fault.durationSeconds() + 3;
+                    };
+        }
+        int capacity = random.nextInt(40, 60);
+        Area market = drawVenue(random.nextDouble(20, 60));
+        List<Population> populations = List.of(
+                drawPopulation(
+                        "traders",
+                        capacity,
+                        market,
+                        6,
+                        List.of(new Step(JOIN_SECONDS, 1, new Step.Wander(random.nextDouble(1, 5))))),
+                drawPopulation(
+                        "arrivals",
+                        capacity / 2,
+                        new Area.Towns(4, 10, 0.5),
+                        6,
+                        List.of(new Step(WARMUP_SECONDS, at - WARMUP_SECONDS, new Step.Teleport(market)))));
+        return SimulationSpec.ofScenario(
+                new Scenario(Fault.formatName(Workload.RECOVERY), seed, at, WARMUP_SECONDS, populations, faults),
+                random.nextInt(ClusterProfile.REPLICA_COUNT, 10),
+                capacity);
+    }
+
+    private <T> T drawElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
     }
 
     /** Enables a random subset of the fault types, since a few frequent types reach states that a full mix does not. */
     private RandomFaults.Profile drawFaults() {
         List<FaultType> types = new ArrayList<>(List.of(FaultType.values()));
         Collections.shuffle(types, random);
+        boolean beyondTolerance = random.nextInt(3) == 0;
+        if (beyondTolerance) {
+            // A corrupt last frame is dropped like a torn write, which is a rollback.
+            types.removeAll(List.of(FaultType.ROLLBACK, FaultType.CORRUPTION));
+        }
         return new RandomFaults.Profile(
                 List.copyOf(types.subList(0, random.nextInt(1, types.size() + 1))),
-                Scenario.toNanos(random.nextDouble(1, 8)),
+                Scenario.toNanos(Math.pow(2, random.nextDouble(-2, 3))),
                 random.nextBoolean() ? 0 : random.nextDouble(0.2, 1),
-                random.nextBoolean() ? 0 : random.nextDouble(0.3));
+                random.nextBoolean() ? 0 : random.nextDouble(0.2),
+                beyondTolerance ? ClusterProfile.REPLICA_COUNT : RandomFaults.TOLERATED_FAILURE_COUNT);
     }
 
     private Scenario drawSurge(int capacity) {

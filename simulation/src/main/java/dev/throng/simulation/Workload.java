@@ -9,5 +9,7 @@ public enum Workload {
     /** More avatars arrive than the cluster can seat, so logins and teleports are refused. */
     OVERLOAD,
     /** Small groups teleport several times a second between small venues: the most handoffs per CPU second. */
-    TELEPORT
+    TELEPORT,
+    /** A market in one data centre loses one or two nodes at a time. Only this workload is judged for deadlines too. */
+    RECOVERY
 }

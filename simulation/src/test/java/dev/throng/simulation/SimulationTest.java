@@ -15,7 +15,7 @@ class SimulationTest {
     }
 
     @ParameterizedTest
-    @EnumSource(Workload.class)
+    @EnumSource(names = "RECOVERY", mode = EnumSource.Mode.EXCLUDE)
     void keepsEveryPromiseUnderFaults(Workload workload) {
         SeedResult result = runSeed(1, workload);
 
@@ -32,6 +32,7 @@ class SimulationTest {
                 2,
                 2,
                 2,
+                false,
                 seed -> SpecGenerator.generateSpec(seed, workloads),
                 result -> traceHashes.put(result.seed(), result.traceHash()));
 

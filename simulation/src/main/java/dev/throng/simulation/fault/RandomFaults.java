@@ -7,24 +7,23 @@ import dev.throng.simulation.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
- * Injects random faults within the contract's bound: two failed nodes at a time, and power cuts of the whole cluster.
- * A node that lost data counts as failed until every shard has five healthy replicas again.
+ * Injects random faults under which the contract forbids a fork: at most two nodes have lost data at a time, and with
+ * more than two failed nodes no disk is rolled back. A node that lost data counts as failed until every shard has five
+ * healthy replicas again. Power cuts of the whole cluster come on top.
  *
  * <p>Handoffs, trades and pushes are always in flight, so a fault at a random time hits each of their phases. Splits,
  * merges, snapshots, elections and membership changes are rare, so faults are also aimed: when a counter that has
  * seldom changed grows on a node, that node or another one fails within the next few ticks.
  */
 public final class RandomFaults {
-    private static final int MAX_FAILED_COUNT = 2;
+    public static final int TOLERATED_FAILURE_COUNT = 2;
     private static final int MAX_ADDED_COUNT = 2;
     private static final long SAMPLE_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long MAX_AIM_DELAY_NS = 3 * Limits.TICK_NS;
@@ -44,9 +43,15 @@ public final class RandomFaults {
      * @param meanIntervalNs between faults at random times
      * @param aimProbability the probability that a counter's first change causes a fault; its nth change has 1/n of it
      * @param longProbability the probability that a fault lasts until its nodes' replicas are replaced
+     * @param maxFailedCount the most nodes that are failed at once
      */
-    public record Profile(List<FaultType> types, long meanIntervalNs, double aimProbability, double longProbability) {
-        public static final Profile NONE = new Profile(List.of(), 0, 0, 0);
+    public record Profile(
+            List<FaultType> types,
+            long meanIntervalNs,
+            double aimProbability,
+            double longProbability,
+            int maxFailedCount) {
+        public static final Profile NONE = new Profile(List.of(), 0, 0, 0, 0);
     }
 
     private final SimulatedCluster cluster;
@@ -55,7 +60,7 @@ public final class RandomFaults {
     private final Profile profile;
     private final RandomGenerator random;
     private final long endNs;
-    private final Set<Integer> failedNodeIds = new HashSet<>();
+    private final Map<Integer, FaultType> faultsByNodeId = new HashMap<>();
     private final Map<Integer, Map<String, Long>> lastCounters = new HashMap<>();
     private final Map<String, Integer> changeCounts = new HashMap<>();
     private boolean clusterPowerCut;
@@ -147,9 +152,9 @@ public final class RandomFaults {
             }
         } else {
             List<SimulatedNode> nodes = new ArrayList<>();
-            claimNode(target, nodes);
+            claimNode(target, type, nodes);
             if (random.nextDouble() < PAIR_PROBABILITY) {
-                claimNode(drawNode(), nodes);
+                claimNode(drawNode(), type, nodes);
             }
             if (!nodes.isEmpty()) {
                 injector.injectFault(type, nodes, durationNs, trigger, () -> releaseNodes(nodes, type.isDataLost()));
@@ -163,8 +168,12 @@ public final class RandomFaults {
                 : (long) (MIN_DURATION_NS * Math.pow(MAX_DURATION_NS / MIN_DURATION_NS, random.nextDouble()));
     }
 
-    private void claimNode(SimulatedNode node, List<SimulatedNode> claimedNodes) {
-        if (failedNodeIds.size() < MAX_FAILED_COUNT && failedNodeIds.add(node.getNodeId())) {
+    private void claimNode(SimulatedNode node, FaultType type, List<SimulatedNode> claimedNodes) {
+        long dataLossCount =
+                faultsByNodeId.values().stream().filter(FaultType::isDataLost).count();
+        if (faultsByNodeId.size() < profile.maxFailedCount()
+                && (!type.isDataLost() || dataLossCount < TOLERATED_FAILURE_COUNT)
+                && faultsByNodeId.putIfAbsent(node.getNodeId(), type) == null) {
             claimedNodes.add(node);
         }
     }
@@ -177,7 +186,7 @@ public final class RandomFaults {
                             nodes,
                             !cluster.isReady() || !cluster.listDegradedShards().isEmpty()));
         } else {
-            nodes.forEach(node -> failedNodeIds.remove(node.getNodeId()));
+            nodes.forEach(node -> faultsByNodeId.remove(node.getNodeId()));
         }
     }
 
