@@ -24,10 +24,10 @@ test("two players form a group, cross a border during a split, trade, and surviv
   const walkBothTo = (targetX: number) => Promise.all(players.map((player) => player.walkTo(targetX)));
   const findRegionAt = async (x: number) =>
     (await cluster.fetchShards()).find((shard) => shard.area.some((leaf) => contains(leaf, x, STRIP.y)));
-  const waitForOwner = (x: number) =>
-    waitUntil(`the region at x=${x} owns both players`, async () => {
+  const waitForOwner = (x: number, ...owned: ViewerPage[]) =>
+    waitUntil(`the region at x=${x} owns ${owned.length} players`, async () => {
       const region = await findRegionAt(x);
-      const entities = await Promise.all(players.map((player) => player.findEntity()));
+      const entities = await Promise.all(owned.map((player) => player.findEntity()));
       return entities.every((entity) => entity?.regionId === region?.shardId) && region;
     });
 
@@ -46,7 +46,8 @@ test("two players form a group, cross a border during a split, trade, and surviv
   await second.sendGroupChat("ready");
   for (const player of players) await player.startRecording(playerIds);
 
-  // The players keep walking the strip, as a group, from before the first bot arrives until it has been split.
+  // One player paces at each end of the strip until it is split, so the new border passes over one of them in mid-walk.
+  await second.walkTo(STRIP.maxX);
   const isStripSplit = async () => {
     const [west, east] = [await findRegionAt(STRIP.minX), await findRegionAt(STRIP.maxX)];
     return west !== undefined && east !== undefined && west.shardId !== east.shardId;
@@ -63,15 +64,16 @@ test("two players form a group, cross a border during a split, trade, and surviv
   };
   const walkUntilSplit = () =>
     waitUntil("the strip is split", async () => {
-      await walkBothTo(STRIP.minX + 1_000);
-      await walkBothTo(STRIP.minX);
+      await Promise.all([first.walkTo(STRIP.minX + 500), second.walkTo(STRIP.maxX - 500)]);
+      await Promise.all([first.walkTo(STRIP.minX), second.walkTo(STRIP.maxX)]);
       return isStripSplit();
     });
   await Promise.all([startBots(), walkUntilSplit()]);
-  const westRegion = await waitForOwner(STRIP.minX);
-  await walkBothTo(STRIP.maxX);
-  const eastRegion = await waitForOwner(STRIP.maxX);
+  const westRegion = await waitForOwner(STRIP.minX, first);
+  const eastRegion = await waitForOwner(STRIP.maxX, second);
   assert.notEqual(eastRegion.shardId, westRegion.shardId);
+  await first.walkTo(STRIP.maxX);
+  await waitForOwner(STRIP.maxX, first, second);
 
   const [firstItemIds, secondItemIds] = [(await first.getState()).itemIds, (await second.getState()).itemIds];
   await first.clickButton("Trade");

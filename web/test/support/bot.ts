@@ -1,3 +1,4 @@
+import { setMaxListeners } from "node:events";
 import type { TestContext } from "node:test";
 import { WebSocket } from "ws";
 import {
@@ -40,6 +41,7 @@ export class Bot {
     const timer = setInterval(() => {
       if (client.canSendInput()) client.sendInput({ dx: 0, dy: 0, dz: 0, heading: (heading += 5) % 256 });
     }, TICK_MS);
+    setMaxListeners(0, context.signal);
     context.signal.addEventListener("abort", () => {
       clearInterval(timer);
       client.close();

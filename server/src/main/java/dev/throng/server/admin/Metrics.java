@@ -22,7 +22,18 @@ import java.util.Locale;
 
 /** Renders a {@link NodeStatus} and the JVM's statistics in the Prometheus text format. */
 final class Metrics {
-    private final PrometheusRegistry registry = new PrometheusRegistry();
+    /** The help texts of the world's totals. Its other values are exported as statistics. */
+private static final Map<String, String> COUNTER_HELP = new TreeMap<>(Map.of(
+WorldStatus.HANDOFFS, "Handoffs between regions",
+WorldStatus.REPARTITION_MOVES, "Handoffs caused by splits and merges",
+WorldStatus.SPLITS, "Region splits",
+WorldStatus.MERGES, "Region merges",
+WorldStatus.TICKS, "Ticks of led regions",
+WorldStatus.TICK_OVERRUNS, "Ticks longer than 50 ms",
+WorldStatus.REFUSALS, "Refused logins and teleports",
+WorldStatus.STATE_DIVERGENCES, "State hashes that differed from the leader's"));
+
+private final PrometheusRegistry registry = new PrometheusRegistry();
     private final PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
 
     Metrics(NodeControl node) {
@@ -71,22 +82,20 @@ final class Metrics {
                 createGauge(
                         "neighbour_skew_max_seconds",
                         "The greatest recent lead of a neighbour's clock",
-                        world.maxNeighbourSkewMicros() / 1e6),
+                        Math.max(0, world.maxNeighbourSkewMicros()) / 1e6),
                 createGauge(
                         "zookeeper_leader",
                         "1 if the embedded ZooKeeper member leads",
                         status.zooKeeperLeader() ? 1 : 0)));
-        world.counters()
-                .forEach((name, value) -> metrics.add(CounterSnapshot.builder()
-                        .name("throng_world_" + convertToSnakeCase(name).replaceFirst("_total$", ""))
-                        .dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
-                                .value(value)
-                                .build())
-                        .build()));
-        // Components report totals and gauges in one map, so these are untyped.
+        Map<String, Long> values = new TreeMap<>(status.counters());
+values.putAll(world.counters());
+COUNTER_HELP.forEach((name, help) -> metrics.add(CounterSnapshot.builder()
+.name("throng_world_" + convertToSnakeCase(name)).help(help)
+.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder().value(values.getOrDefault(name, 0L)).build()).build()));
+values.keySet().removeAll(COUNTER_HELP.keySet());
+// Components report totals and gauges in one map, so these are untyped.
         var statistics = UnknownSnapshot.builder().name("throng_statistic").help("A total or gauge of a component");
-        status.counters()
-                .forEach((name, value) -> statistics.dataPoint(UnknownSnapshot.UnknownDataPointSnapshot.builder()
+        values.forEach((name, value) -> statistics.dataPoint(UnknownSnapshot.UnknownDataPointSnapshot.builder()
                         .labels(Labels.of("name", name))
                         .value(value)
                         .build()));
@@ -106,7 +115,7 @@ final class Metrics {
 
     private static String convertToSnakeCase(String name) {
         return name.replaceAll("([a-z0-9])([A-Z])", "$1_$2")
-                .replaceAll("\\W", "_")
+                
                 .toLowerCase(Locale.ROOT);
     }
 }

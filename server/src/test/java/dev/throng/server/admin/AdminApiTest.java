@@ -1,5 +1,8 @@
 package dev.throng.server.admin;
 
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -195,7 +198,15 @@ class AdminApiTest {
     }
 
     @Test
-    void clusterStatusListsUnreachableNodes() throws Exception {
+void exportsEveryMetricThatAlertsAndDashboardUse() throws Exception {
+String exported = sendAsAdmin("GET /metrics", "").body();
+for (String file : List.of("alerts.yml", "grafana-dashboard.json")) {
+assertThat(Pattern.compile("\\b(throng|process)_\\w+").matcher(Files.readString(Path.of("../deploy", file))).results().map(MatchResult::group))
+.isNotEmpty().allSatisfy(name -> assertThat(exported).contains("# TYPE " + name + " "));
+}
+}
+
+@Test void clusterStatusListsUnreachableNodes() throws Exception {
         var stopped = new NodeDescriptor(2, 1, "domain", "", "", "https://127.0.0.1:" + FreePorts.findRange(1), 3000);
         control.knownNodes = List.of(new NodeDescriptor(1, 1, "domain", "", "", getAddress(), 3000), stopped);
         try (var client = new AdminClient(credentials)) {
