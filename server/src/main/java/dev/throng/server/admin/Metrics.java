@@ -19,21 +19,23 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Renders a {@link NodeStatus} and the JVM's statistics in the Prometheus text format. */
 final class Metrics {
     /** The help texts of the world's totals. Its other values are exported as statistics. */
-private static final Map<String, String> COUNTER_HELP = new TreeMap<>(Map.of(
-WorldStatus.HANDOFFS, "Handoffs between regions",
-WorldStatus.REPARTITION_MOVES, "Handoffs caused by splits and merges",
-WorldStatus.SPLITS, "Region splits",
-WorldStatus.MERGES, "Region merges",
-WorldStatus.TICKS, "Ticks of led regions",
-WorldStatus.TICK_OVERRUNS, "Ticks longer than 50 ms",
-WorldStatus.REFUSALS, "Refused logins and teleports",
-WorldStatus.STATE_DIVERGENCES, "State hashes that differed from the leader's"));
+    private static final Map<String, String> COUNTER_HELP = new TreeMap<>(Map.of(
+            WorldStatus.HANDOFFS, "Handoffs between regions",
+            WorldStatus.REPARTITION_MOVES, "Handoffs caused by splits and merges",
+            WorldStatus.SPLITS, "Region splits",
+            WorldStatus.MERGES, "Region merges",
+            WorldStatus.TICKS, "Ticks of led regions",
+            WorldStatus.TICK_OVERRUNS, "Ticks longer than 50 ms",
+            WorldStatus.REFUSALS, "Refused logins and teleports",
+            WorldStatus.STATE_DIVERGENCES, "State hashes that differed from the leader's"));
 
-private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final PrometheusRegistry registry = new PrometheusRegistry();
     private final PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
 
     Metrics(NodeControl node) {
@@ -88,17 +90,21 @@ private final PrometheusRegistry registry = new PrometheusRegistry();
                         "1 if the embedded ZooKeeper member leads",
                         status.zooKeeperLeader() ? 1 : 0)));
         Map<String, Long> values = new TreeMap<>(status.counters());
-values.putAll(world.counters());
-COUNTER_HELP.forEach((name, help) -> metrics.add(CounterSnapshot.builder()
-.name("throng_world_" + convertToSnakeCase(name)).help(help)
-.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder().value(values.getOrDefault(name, 0L)).build()).build()));
-values.keySet().removeAll(COUNTER_HELP.keySet());
-// Components report totals and gauges in one map, so these are untyped.
+        values.putAll(world.counters());
+        COUNTER_HELP.forEach((name, help) -> metrics.add(CounterSnapshot.builder()
+                .name("throng_world_" + convertToSnakeCase(name))
+                .help(help)
+                .dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                        .value(values.getOrDefault(name, 0L))
+                        .build())
+                .build()));
+        values.keySet().removeAll(COUNTER_HELP.keySet());
+        // Components report totals and gauges in one map, so these are untyped.
         var statistics = UnknownSnapshot.builder().name("throng_statistic").help("A total or gauge of a component");
         values.forEach((name, value) -> statistics.dataPoint(UnknownSnapshot.UnknownDataPointSnapshot.builder()
-                        .labels(Labels.of("name", name))
-                        .value(value)
-                        .build()));
+                .labels(Labels.of("name", name))
+                .value(value)
+                .build()));
         metrics.add(statistics.build());
         return new MetricSnapshots(metrics);
     }
@@ -114,8 +120,6 @@ values.keySet().removeAll(COUNTER_HELP.keySet());
     }
 
     private static String convertToSnakeCase(String name) {
-        return name.replaceAll("([a-z0-9])([A-Z])", "$1_$2")
-                
-                .toLowerCase(Locale.ROOT);
+        return name.replaceAll("([a-z0-9])([A-Z])", "$1_$2").toLowerCase(Locale.ROOT);
     }
 }

@@ -1,8 +1,5 @@
 package dev.throng.server.admin;
 
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -22,12 +19,15 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -198,15 +198,20 @@ class AdminApiTest {
     }
 
     @Test
-void exportsEveryMetricThatAlertsAndDashboardUse() throws Exception {
-String exported = sendAsAdmin("GET /metrics", "").body();
-for (String file : List.of("alerts.yml", "grafana-dashboard.json")) {
-assertThat(Pattern.compile("\\b(throng|process)_\\w+").matcher(Files.readString(Path.of("../deploy", file))).results().map(MatchResult::group))
-.isNotEmpty().allSatisfy(name -> assertThat(exported).contains("# TYPE " + name + " "));
-}
-}
+    void exportsEveryMetricThatAlertsAndDashboardUse() throws Exception {
+        String exported = sendAsAdmin("GET /metrics", "").body();
+        for (String file : List.of("alerts.yml", "grafana-dashboard.json")) {
+            assertThat(Pattern.compile("\\b(throng|process)_\\w+")
+                            .matcher(Files.readString(Path.of("../deploy", file)))
+                            .results()
+                            .map(MatchResult::group))
+                    .isNotEmpty()
+                    .allSatisfy(name -> assertThat(exported).contains("# TYPE " + name + " "));
+        }
+    }
 
-@Test void clusterStatusListsUnreachableNodes() throws Exception {
+    @Test
+    void clusterStatusListsUnreachableNodes() throws Exception {
         var stopped = new NodeDescriptor(2, 1, "domain", "", "", "https://127.0.0.1:" + FreePorts.findRange(1), 3000);
         control.knownNodes = List.of(new NodeDescriptor(1, 1, "domain", "", "", getAddress(), 3000), stopped);
         try (var client = new AdminClient(credentials)) {
