@@ -75,13 +75,8 @@ export class ViewDecoder {
     const reader = new ByteReader(frame.subarray(1));
     const ageMs = reader.readByte();
     const sendTimeMs = reader.readVarint();
-    let started = false;
-    while (reader.getRemainingCount() > 0) {
-      const command = reader.readByte();
-      started ||= command === Command.START;
-      this.applyCommand(command, reader, nowMs);
-    }
-    this.timer.onFrame(sendTimeMs, ageMs, started, nowMs);
+    while (reader.getRemainingCount() > 0) this.applyCommand(reader.readByte(), reader, nowMs);
+    this.timer.onFrame(sendTimeMs, ageMs, nowMs);
     this.checkStaleness(nowMs);
     this.listener.onFrameEnd();
   }
@@ -112,6 +107,7 @@ export class ViewDecoder {
   private applyCommand(command: number, reader: ByteReader, nowMs: number): void {
     switch (command) {
       case Command.START:
+        this.timer.onStart(nowMs);
         return this.start(reader.readByte(), boolean.read(reader));
       case Command.ENTER:
         return this.enter(this.readList(reader), reader, nowMs);
@@ -186,16 +182,16 @@ export class ViewDecoder {
       return this.attach(known, list, snapshot);
     }
     if (own) {
-      this.timer.restart(nowMs);
-      this.timerExpired = false;
+      this.timer.onOwnEntry(nowMs);
+      this.timerExpired = this.timer.isExpired(nowMs);
     }
     const tier = list === this.firstTier ? "FIRST" : "SECOND";
-    const entry: Entry = { entity: { id, ...snapshot, tier, stale: false }, shadow: undefined, marked: false };
+    const stale = tier === "FIRST" && this.timerExpired;
+    const entry: Entry = { entity: { id, ...snapshot, tier, stale }, shadow: undefined, marked: false };
     list.push(entry);
     this.hiddenEntities.add(entry.entity);
     this.revealIfCurrent(entry.entity);
     if (own) this.listener.onAcknowledged(entry.entity, reader.readVarint());
-    this.updateStale(entry);
   }
 
   private revealIfCurrent(entity: Entity): void {
@@ -221,11 +217,13 @@ export class ViewDecoder {
     this.changeTier(entry, "SECOND");
   }
 
-  private changeTier(entry: Entry, tier: Tier): void {
-    entry.entity.tier = tier;
-    if (this.hiddenEntities.has(entry.entity)) this.revealIfCurrent(entry.entity);
-    else this.listener.onTierChange(entry.entity);
-    this.updateStale(entry);
+  private changeTier({ entity }: Entry, tier: Tier): void {
+    const wasStale = entity.stale;
+    entity.tier = tier;
+    entity.stale = tier === "FIRST" && this.timerExpired;
+    if (this.hiddenEntities.has(entity)) return this.revealIfCurrent(entity);
+    this.listener.onTierChange(entity);
+    if (entity.stale !== wasStale) this.listener.onStaleChange(entity);
   }
 
   private leave(entity: Entity): void {

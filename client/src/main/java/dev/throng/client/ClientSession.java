@@ -267,7 +267,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         boolean deferred = overdueNs >= 0 && overdueNs < backlogNs;
         requestPoll(Math.min(deferred ? nowNs + backlogNs : links.poll(nowNs), nowNs + Limits.TICK_NS));
         if (decoder != null && !closed) {
-            decoder.checkStaleness(nowNs);
+            requestPoll(decoder.checkStaleness(nowNs));
         }
     }
 

@@ -98,7 +98,13 @@ final class AreaPlanner {
     }
 
     private void planSubscriptions(long nowMs) {
-        List<Rectangle> viewAreas = mergeViewAreas(nowMs);
+        var viewTiles = new Int2ObjectHashMap<Rectangle>();
+        var subscribedTiles = new Int2ObjectHashMap<Rectangle>();
+        scheduler.forEachView(
+                view -> mergeArea(view.getArea(), view.isMigrationExpected(nowMs) ? viewTiles : subscribedTiles));
+        subscribedTiles.values().forEach(area -> mergeArea(area, viewTiles));
+        List<Rectangle> viewAreas = listAreas(viewTiles);
+        List<Rectangle> subscribedAreas = listAreas(subscribedTiles);
         Map<Integer, Rectangle> areasByRegionId = new LinkedHashMap<>();
         Set<Integer> crowdRegionIds = new LinkedHashSet<>();
         performers.clear();
@@ -108,13 +114,13 @@ final class AreaPlanner {
             // A region's own leaves count too, since an arrival there precedes the coverage that shows it.
             for (Leaf leaf : shard.leaves()) {
                 if (leaf.regionId() == shard.shardId()) {
-                    addAreas(shard.shardId(), leaf.bounds(), viewAreas, areasByRegionId);
+                    addAreas(shard.shardId(), leaf.bounds(), subscribedAreas, areasByRegionId);
                 }
             }
             for (Rectangle covered : shard.coverage()) {
                 if (intersectsAny(covered.expand(CrowdDensity.MAX_EXTENT), viewAreas)) {
                     crowdRegionIds.add(shard.shardId());
-                    addAreas(shard.shardId(), covered, viewAreas, areasByRegionId);
+                    addAreas(shard.shardId(), covered, subscribedAreas, areasByRegionId);
                 }
             }
         }
@@ -122,17 +128,13 @@ final class AreaPlanner {
         crowd.requestCounts(crowdRegionIds, nowMs);
     }
 
-    private List<Rectangle> mergeViewAreas(long nowMs) {
-        var areasByTile = new Int2ObjectHashMap<Rectangle>();
-        scheduler.forEachView(view -> {
-            Rectangle area = view.findArea(nowMs);
-            if (area != null) {
-                int tile = (((area.minY() + area.maxY()) / 2 / TILE_SIZE) << 16)
-                        + (area.minX() + area.maxX()) / 2 / TILE_SIZE;
-                Rectangle merged = areasByTile.get(tile);
-                areasByTile.put(tile, merged == null ? area : merged.union(area));
-            }
-        });
+    private static void mergeArea(Rectangle area, Int2ObjectHashMap<Rectangle> areasByTile) {
+        int tile = (((area.minY() + area.maxY()) / 2 / TILE_SIZE) << 16) + (area.minX() + area.maxX()) / 2 / TILE_SIZE;
+        Rectangle merged = areasByTile.get(tile);
+        areasByTile.put(tile, merged == null ? area : merged.union(area));
+    }
+
+    private static List<Rectangle> listAreas(Int2ObjectHashMap<Rectangle> areasByTile) {
         return areasByTile.values().stream()
                 .map(area -> alignArea(area.expand(MARGIN)))
                 .toList();

@@ -12,7 +12,6 @@ import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** One session's view. It decides what is due in each frame, and reports the own avatar to the session. */
 final class ClientView implements Views.View {
@@ -27,7 +26,9 @@ final class ClientView implements Views.View {
     /** How long after a resume the second tier is complete, even on a gateway that had no subscription. */
     private static final long RESUME_DURATION_MS = 600;
 
-    private static final long SUMMARY_INTERVAL_MS = 1_000;
+    /** The promised second, less the wait for counts after a teleport or a migration. */
+    private static final long SUMMARY_INTERVAL_MS = 800;
+
     private static final long GATHER_INTERVAL_MS = 200;
     /** A move that no walk covers between two selections. */
     private static final int TELEPORT_DISTANCE = 3_000;
@@ -55,7 +56,12 @@ final class ClientView implements Views.View {
     private int selectedY;
     private int radius = INITIAL_RADIUS;
     private int nextListIndex;
+    private long arrivedMs;
     private long areaStartMs;
+
+    /** When the spatial index of the latest selection was built. */
+    private long indexTimeMs;
+
     private long nextSelectionMs;
     private long nextListMs;
     private long nextSummaryMs;
@@ -119,10 +125,13 @@ final class ClientView implements Views.View {
         }
     }
 
-    /** Returns the square that contains the second tier, or null while the session is expected to migrate. */
-    @Nullable
-    Rectangle findArea(long nowMs) {
-        return nowMs < areaStartMs ? null : new Rectangle(selectedX, selectedY, selectedX, selectedY).expand(radius);
+    /** Returns the square that contains the second tier. */
+    Rectangle getArea() {
+        return new Rectangle(selectedX, selectedY, selectedX, selectedY).expand(radius);
+    }
+
+    boolean isMigrationExpected(long nowMs) {
+        return nowMs < areaStartMs;
     }
 
     /** Receives each record that becomes the own avatar's latest version. */
@@ -226,11 +235,10 @@ final class ClientView implements Views.View {
                 radius = INITIAL_RADIUS;
                 startArea(isLedLocally(own.shardId), nowMs);
             }
-            if ((nowMs + HALF_TICK_MS >= nextSelectionMs || interests.isChanged())
-                    && !firstTier.isInResumeGrace(nowMs)) {
+            if (isSelectionDue(nowMs) && !firstTier.isInResumeGrace(nowMs)) {
                 selectEntities(nowMs);
             }
-            if (nowMs + HALF_TICK_MS >= nextSummaryMs) {
+            if (nowMs + HALF_TICK_MS >= nextSummaryMs && context.crowd().hasCounts(arrivedMs, nowMs)) {
                 nextSummaryMs = nowMs + SUMMARY_INTERVAL_MS;
                 context.crowd().writeSummary(writer, own.head.x, own.head.y, nowMs);
             }
@@ -251,21 +259,30 @@ final class ClientView implements Views.View {
         }
     }
 
+    /** A new area fills as the answers to its subscriptions arrive, so each of those causes a selection. */
+    private boolean isSelectionDue(long nowMs) {
+        return nowMs + HALF_TICK_MS >= nextSelectionMs
+                || interests.isChanged()
+                || (nowMs - areaStartMs < RESUME_DURATION_MS && context.index().hasKeyframesSince(indexTimeMs));
+    }
+
     private void selectEntities(long nowMs) {
         context.counters().selections++;
         selectedX = own.head.x;
         selectedY = own.head.y;
         context.index().refresh(nowMs);
+        indexTimeMs = context.index().getBuiltMs();
         interests.setPerformerIds(context.planner().findPerformerIds(selectedX, selectedY, nowMs));
         boolean interestsChanged = interests.isChanged();
         interests.applyChanges(nowMs);
         radius = context.selector().rankEntities(selectedX, selectedY, radius);
-        boolean complete = lists.applySelection(context.selector(), interests.getEntities());
+        ViewLists.Remainder remainder = lists.applySelection(context.selector(), interests.getEntities(), nowMs);
+        boolean complete = remainder != ViewLists.Remainder.SECOND_TIER_ENTRIES;
 
         long areaAgeMs = nowMs - areaStartMs;
         if (!complete) {
             nextSelectionMs = nowMs;
-        } else if (interestsChanged || areaAgeMs < FOLLOW_UP_DELAY_MS) {
+        } else if (interestsChanged || remainder == ViewLists.Remainder.STALE_ENTITIES) {
             nextSelectionMs = nowMs + FOLLOW_UP_DELAY_MS;
         } else if (areaAgeMs < RESUME_DURATION_MS) {
             // A random phase spreads the selections of views that were opened together.
@@ -282,7 +299,8 @@ final class ClientView implements Views.View {
     private void startArea(boolean immediately, long nowMs) {
         areaStartMs = immediately ? nowMs : nowMs + MIGRATION_GRACE_MS;
         nextSelectionMs = nowMs;
-        nextSummaryMs = nowMs + 2 * FOLLOW_UP_DELAY_MS;
+        nextSummaryMs = nowMs;
+        arrivedMs = nowMs;
         context.planner().expedite(areaStartMs);
     }
 

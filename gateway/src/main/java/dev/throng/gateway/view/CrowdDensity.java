@@ -20,11 +20,16 @@ final class CrowdDensity {
 
     private static final int COLUMN_COUNT = 2 * RADIUS_IN_CELLS + 1;
     private static final long REQUEST_INTERVAL_MS = 900;
+
+    /** How long a viewer that has just arrived waits for the regions around it to answer. */
+    private static final long FIRST_ANSWER_TIMEOUT_MS = 150;
+
     private static final long MERGE_INTERVAL_MS = 250;
 
     /** A region's latest answer, which stays valid while the region is silent: its avatars then stand still. */
     private static final class RegionCounts {
         List<StreamReply.Cell> cells = List.of();
+        boolean answered;
         long nextRequestMs;
     }
 
@@ -33,6 +38,7 @@ final class CrowdDensity {
     private final Int2IntHashMap countsByCell = new Int2IntHashMap(0);
     private final Int2ObjectHashMap<byte[]> commandsByCell = new Int2ObjectHashMap<>();
     private long nextMergeMs;
+    private long requestedMs = Source.NEVER_MS;
 
     CrowdDensity(Subscriptions subscriptions) {
         this.subscriptions = subscriptions;
@@ -40,11 +46,12 @@ final class CrowdDensity {
 
     /** Keeps the counts of exactly these regions up to date. Call it several times a second. */
     void requestCounts(Set<Integer> regionIds, long nowMs) {
+        requestedMs = nowMs;
         countsByRegionId.keySet().retainAll(regionIds);
         for (int regionId : regionIds) {
             RegionCounts counts = countsByRegionId.computeIfAbsent(regionId, _ -> new RegionCounts());
             if (nowMs >= counts.nextRequestMs) {
-                counts.nextRequestMs = nowMs + REQUEST_INTERVAL_MS;
+                counts.nextRequestMs = nowMs + (counts.answered ? REQUEST_INTERVAL_MS : 0);
                 subscriptions.sendRequest(new StreamRequest.Summarize(regionId));
             }
         }
@@ -54,7 +61,19 @@ final class CrowdDensity {
         RegionCounts counts = countsByRegionId.get(density.regionId());
         if (counts != null) {
             counts.cells = density.cells();
+            if (!counts.answered) {
+                counts.answered = true;
+                counts.nextRequestMs += REQUEST_INTERVAL_MS;
+                nextMergeMs = 0;
+            }
         }
+    }
+
+    /** Returns whether the counts cover the surroundings of a viewer that arrived at {@code arrivedMs}. */
+    boolean hasCounts(long arrivedMs, long nowMs) {
+        return nowMs - arrivedMs >= FIRST_ANSWER_TIMEOUT_MS
+                || (requestedMs > arrivedMs
+                        && countsByRegionId.values().stream().allMatch(counts -> counts.answered));
     }
 
     void writeSummary(ByteWriter writer, int x, int y, long nowMs) {

@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one client every version of its first tier in order, and marks the entries for which it cannot. */
 final class FirstTierSender {
-    /** An entry is marked at this age. The client's timer covers the time until the next frame. */
-    private static final long STALENESS_TIMEOUT_MS = 150;
+
     /** After a resume, entries are not marked for this long while the mirror finds them; the client's timer runs on. */
     private static final long RESUME_GRACE_MS = 150;
     /** Regions retain 200 ticks, so older versions cannot be replayed. */
@@ -212,7 +211,7 @@ final class FirstTierSender {
                 oldestFreshMs = Math.min(oldestFreshMs, source.freshMs);
                 allActive &= source.active;
             }
-            if (allActive && nowMs - oldestFreshMs < STALENESS_TIMEOUT_MS) {
+            if (allActive && nowMs - oldestFreshMs < Source.STALENESS_TIMEOUT_MS) {
                 list.setCommonFreshMs(oldestFreshMs);
                 neededMask = mask;
                 return (int) (nowMs - oldestFreshMs);
@@ -237,7 +236,7 @@ final class FirstTierSender {
             long freshMs = current ? Math.max(list.freshTimesMs[index], source.freshMs) : list.freshTimesMs[index];
             list.freshTimesMs[index] = freshMs;
             mask |= source.regionBit | (current && source.regionBit != 0 ? 0 : SendScheduler.REPAIR_BIT);
-            boolean stale = nowMs - freshMs >= STALENESS_TIMEOUT_MS;
+            boolean stale = nowMs - freshMs >= Source.STALENESS_TIMEOUT_MS;
             if (resumeGrace) {
                 stale = list.marks[index] || (stale && freshMs != Source.NEVER_MS);
             }

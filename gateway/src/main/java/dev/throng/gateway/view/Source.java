@@ -8,6 +8,9 @@ final class Source {
     /** A time before every other, far enough from overflow to subtract. */
     static final long NEVER_MS = Long.MIN_VALUE / 4;
 
+    /** A first-tier entry is marked at this age. The client's timer covers the time until the next frame. */
+    static final long STALENESS_TIMEOUT_MS = 150;
+
     /** The {@link SendScheduler} bit of the region whose next frame should bring the entity's next version. */
     final long regionBit;
     /** Whether the entity has left the world. */
@@ -20,6 +23,10 @@ final class Source {
         this.regionBit = regionBit;
         this.freshMs = freshMs;
         this.gone = gone;
+    }
+
+    boolean isStale(long nowMs) {
+        return nowMs - freshMs >= STALENESS_TIMEOUT_MS;
     }
 
     Source createInactiveCopy() {

@@ -7,7 +7,7 @@ import java.util.List;
 /** A recent copy of the mirror's positions, which all views share for selection. It is rebuilt on demand. */
 final class SpatialIndex {
     private static final long MAX_AGE_MS = 100;
-    private static final long EXPEDITED_MAX_AGE_MS = 40;
+    private static final long EXPEDITED_MAX_AGE_MS = 20;
     /** An entity in handoff, or whose subscription restarts, stays a candidate for this long. */
     private static final long UNTRACKED_TIMEOUT_MS = 500;
 
@@ -18,6 +18,7 @@ final class SpatialIndex {
     private final Mirror mirror;
     private long builtMs = Source.NEVER_MS;
     private long maxAgeMs = MAX_AGE_MS;
+    private long keyframeTimeMs = Source.NEVER_MS;
 
     SpatialIndex(Mirror mirror) {
         this.mirror = mirror;
@@ -29,8 +30,18 @@ final class SpatialIndex {
     }
 
     /** Brings the next rebuild forward, because keyframes arrived. */
-    void expedite() {
+    void expedite(long nowMs) {
         maxAgeMs = EXPEDITED_MAX_AGE_MS;
+        keyframeTimeMs = nowMs;
+    }
+
+    /** Returns whether keyframes arrived that an index built at {@code indexTimeMs} may lack. */
+    boolean hasKeyframesSince(long indexTimeMs) {
+        return keyframeTimeMs >= indexTimeMs;
+    }
+
+    long getBuiltMs() {
+        return builtMs;
     }
 
     void refresh(long nowMs) {

@@ -132,7 +132,7 @@ final class Subscriptions {
         if (update.tick()) {
             scheduler.onRegionFrame(source.regionBit, nowMs);
         } else if (update.records().length > 0) {
-            index.expedite();
+            index.expedite(nowMs);
         }
         return true;
     }

@@ -12,11 +12,21 @@ final class ViewLists {
     /** A full second tier takes three frames to enter, which bounds the work of a mass resume per tick. */
     private static final int MAX_SECOND_TIER_ENTRIES_PER_FRAME = 400;
 
+    /** What a selection left undone. */
+    enum Remainder {
+        NONE,
+        /** An entity enters the first tier only while it is current, so that it is never shown stale without a mark. */
+        STALE_ENTITIES,
+        /** The frame has reached its limit of entries. */
+        SECOND_TIER_ENTRIES
+    }
+
     final FirstTierList first = new FirstTierList();
 
     private final EntryList[] lists = new EntryList[1 + ViewFormat.SECOND_TIER_LIST_COUNT];
     private final Mirror mirror;
     private final ByteWriter writer;
+    private Remainder remainder = Remainder.NONE;
 
     ViewLists(Mirror mirror, ByteWriter writer) {
         this.mirror = mirror;
@@ -60,13 +70,13 @@ final class ViewLists {
      * Makes the lists match the selector's bands, which it takes.
      *
      * @param required the entities that are in the first tier whatever their rank
-     * @return false if some entities must enter in a later frame
      */
-    boolean applySelection(NearestSelector selector, Collection<MirrorEntity> required) {
+    Remainder applySelection(NearestSelector selector, Collection<MirrorEntity> required, long nowMs) {
+        remainder = Remainder.NONE;
         required.forEach(entity -> selector.requireFirstTier(entity.slot));
         int firstTierSize = first.size;
         for (int listIndex = FIRST + 1; listIndex < lists.length; listIndex++) {
-            reviseSecondTier(selector, listIndex);
+            reviseSecondTier(selector, listIndex, nowMs);
         }
         for (int index = firstTierSize - 1; index >= 0; index--) {
             byte band = selector.takeBand(first.slots[index]);
@@ -76,7 +86,7 @@ final class ViewLists {
                 removeFromFirstTier(index, band != NearestSelector.NONE);
             }
         }
-        required.forEach(entity -> enterIfVisible(entity, selector.takeBand(entity.slot)));
+        required.forEach(entity -> enterIfVisible(entity, selector.takeBand(entity.slot), nowMs));
         int secondTierCount = 0;
         for (int candidateIndex = 0; candidateIndex < selector.getCandidateCount(); candidateIndex++) {
             int slot = selector.getCandidateSlot(candidateIndex);
@@ -84,13 +94,13 @@ final class ViewLists {
             if (band != NearestSelector.NONE
                     && band <= NearestSelector.ENTER_SECOND
                     && (band == NearestSelector.ENTER_FIRST || secondTierCount++ < MAX_SECOND_TIER_ENTRIES_PER_FRAME)) {
-                enterIfVisible(mirror.getEntity(slot), band);
+                enterIfVisible(mirror.getEntity(slot), band, nowMs);
             }
         }
-        return secondTierCount <= MAX_SECOND_TIER_ENTRIES_PER_FRAME;
+        return secondTierCount > MAX_SECOND_TIER_ENTRIES_PER_FRAME ? Remainder.SECOND_TIER_ENTRIES : remainder;
     }
 
-    private void reviseSecondTier(NearestSelector selector, int listIndex) {
+    private void reviseSecondTier(NearestSelector selector, int listIndex, long nowMs) {
         EntryList list = lists[listIndex];
         for (int index = list.size - 1; index >= 0; index--) {
             byte band = selector.takeBand(list.slots[index]);
@@ -100,6 +110,8 @@ final class ViewLists {
             MirrorEntity entity = mirror.getEntity(list.slots[index]);
             if (band == NearestSelector.NONE || !entity.isVisible()) {
                 leaveList(listIndex, index);
+            } else if (entity.source.isStale(nowMs)) {
+                remainder = Remainder.STALE_ENTITIES;
             } else {
                 addFirstTierEntry(entity, entity.head.version, false);
                 mirror.releaseEntity(entity);
@@ -127,13 +139,15 @@ final class ViewLists {
         }
     }
 
-    private void enterIfVisible(MirrorEntity entity, byte band) {
+    private void enterIfVisible(MirrorEntity entity, byte band, long nowMs) {
         if (band == NearestSelector.NONE || !entity.isVisible()) {
             return;
         }
-        if (band == NearestSelector.ENTER_FIRST) {
+        if (band == NearestSelector.ENTER_FIRST && entity.source.isStale(nowMs)) {
+            remainder = Remainder.STALE_ENTITIES;
+        } else if (band == NearestSelector.ENTER_FIRST) {
             enterFirstTier(entity, entity.head);
-        } else {
+        } else if (entity.isTracked() || !entity.source.isStale(nowMs)) {
             int listIndex = findShortestList();
             mirror.retainEntity(entity);
             lists[listIndex].addEntry(entity.slot, (int) entity.head.version);

@@ -118,12 +118,13 @@ public final class ViewBenchmark {
         benchmark.measureRound("first second after all resume on an idle gateway", STANDBY_NODE_ID, 20);
     }
 
-    /** Walkers circle with a radius of 10 m, each in its own phase. A quarter of the avatars act each second. */
+    /** Everyone jumps. Walkers circle with a radius of 10 m, each in its own phase. A quarter of the avatars act each second. */
     private void moveAvatar(FakeEntity avatar, int speed) {
         double angle = (double) avatar.id() + avatar.version() * speed / 1_000.0;
         world.moveAtRandom(avatar, 8);
         avatar.x = Math.clamp(avatar.x + Math.round(speed * Math.cos(angle)), 0, FIELD_SIZE - 1);
         avatar.y = Math.clamp(avatar.y + Math.round(speed * Math.sin(angle)), 0, FIELD_SIZE - 1);
+        avatar.z = Math.clamp(avatar.z + world.random.nextLong(-8, 9), 0, 50);
         if (world.random.nextInt(80) == 0) {
             avatar.addEvent(
                     world.random.nextInt(3) == 0

@@ -8,6 +8,7 @@ import dev.throng.gateway.view.fixture.FakeEntity;
 import dev.throng.gateway.view.fixture.FakeRegion;
 import dev.throng.gateway.view.fixture.FakeWorld;
 import dev.throng.protocol.client.EntityView;
+import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
@@ -254,6 +255,28 @@ class ViewFaultsTest {
         stalled.stalled = false;
         world.runFor(50);
         assertThat(client.decoder.getEntities()).noneMatch(EntityView::stale);
+    }
+
+    @Test
+    void entersNoEntityIntoFirstTierWhileItsRegionIsStalled() {
+        createWorld(1, 60);
+        world.behaviour = _ -> {};
+        CheckedClient earlier = connectAndSettle(1);
+        FakeRegion stalled = world.regions.stream()
+                .filter(region -> region.regionId != crowd.getLast().getRegionId())
+                .findFirst()
+                .orElseThrow();
+        stalled.stalled = true;
+        world.runFor(500);
+        assertThat(earlier.decoder.getEntities()).anyMatch(entity -> entity.regionId() == stalled.regionId);
+        CheckedClient client = world.connectClient(crowd.getLast(), 1);
+        world.runFor(500);
+        assertThat(client.decoder.getEntities())
+                .isNotEmpty()
+                .noneMatch(entity -> entity.regionId() == stalled.regionId);
+        stalled.stalled = false;
+        world.runFor(250);
+        assertThat(client.countEntities(Tier.FIRST)).isEqualTo(60);
     }
 
     @Test

@@ -100,6 +100,17 @@ class ViewTiersTest {
     }
 
     @Test
+    void sendsCompleteSummarySoonAfterResumeOnIdleGateway() {
+        world.addEntity(2, BORDER_X + 40_000, Y);
+        CheckedClient client = world.connectClient(world.addEntity(1, BORDER_X - 5_000, Y), 1);
+        world.runFor(1_500);
+        client.summary = null;
+        client.connect(2);
+        world.runFor(120);
+        assertThat(Arrays.stream(client.summary.counts()).sum()).isEqualTo(2);
+    }
+
+    @Test
     void followsDistantFriendWithoutMirroringItsCrowd() {
         FakeEntity friend = addDenseField(FAR_X).getFirst();
         FakeEntity stranger = world.addEntity(9_001, 1_100, Y);

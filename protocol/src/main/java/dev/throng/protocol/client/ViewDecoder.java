@@ -22,7 +22,7 @@ public final class ViewDecoder {
     /** The longest result of {@link #exportCursor}. */
     public static final int MAX_CURSOR_BYTES = 32 << 10;
 
-    /** The promised 250 ms, less the interval between calls of {@link #checkStaleness}. */
+    /** The promised 250 ms, less an allowance for the network's least delay and for a late timer. */
     private static final long STALENESS_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final int MAX_CROWD_COLUMN_COUNT = 64;
@@ -37,7 +37,7 @@ public final class ViewDecoder {
             .toList();
     private final List<DecodedEntity> firstTier = lists.get(ViewFormat.FIRST_TIER_LIST);
     private final DepartedVersions departedVersions = new DepartedVersions();
-    private SenderClock gatewayClock = new SenderClock();
+    private final SenderClock gatewayClock = new SenderClock();
     /** The local time as of which every first-tier entity without a mark is current. */
     private long freshNs;
 
@@ -62,20 +62,22 @@ public final class ViewDecoder {
             decodeCommand(reader.readUnsignedByte(), nowNs);
         }
         long sendTimeNs = gatewayClock.convertToLocalNs(sendTimeMs, nowNs);
-        if (ageMs != ViewFormat.UNKNOWN_AGE) {
+        if (ageMs != ViewFormat.UNKNOWN_AGE && gatewayClock.isSettled(nowNs)) {
             freshNs = sendTimeNs - TimeUnit.MILLISECONDS.toNanos(ageMs);
             checkStaleness(nowNs);
         }
         listener.onFrameEnd();
     }
 
-    /** Marks the first tier stale if no current frame arrived recently. Call it at least every 50 ms. */
-    public void checkStaleness(long nowNs) {
+    /** Marks the first tier stale if no current frame arrived recently, and returns when to call it again. */
+    public long checkStaleness(long nowNs) {
         boolean expired = !firstTier.isEmpty() && nowNs - freshNs >= STALENESS_TIMEOUT_NS;
         if (expired != timedOut) {
             timedOut = expired;
             firstTier.forEach(entity -> updateStale(entity.getVisible()));
         }
+        long nextTickNs = nowNs + Limits.TICK_NS;
+        return expired || firstTier.isEmpty() ? nextTickNs : Math.min(nextTickNs, freshNs + STALENESS_TIMEOUT_NS);
     }
 
     /** Returns the resume cursor, empty before the first entry. Decode only the resumed view's frames afterwards. */
@@ -109,7 +111,7 @@ public final class ViewDecoder {
 
     private void decodeCommand(int command, long nowNs) {
         switch (command) {
-            case ViewFormat.START -> decodeStart();
+            case ViewFormat.START -> decodeStart(nowNs);
             case ViewFormat.ENTER -> decodeEnter(nowNs);
             case ViewFormat.LEAVE ->
                 dropEntity(removeEntry(lists.get(readListIndex())).getVisible());
@@ -127,7 +129,7 @@ public final class ViewDecoder {
         }
     }
 
-    private void decodeStart() {
+    private void decodeStart(long nowNs) {
         int formatVersion = reader.readUnsignedByte();
         if (formatVersion != ViewFormat.VERSION) {
             throw new MalformedMessageException(
@@ -137,7 +139,7 @@ public final class ViewDecoder {
         if (!resumed && !entities.isEmpty()) {
             reset();
         }
-        gatewayClock = new SenderClock();
+        gatewayClock.restart(nowNs);
         firstTier.replaceAll(DecodedEntity::getVisible);
         for (List<DecodedEntity> list : lists.subList(1, lists.size())) {
             list.forEach(entity -> entity.getVisible().detached = true);
@@ -170,6 +172,10 @@ public final class ViewDecoder {
             }
             return;
         }
+        if (own) {
+            freshNs = gatewayClock.isSettled(nowNs) ? nowNs : freshNs;
+            timedOut = nowNs - freshNs >= STALENESS_TIMEOUT_NS;
+        }
         var entity = new DecodedEntity(entityId);
         entity.readSnapshot(reader.readVarint(), reader);
         entity.firstTier = isFirstTier;
@@ -178,7 +184,6 @@ public final class ViewDecoder {
         list.add(entity);
         revealIfCurrent(entity);
         if (own) {
-            freshNs = nowNs;
             listener.onAcknowledged(entity, reader.readVarint());
         }
     }
@@ -353,12 +358,15 @@ public final class ViewDecoder {
     private void changeTier(DecodedEntity visible, boolean isFirstTier) {
         visible.firstTier = isFirstTier;
         visible.markedStale = false;
+        boolean wasStale = visible.stale;
+        visible.stale = isFirstTier && timedOut;
         if (visible.hidden) {
-            updateStale(visible);
             revealIfCurrent(visible);
         } else {
             listener.onTierChange(visible);
-            updateStale(visible);
+            if (visible.stale != wasStale) {
+                listener.onStaleChange(visible);
+            }
         }
     }
 
