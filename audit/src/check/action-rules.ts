@@ -1,0 +1,192 @@
+/** P2, P3 and P5: an accepted action takes effect exactly once, and a rejected one never. */
+import { type EntityEvent, getDistance } from "../protocol/messages";
+import { type ActionOutcome, describeOutcome, getEvents } from "./avatar-log";
+import type { Context } from "./context";
+import { getOrCreate, type History } from "./history";
+
+interface Effect {
+  avatarId: number;
+  event: EntityEvent;
+  version: number;
+  timeMs: number;
+}
+
+/** Covers the steps and pushes that share a version with a teleport, after a backlog of at most 200 inputs. */
+const LANDING_TOLERANCE_PER_INPUT = 125 + 283;
+
+export function checkActions(context: Context): void {
+  const effects = collectEffects(context);
+  for (const log of context.logs.values()) {
+    for (const outcome of log.outcomes.values()) {
+      const outcomeEffects = effects.get(outcome) ?? [];
+      checkEffectCount(context, outcome, outcomeEffects);
+      checkRejection(context, outcome);
+      if (outcome.action.type === "Teleport") checkTeleport(context, outcome, outcomeEffects);
+      if (outcome.action.type === "AcceptTrade") checkAcceptance(context, outcome, outcome.action);
+    }
+  }
+}
+
+/** Attributes each event to the action that it names, and reports those that match none. */
+function collectEffects({ history, logs, findings }: Context): Map<ActionOutcome, Effect[]> {
+  const effects = new Map<ActionOutcome, Effect[]>();
+  for (const avatarId of logs.keys()) {
+    let lastChatSequence = 0;
+    for (const { event, version, timeMs } of getEvents(history, avatarId)) {
+      const source = findSource(avatarId, event);
+      if (!source || !logs.has(source[0])) continue;
+      const outcome = logs.get(source[0])!.outcomes.get(source[1]);
+      const describe = () =>
+        `avatar=${avatarId} version=${version} has ${JSON.stringify(event)}; the action is ${outcome && describeOutcome(outcome)}`;
+      if (!outcome || !isEffectOf(outcome, avatarId, event))
+        findings.reportSafety("P5", "wrong-effect", timeMs, describe());
+      else getOrCreate(effects, outcome, () => []).push({ avatarId, event, version, timeMs });
+      if (event.type !== "Chatted") continue;
+      if (event.sequence < lastChatSequence) findings.reportSafety("P3", "chat-out-of-order", timeMs, describe());
+      lastChatSequence = event.sequence;
+    }
+  }
+  return effects;
+}
+
+function findSource(avatarId: number, event: EntityEvent): [actorId: number, sequence: number] | undefined {
+  if (event.type === "Chatted") return [avatarId, event.sequence];
+  if (event.type === "Pushed" || event.type === "Teleported") return [event.actorId, event.actorSequence];
+  if (event.type === "TradeClosed") return [event.offererId, event.offerSequence];
+}
+
+function isEffectOf(
+  { action, avatarId: actorId, status }: ActionOutcome,
+  avatarId: number,
+  event: EntityEvent,
+): boolean {
+  switch (action.type) {
+    case "Chat":
+      return event.type === "Chatted" && event.text === action.text && (event.groupId !== 0) === action.groupOnly;
+    case "Push":
+      return (
+        event.type === "Pushed" && avatarId === action.targetId && event.dx === action.dx && event.dy === action.dy
+      );
+    case "Teleport":
+      return event.type === "Teleported" && (action.withGroup || avatarId === actorId);
+    case "OfferTrade":
+      return (
+        event.type === "TradeClosed" &&
+        [actorId, action.targetId].includes(avatarId) &&
+        (!status || (event.status === "OK") === (status === "OK"))
+      );
+    default:
+      return false;
+  }
+}
+
+function checkEffectCount(context: Context, outcome: ActionOutcome, effects: Effect[]): void {
+  const { findings } = context;
+  const { action, status, input } = outcome;
+  const describe = () =>
+    `${describeOutcome(outcome)} effects=${effects.map((effect) => `${effect.avatarId}@${effect.version}`)}`;
+  if (new Set(effects.map(({ avatarId }) => avatarId)).size < effects.length)
+    findings.reportSafety("P5", "doubled-effect", input.dueMs, describe());
+  if (action.type !== "Chat" && action.type !== "Push" && action.type !== "Teleport") return;
+  if (status && status !== "OK" && effects.length > 0)
+    findings.reportSafety("P2", "rejected-action-took-effect", input.dueMs, describe());
+  const subjectId = action.type === "Push" ? action.targetId : outcome.avatarId;
+  if (
+    status === "OK" &&
+    !effects.some(({ avatarId }) => avatarId === subjectId) &&
+    wasFullyObserved(context.history, subjectId, outcome)
+  ) {
+    findings.reportSafety("P5", "lost-effect", input.dueMs, describe());
+  }
+}
+
+/** True if the subject's own client saw every version that the action can have affected. */
+function wasFullyObserved(history: History, subjectId: number, { input, resultMs }: ActionOutcome): boolean {
+  const entity = history.getEntity(subjectId);
+  const [first, last] = [entity.findVersionAt(input.dueMs), entity.findVersionAt(resultMs + 5000)];
+  if (!first || !last || last.firstSeenMs <= resultMs) return false;
+  return Array.from(entity.versions.slice(first.version + 1, last.version + 1)).every((version) => version?.ownEvents);
+}
+
+/** A handoff must not look like a missing or distant target. */
+function checkRejection({ history, findings }: Context, outcome: ActionOutcome): void {
+  const { action, status, input, avatarId, resultMs } = outcome;
+  if ((action.type !== "Push" && action.type !== "OfferTrade") || resultMs === Infinity) return;
+  const [startMs, endMs] = [input.dueMs - 1000, resultMs + 1000];
+  if (!history.isOnline(action.targetId, startMs, endMs) || !history.isOnline(avatarId, startMs, endMs)) return;
+  if (status === "NOT_FOUND")
+    findings.reportSafety("P5", "online-target-not-found", input.dueMs, describeOutcome(outcome));
+  if (status !== "OUT_OF_REACH") return;
+  const [actorVersions, targetVersions] = [avatarId, action.targetId].map((id) =>
+    history.getEntity(id).getVersionsBetween(startMs, endMs),
+  );
+  const reach = action.type === "Push" ? 800 : 9000;
+  if (actorVersions.every((actor) => targetVersions.every((target) => getDistance(actor, target) < reach))) {
+    findings.reportSafety("P5", "near-target-out-of-reach", input.dueMs, describeOutcome(outcome));
+  }
+}
+
+function checkAcceptance(
+  { logs, findings }: Context,
+  outcome: ActionOutcome,
+  { offererId, offerSequence }: { offererId: number; offerSequence: number },
+): void {
+  const offer = logs.get(offererId)?.outcomes.get(offerSequence);
+  if (outcome.status === "OK" && offer?.status && offer.status !== "OK") {
+    findings.reportSafety(
+      "P5",
+      "trade-parties-disagree",
+      outcome.input.dueMs,
+      `${describeOutcome(outcome)}, but ${describeOutcome(offer)}`,
+    );
+  }
+}
+
+/** P6: the actor lands at the destination, with every member that stood beside it. */
+function checkTeleport({ history, logs, findings }: Context, outcome: ActionOutcome, effects: Effect[]): void {
+  const { action, avatarId, input } = outcome;
+  const landing = effects.find((effect) => effect.avatarId === avatarId);
+  if (action.type !== "Teleport" || !landing) return;
+  const { versions } = history.getEntity(avatarId);
+  const [before, after] = [versions[landing.version - 1], versions[landing.version]!];
+  const inputCount = (after.lastInputSequence ?? Infinity) - (before?.lastInputSequence ?? -Infinity);
+  const isLastTeleport = (after.publicEvents ?? []).filter(({ type }) => type === "Teleported").length === 1;
+  if (isLastTeleport && getDistance(after, action.destination) > (inputCount + 3) * LANDING_TOLERANCE_PER_INPUT) {
+    findings.reportSafety(
+      "P5",
+      "wrong-destination",
+      landing.timeMs,
+      `${describeOutcome(outcome)} landed at x=${after.x} y=${after.y}`,
+    );
+  }
+  const [startMs, endMs] = [input.dueMs - 3000, landing.timeMs + 1000];
+  const groupId = history.getSteadyGroupId(avatarId, startMs, endMs);
+  if (!action.withGroup || !groupId) return;
+  const departureMs = landing.timeMs - 1;
+  const actorVersions = history.getEntity(avatarId).getVersionsBetween(startMs, departureMs);
+  for (const memberId of logs.keys()) {
+    if (
+      memberId === avatarId ||
+      !history.isOnline(memberId, startMs, endMs) ||
+      history.getSteadyGroupId(memberId, startMs, endMs) !== groupId
+    )
+      continue;
+    if (effects.some((effect) => effect.avatarId === memberId)) {
+      findings.addEvidence("teleportedMembers");
+      continue;
+    }
+    const memberVersions = history.getEntity(memberId).getVersionsBetween(startMs, endMs);
+    if (
+      wasFullyObserved(history, memberId, outcome) &&
+      memberVersions.every((member) => actorVersions.every((actor) => getDistance(member, actor) < 2900))
+    ) {
+      const regions = `regions=${actorVersions.at(-1)?.regionId},${history.getEntity(memberId).findVersionAt(departureMs)?.regionId}`;
+      findings.reportSafety(
+        "P6",
+        "member-left-behind",
+        landing.timeMs,
+        `${describeOutcome(outcome)} did not move member=${memberId}; ${regions}`,
+      );
+    }
+  }
+}

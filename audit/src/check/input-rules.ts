@@ -1,0 +1,161 @@
+/** P5: inputs are applied exactly once and in order, and acknowledged in time. */
+import type { Position } from "../protocol/messages";
+import type { Fault } from "../record/notes";
+import type { AvatarLog } from "./avatar-log";
+import type { Context } from "./context";
+import { RECOVERY_MS } from "./fault-timeline";
+import { describeSession, getOrCreate, getPercentile, isAbsent, type SentInput } from "./history";
+
+const MAX_INPUT_DELAY_MS = 500;
+
+/** A version whose position and last input an own client saw. */
+interface Checkpoint extends Position {
+  version: number;
+  heading: number;
+  sequence: number;
+  timeMs: number;
+}
+
+export function checkInputs(context: Context): void {
+  for (const log of context.logs.values()) {
+    const checkpoints = collectCheckpoints(context, log);
+    checkpoints.slice(1).forEach((checkpoint, index) => checkTransition(context, log, checkpoints[index], checkpoint));
+  }
+  checkInputDelays(context);
+}
+
+function collectCheckpoints({ history }: Context, { avatarId, sessions }: AvatarLog): Checkpoint[] {
+  const checkpoints: Checkpoint[] = sessions.flatMap((session) =>
+    session.attachments.map(({ state, timeMs }) => ({
+      ...state.position,
+      version: state.version,
+      heading: state.heading,
+      sequence: state.lastInputSequence,
+      timeMs,
+    })),
+  );
+  for (const version of history.getEntity(avatarId).versions) {
+    if (version?.lastInputSequence === undefined) continue;
+    const { x, y, z, heading, lastInputSequence, firstSeenMs } = version;
+    checkpoints.push({ x, y, z, version: version.version, heading, sequence: lastInputSequence, timeMs: firstSeenMs });
+  }
+  return checkpoints.sort((a, b) => a.version - b.version);
+}
+
+/** Recomputes `to` from `from`, the inputs between them, and the pushes and teleports that any client saw. */
+function checkTransition(
+  { history, findings }: Context,
+  { avatarId, inputs }: AvatarLog,
+  from: Checkpoint,
+  to: Checkpoint,
+): void {
+  const describe = () =>
+    `avatar=${avatarId} versions=${from.version}..${to.version} sequences=${from.sequence}..${to.sequence}`;
+  if (to.sequence < from.sequence) return findings.reportSafety("P2", "sequence-went-back", to.timeMs, describe());
+  // An offline avatar logs in at its spawn position.
+  if (
+    inputs.get(to.sequence)?.action?.type === "Logout" &&
+    from.version !== to.version &&
+    !history.getEntity(avatarId).versions[to.version]?.ownEvents
+  )
+    return;
+  const expected = { x: from.x, y: from.y, z: from.z, heading: from.heading };
+  for (let sequence = from.sequence + 1; sequence <= to.sequence; sequence++) {
+    const input = inputs.get(sequence);
+    if (!input)
+      return findings.reportSafety(
+        "P5",
+        "unsent-input-applied",
+        to.timeMs,
+        `${describe()} includes sequence=${sequence}`,
+      );
+    expected.x += input.dx;
+    expected.y += input.dy;
+    expected.z += input.dz;
+    expected.heading = input.heading;
+  }
+  for (let version = from.version + 1; version <= to.version; version++) {
+    const events = history.getEntity(avatarId).versions[version]?.publicEvents;
+    if (!events) return findings.addEvidence("unobservedTransitions");
+    for (const event of events) {
+      if (event.type !== "Pushed" && event.type !== "Teleported") continue;
+      expected.x += event.dx;
+      expected.y += event.dy;
+      if (event.type === "Teleported") expected.z += event.dz;
+    }
+  }
+  findings.addEvidence("recomputedInputs", to.sequence - from.sequence);
+  const actual = { x: to.x, y: to.y, z: to.z, heading: to.heading };
+  if (expected.x !== to.x || expected.y !== to.y || expected.z !== to.z || expected.heading !== to.heading) {
+    findings.reportSafety(
+      "P5",
+      "wrong-position",
+      to.timeMs,
+      `${describe()} expected=${JSON.stringify(expected)} actual=${JSON.stringify(actual)}`,
+    );
+  }
+}
+
+function checkInputDelays(context: Context): void {
+  const { history, faults, findings, roundTripMs } = context;
+  const recoveries = new Map<Fault, Map<number, number>>();
+  for (const session of history.sessions.values()) {
+    let reportedUntilMs = 0;
+    for (const input of session.inputs) {
+      const { dueMs } = input;
+      const endMs = Math.min(input.acknowledgedMs, session.endedMs, history.durationMs);
+      if (!faults.isInService(dueMs, endMs) || isAbsent(session, dueMs, endMs) || isCutShort(context, input, endMs))
+        continue;
+      const delayMs = endMs - dueMs - roundTripMs;
+      if (delayMs < RECOVERY_MS && faults.isStalled(dueMs, endMs)) continue;
+      const nodeIds = findServingNodes(context, input, endMs);
+      const failure = faults.findFailure(nodeIds, dueMs, endMs);
+      if (failure) {
+        const first = faults.failures.find((other) => failure.startMs - other.startMs <= RECOVERY_MS)!;
+        const delays = getOrCreate(recoveries, first, () => new Map());
+        delays.set(session.avatarId, Math.max(delays.get(session.avatarId) ?? 0, delayMs));
+      }
+      findings.recordMaximum(failure ? "maxRecoveryMs" : "maxInputDelayMs", delayMs);
+      if (delayMs <= (failure ? RECOVERY_MS : MAX_INPUT_DELAY_MS) || dueMs < reportedUntilMs) continue;
+      reportedUntilMs = endMs;
+      const detail = `${describeSession(session)} sequence=${input.sequence} waited ${Math.round(delayMs)} ms on nodes=${[...new Set(nodeIds)]}`;
+      findings.reportDeadline("P5", failure ? "slow-recovery" : "late-input", dueMs, detail);
+    }
+  }
+  for (const [{ startMs, action, nodeIds }, delays] of recoveries) {
+    const p99Ms = getPercentile([...delays.values()], 0.99);
+    findings.addEvidence("hitAvatars", delays.size);
+    if (p99Ms > MAX_INPUT_DELAY_MS)
+      findings.reportDeadline(
+        "P5",
+        "recovery-p99",
+        startMs,
+        `${action} of nodes=${nodeIds} hit ${delays.size} avatars, p99=${Math.round(p99Ms)} ms`,
+      );
+  }
+}
+
+/** True if the input was never acknowledged because a logout or a later login ended its session. */
+function isCutShort({ history }: Context, { session, acknowledgedMs }: SentInput, endMs: number): boolean {
+  if (acknowledgedMs < Infinity) return false;
+  return (
+    (session.logoutMs < Infinity && session.endedMs < Infinity) ||
+    history.sessionsByAvatar
+      .get(session.avatarId)!
+      .some((other) => other.index !== session.index && other.openedMs <= endMs && other.endedMs >= endMs)
+  );
+}
+
+/** Returns the avatar's gateways and owners during the wait, and the recent leaders of any region that it entered. */
+function findServingNodes({ history, faults }: Context, { session, dueMs }: SentInput, endMs: number): number[] {
+  const gateways = session.gateways.filter(
+    ({ timeMs }, index) => timeMs <= endMs && (session.gateways[index + 1]?.timeMs ?? Infinity) >= dueMs,
+  );
+  const versions = history.getEntity(session.avatarId).getVersionsBetween(dueMs, endMs);
+  const nodeIds = [...gateways.map(({ nodeId }) => nodeId), ...versions.map(({ ownerNodeId }) => ownerNodeId)];
+  if (versions.some(({ regionId }) => regionId !== versions[0].regionId) && faults.isFailingOver(dueMs, endMs)) {
+    // Clients cannot see who led an empty region, so any failover during a handoff counts as a hit.
+    nodeIds.push(...faults.failures.findLast(({ startMs }) => startMs <= endMs)!.nodeIds);
+  }
+  return nodeIds;
+}

@@ -1,0 +1,101 @@
+/** P2: the final inventories are exactly what the initial ones and the accepted actions imply. */
+import { getDistance } from "../protocol/messages";
+import { type ActionOutcome, describeOutcome } from "./avatar-log";
+import type { Context } from "./context";
+import { getOrCreate } from "./history";
+
+const GROUND = 0;
+const PICKUP_REACH = 1000;
+
+class ItemLedger {
+  /** By item and holder, how many copies the results imply. */
+  readonly balances = new Map<number, Map<number, number>>();
+  readonly transfers = new Map<number, string[]>();
+  /** Items in an action without a known result. */
+  readonly uncertainItemIds = new Set<number>();
+
+  addItem(itemId: number, holderId: number, count = 1): void {
+    const balance = getOrCreate(this.balances, itemId, () => new Map<number, number>());
+    balance.set(holderId, (balance.get(holderId) ?? 0) + count);
+  }
+
+  transferItem(itemId: number, fromId: number, toId: number, outcome: ActionOutcome): void {
+    if (!outcome.status) this.uncertainItemIds.add(itemId);
+    if (itemId === 0 || outcome.status !== "OK") return;
+    this.addItem(itemId, fromId, -1);
+    this.addItem(itemId, toId);
+    getOrCreate(this.transfers, itemId, () => []).push(`${fromId}>${toId}@${Math.round(outcome.input.dueMs)}`);
+  }
+}
+
+export function checkItems(context: Context): void {
+  const { history, logs, findings } = context;
+  const ledger = createLedger(context);
+  const holders = new Map<number, number[]>();
+  for (const { avatarId, finalState } of logs.values()) {
+    for (const itemId of finalState?.itemIds ?? []) getOrCreate(holders, itemId, () => []).push(avatarId);
+  }
+  for (const itemId of new Set([...ledger.balances.keys(), ...holders.keys()])) {
+    const balance = [...(ledger.balances.get(itemId) ?? [])];
+    const actual = holders.get(itemId) ?? [];
+    const isUncertain =
+      ledger.uncertainItemIds.has(itemId) || balance.some(([id]) => id !== GROUND && !logs.get(id)?.finalState);
+    const expected = balance.filter(([, count]) => count !== 0);
+    const isRight =
+      expected.length === 1 &&
+      expected[0][1] === 1 &&
+      `${actual}` === `${expected[0][0] === GROUND ? "" : expected[0][0]}`;
+    findings.addEvidence(isUncertain ? "uncertainItems" : "auditedItems");
+    if (isUncertain ? actual.length <= 1 : isRight) continue;
+    const detail = `item=${itemId} is held by [${actual}], but the results imply [holder, count] ${JSON.stringify(expected)}; transfers: ${ledger.transfers.get(itemId)?.join(" ")}`;
+    findings.reportSafety("P2", "item-not-conserved", history.durationMs, detail);
+  }
+  checkPickups(context);
+}
+
+function createLedger({ history, logs }: Context): ItemLedger {
+  const ledger = new ItemLedger();
+  const grants = history.getNotes("grant");
+  for (const { avatarId, itemId, confirmed } of grants) {
+    ledger.addItem(itemId, avatarId);
+    if (!confirmed) ledger.uncertainItemIds.add(itemId);
+  }
+  for (const { avatarId, initialState, outcomes } of logs.values()) {
+    for (const itemId of initialState.itemIds)
+      if (!grants.some((grant) => grant.itemId === itemId)) ledger.addItem(itemId, avatarId);
+    for (const outcome of outcomes.values()) {
+      const { action } = outcome;
+      if (action.type === "OfferTrade") ledger.transferItem(action.itemId, avatarId, action.targetId, outcome);
+      if (action.type === "AcceptTrade") ledger.transferItem(action.itemId, avatarId, action.offererId, outcome);
+      if (action.type === "Drop") ledger.transferItem(action.itemId, avatarId, GROUND, outcome);
+      if (action.type === "Pickup")
+        ledger.transferItem(history.getEntity(action.targetId).timeline[0].itemId, GROUND, avatarId, outcome);
+    }
+  }
+  return ledger;
+}
+
+/** An object is picked up at most once, and is found by avatars in reach until then. */
+function checkPickups({ history, logs, findings }: Context): void {
+  const pickups = new Map<number, ActionOutcome[]>();
+  for (const outcome of [...logs.values()].flatMap((log) => [...log.outcomes.values()])) {
+    if (outcome.action.type === "Pickup") getOrCreate(pickups, outcome.action.targetId, () => []).push(outcome);
+  }
+  for (const [objectId, attempts] of pickups) {
+    const [object] = history.getEntity(objectId).timeline;
+    const successes = attempts.filter(({ status }) => status === "OK");
+    if (successes.length > 1)
+      findings.reportSafety(
+        "P2",
+        "object-picked-up-twice",
+        successes[1].input.dueMs,
+        successes.map(describeOutcome).join("; "),
+      );
+    for (const miss of attempts.filter(({ status }) => status === "NOT_FOUND")) {
+      if (attempts.some(({ status, input }) => (status ?? "OK") === "OK" && input.dueMs <= miss.resultMs)) continue;
+      const actorVersions = history.getEntity(miss.avatarId).getVersionsBetween(miss.input.dueMs, miss.resultMs);
+      if (actorVersions.some((actor) => getDistance(actor, object) > PICKUP_REACH)) continue;
+      findings.reportSafety("P2", "existing-object-not-found", miss.input.dueMs, describeOutcome(miss));
+    }
+  }
+}

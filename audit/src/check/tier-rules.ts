@@ -1,0 +1,178 @@
+/** P3: who must be in which tier, decided from the positions that all clients saw. */
+import { FIRST_OBJECT_ID, getDistance } from "../protocol/messages";
+import type { CrowdSummary } from "../protocol/view-decoder";
+import type { Context } from "./context";
+import type { DisplayedView } from "./displayed-view";
+import { describeSession, getOrCreate, isPresent, type Version } from "./history";
+
+const GRID_MS = 250;
+/** The promised lag of 1 s, the latency goal, and one grid step of uncertainty. */
+const WINDOW_MS = 1500;
+const NEARBY_RADIUS = 9900;
+const PERFORMER_RADIUS = 99_000;
+const CROWD_RADIUS = 45_000;
+const MAX_CROWD_INTERVAL_MS = 1250;
+const MAX_DEPARTURE_LAG_MS = 3000;
+const DISTANCE_REASONS = ["neighbour", "object", "performer"];
+
+type Requirements = Map<number, { tier: 1 | 2; reason: string }>;
+
+export class TierRules {
+  /** By grid time, the newest version of each avatar and object that can be in a view. */
+  private readonly snapshots = new Map<number, Version[]>();
+  /** By object, when the first pickup was sent and when it was confirmed. */
+  private readonly pickups = new Map<number, { startMs: number; endMs: number }>();
+
+  constructor(private readonly context: Context) {
+    for (const log of context.logs.values()) {
+      for (const { action, status, input, resultMs } of log.outcomes.values()) {
+        if (action.type === "Pickup" && (status ?? "OK") === "OK")
+          this.pickups.set(action.targetId, { startMs: input.dueMs, endMs: resultMs });
+      }
+    }
+  }
+
+  checkView(timeMs: number, view: DisplayedView): void {
+    const { history, findings } = this.context;
+    const startMs = timeMs - WINDOW_MS;
+    if (!this.isJudged(view, startMs, timeMs)) return;
+    const gridTimes = Array.from(
+      { length: WINDOW_MS / GRID_MS },
+      (_, index) => (Math.floor(timeMs / GRID_MS) - index) * GRID_MS,
+    );
+    const samples = [
+      this.findRequirements(timeMs, this.createSnapshot(timeMs), view),
+      ...gridTimes.map((gridMs) => this.findRequirements(gridMs, this.getSnapshot(gridMs), view)),
+    ];
+    // Selection by distance may lag, even for an entity that teleported to the same place at the same time.
+    const hasTeleported = history
+      .getEntity(view.session.avatarId)
+      .getVersionsBetween(startMs, timeMs)
+      .some(({ publicEvents }) => publicEvents?.some(({ type }) => type === "Teleported"));
+    const subject = describeSession(view.session);
+    for (const [id, { reason }] of samples[0]) {
+      const tier = Math.max(...samples.map((sample) => sample.get(id)?.tier ?? Infinity));
+      const exists =
+        id >= FIRST_OBJECT_ID
+          ? (this.pickups.get(id)?.startMs ?? Infinity) > timeMs
+          : history.isOnline(id, startMs, timeMs);
+      if (tier === Infinity || !exists || (hasTeleported && DISTANCE_REASONS.includes(reason))) continue;
+      findings.addEvidence(`requiredInTier${tier}`);
+      const displayed = view.entities.get(id);
+      const actualTier = displayed && !displayed.isHidden ? displayed.tier : 0;
+      if (actualTier === 0 || actualTier > tier)
+        findings.reportDeadline(
+          "P3",
+          `missing-${reason}`,
+          timeMs,
+          `${subject} has entity=${id} in tier=${actualTier} instead of ${tier}`,
+        );
+    }
+    for (const [id, { tier }] of view.entities) {
+      const goneMs = tier ? this.findDepartureMs(id, timeMs) : Infinity;
+      if (timeMs - goneMs > MAX_DEPARTURE_LAG_MS && this.isJudged(view, timeMs - MAX_DEPARTURE_LAG_MS, timeMs)) {
+        findings.reportDeadline(
+          "P3",
+          "departed-entity-shown",
+          timeMs,
+          `${subject} has entity=${id} in tier=${tier}, which left the world at ${Math.round(goneMs)} ms`,
+        );
+      }
+    }
+    this.checkCrowdInterval(timeMs, view);
+  }
+
+  /** The summary may omit the avatars in view, and includes any that are not the audit's, so only a lower bound holds. */
+  checkCrowd(timeMs: number, view: DisplayedView, { counts }: CrowdSummary): void {
+    const { history, findings } = this.context;
+    this.checkCrowdInterval(timeMs, view);
+    view.lastCrowdMs = timeMs;
+    if (!this.isJudged(view, timeMs - 2500, timeMs)) return;
+    const own = history.getEntity(view.session.avatarId);
+    const gridTimes = [0, 1000, 2000].map((ageMs) => Math.floor((timeMs - ageMs) / GRID_MS) * GRID_MS);
+    const expectedCount = this.getSnapshot(gridTimes[0]).filter(
+      ({ id }) =>
+        !view.entities.get(id)?.tier &&
+        history.isOnline(id, timeMs - 2500, timeMs) &&
+        gridTimes.every((gridMs) => {
+          const [observer, other] = [own.findVersionAt(gridMs), history.getEntity(id).findVersionAt(gridMs)];
+          return observer && other && getDistance(observer, other) < CROWD_RADIUS;
+        }),
+    ).length;
+    const actualCount = counts.reduce((sum, count) => sum + count, 0);
+    findings.addEvidence("crowdSummaries");
+    if (actualCount < 0.9 * expectedCount - 10)
+      findings.reportDeadline(
+        "P3",
+        "crowd-undercounted",
+        timeMs,
+        `${describeSession(view.session)} got ${actualCount} of ${expectedCount}`,
+      );
+  }
+
+  private checkCrowdInterval(timeMs: number, view: DisplayedView): void {
+    const intervalMs = timeMs - view.lastCrowdMs;
+    if (intervalMs > MAX_CROWD_INTERVAL_MS && this.isJudged(view, timeMs - MAX_CROWD_INTERVAL_MS, timeMs)) {
+      this.context.findings.reportDeadline(
+        "P3",
+        "late-crowd-summary",
+        timeMs,
+        `${describeSession(view.session)} had none for ${Math.round(intervalMs)} ms`,
+      );
+    }
+  }
+
+  private isJudged(view: DisplayedView, startMs: number, endMs: number): boolean {
+    return (
+      view.lastAttachedMs <= startMs &&
+      isPresent(view.session, startMs, endMs) &&
+      this.context.faults.isSteady(startMs, endMs)
+    );
+  }
+
+  /** Returns when the object was picked up or the avatar logged out, or Infinity if it may be in the world. */
+  private findDepartureMs(id: number, timeMs: number): number {
+    if (id >= FIRST_OBJECT_ID) return this.pickups.get(id)?.endMs ?? Infinity;
+    const sessions = this.context.history.sessionsByAvatar.get(id)?.filter(({ openedMs }) => openedMs <= timeMs) ?? [];
+    return sessions.length > 0 && sessions.at(-1)!.logoutMs < Infinity
+      ? Math.max(...sessions.map(({ endedMs }) => endedMs))
+      : Infinity;
+  }
+
+  private findRequirements(timeMs: number, snapshot: Version[], view: DisplayedView): Requirements {
+    const requirements: Requirements = new Map();
+    const own = this.context.history.getEntity(view.session.avatarId).findVersionAt(timeMs);
+    if (!own) return requirements;
+    const others = snapshot.map((version) => ({ version, distance: getDistance(own, version) }));
+    const nearest = others
+      .filter(({ version, distance }) => !version.itemId && distance < NEARBY_RADIUS)
+      .sort((a, b) => a.distance - b.distance)
+      .slice(0, 1000);
+    nearest.forEach(({ version }, rank) =>
+      requirements.set(version.id, { tier: rank < 100 ? 1 : 2, reason: "neighbour" }),
+    );
+    const firstTierRadius = nearest[Math.min(nearest.length, 100) - 1]?.distance ?? 0;
+    for (const {
+      version: { id, itemId, groupId, performer },
+      distance,
+    } of others) {
+      if (itemId && distance < firstTierRadius) requirements.set(id, { tier: 1, reason: "object" });
+      else if (groupId && groupId === own.groupId) requirements.set(id, { tier: 1, reason: "member" });
+      else if (performer && distance < PERFORMER_RADIUS) requirements.set(id, { tier: 1, reason: "performer" });
+    }
+    for (const [id, sinceMs] of view.pins) if (sinceMs <= timeMs) requirements.set(id, { tier: 1, reason: "pin" });
+    for (const { partnerId, sinceMs } of view.trades.values())
+      if (sinceMs <= timeMs) requirements.set(partnerId, { tier: 1, reason: "trade-partner" });
+    return requirements;
+  }
+
+  private getSnapshot(gridMs: number): Version[] {
+    return getOrCreate(this.snapshots, gridMs, () => this.createSnapshot(gridMs));
+  }
+
+  private createSnapshot(timeMs: number): Version[] {
+    return [...this.context.history.entities].flatMap(([id, entity]) =>
+      this.findDepartureMs(id, timeMs) > timeMs ? (entity.findVersionAt(timeMs) ?? []) : [],
+    );
+  }
+}

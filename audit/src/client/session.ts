@@ -1,0 +1,231 @@
+/** One login of one avatar: resending, resuming, resets and fencing, after docs/protocol.md. */
+import { randomInt } from "node:crypto";
+import { encode } from "../protocol/codec";
+import {
+  type AvatarState,
+  clientMessage,
+  CloseCode,
+  type EntityEvent,
+  type GatewayMessage,
+  type Input,
+  type Position,
+} from "../protocol/messages";
+import { type Entity, ViewDecoder } from "../protocol/view-decoder";
+import type { Random } from "../random";
+import { EntryKind } from "../record/record-file";
+import { ConnectionPool } from "./connection-pool";
+import type { Environment } from "./recorded-socket";
+
+export interface LoginOptions {
+  avatarId: number;
+  partyId: number;
+  token: string;
+  spawn: Position;
+  /** Marks the login that reads the avatar's state at the end of the run. */
+  isFinal: boolean;
+}
+
+const MAX_INPUTS_PER_MESSAGE = 128;
+const MAX_UNACKNOWLEDGED_INPUTS = 4096;
+const MAX_UNRESOLVED_ACTIONS = 64;
+const PROGRESS_TIMEOUT_MS = 600;
+const FIRST_PROGRESS_TIMEOUT_MS = 4000;
+
+export class Session {
+  /** Null until the first `Attached`. */
+  state: AvatarState | null = null;
+  hasEnded = false;
+  readonly view: ViewDecoder;
+  readonly pinnedIds = new Set<number>();
+  /** The sequences of actions without a final result. */
+  readonly unresolvedSequences = new Set<number>();
+  /** Unacknowledged inputs, from `acknowledgedSequence + 1`. */
+  readonly pendingInputs: Input[] = [];
+  private readonly index: number;
+  private readonly sessionId = randomInt(1, 2 ** 48);
+  private readonly pool: ConnectionPool;
+  private sessionEpoch = 0;
+  private acknowledgedSequence = 0;
+  private regionId = 0;
+  private voiceSequence = 0;
+  private lastProgressMs = 0;
+  private progressTimeoutMs = FIRST_PROGRESS_TIMEOUT_MS;
+  private needsReset = false;
+  private isFenced = false;
+  private isLoggingOut = false;
+  private absentUntilMs = 0;
+
+  constructor(
+    private readonly environment: Environment,
+    private readonly options: LoginOptions,
+    random: Random,
+    private readonly onEvent: (event: EntityEvent) => void,
+  ) {
+    const { avatarId, partyId, isFinal, token } = options;
+    this.index = environment.recorder.allocateId();
+    environment.recorder.writeNote({ type: "session", avatarId, partyId, isFinal }, this.index);
+    this.view = new ViewDecoder(avatarId, {
+      onEntity: (entity, _cause, events, sequence) =>
+        sequence !== undefined && this.applyOwnVersion(entity, events, sequence),
+    });
+    this.pool = new ConnectionPool(environment, this.index, token, random, {
+      onSwitch: (regionId) => this.attachSession(regionId),
+      onFrame: (frame) => {
+        this.view.decodeFrame(frame);
+        if (this.isFenced) this.endSession(CloseCode.FENCED, "SessionStarted has a greater epoch");
+      },
+      onMessage: (message) => this.handleMessage(message),
+      onEnd: (code, reason) => this.endSession(code, reason),
+    });
+  }
+
+  canSendInput(): boolean {
+    return (
+      this.state !== null &&
+      !this.hasEnded &&
+      !this.isLoggingOut &&
+      this.pendingInputs.length < MAX_UNACKNOWLEDGED_INPUTS
+    );
+  }
+
+  canSendAction(): boolean {
+    return this.canSendInput() && this.unresolvedSequences.size < MAX_UNRESOLVED_ACTIONS;
+  }
+
+  sendInput(input: Input): void {
+    const { recorder } = this.environment;
+    if (this.pendingInputs.length === 0) this.lastProgressMs = recorder.getTimeMs();
+    const firstSequence = this.acknowledgedSequence + this.pendingInputs.push(input);
+    if (input.action) this.unresolvedSequences.add(firstSequence);
+    this.isLoggingOut = input.action?.type === "Logout";
+    const message = { type: "Inputs" as const, firstSequence, inputs: [input] };
+    recorder.writeEntry(this.index, 0, EntryKind.INPUT, encode(clientMessage, message));
+    this.pool.send(message);
+  }
+
+  sendVoice(frame: string): void {
+    this.pool.send({ type: "Voice", sequence: ++this.voiceSequence, frame });
+  }
+
+  togglePin(avatarId: number): void {
+    const pinned = !this.pinnedIds.delete(avatarId);
+    if (pinned) this.pinnedIds.add(avatarId);
+    this.pool.send({ type: "Pin", avatarId, pinned });
+  }
+
+  /** For `durationMs`, stops reading or drops every connection. Inputs are still produced. */
+  startAbsence(mode: "stopReading" | "disconnect", durationMs: number): void {
+    if (this.absentUntilMs) return;
+    const { recorder } = this.environment;
+    recorder.writeNote({ type: "absence", durationMs }, this.index);
+    this.absentUntilMs = recorder.getTimeMs() + durationMs;
+    if (mode === "disconnect") this.pool.closeConnections();
+    else this.pool.setReading(false);
+  }
+
+  poll(nowMs: number): void {
+    if (this.hasEnded || nowMs < this.absentUntilMs) return;
+    if (this.absentUntilMs) {
+      this.absentUntilMs = 0;
+      this.lastProgressMs = nowMs;
+      this.pool.setReading(true);
+    }
+    const isWaiting = this.pendingInputs.length > 0 || this.state === null;
+    this.pool.poll(isWaiting ? nowMs - this.lastProgressMs : 0, this.progressTimeoutMs);
+  }
+
+  close(): void {
+    this.hasEnded = true;
+    this.pool.closeConnections();
+  }
+
+  private endSession(code: number, reason: string): void {
+    this.environment.recorder.writeNote({ type: "sessionEnded", code, reason }, this.index);
+    this.close();
+  }
+
+  private attachSession(redirectRegionId: number): void {
+    const { sessionId, sessionEpoch, regionId, acknowledgedSequence, pendingInputs, state } = this;
+    this.lastProgressMs = this.environment.recorder.getTimeMs();
+    this.progressTimeoutMs = state ? PROGRESS_TIMEOUT_MS : FIRST_PROGRESS_TIMEOUT_MS;
+    if (!state)
+      return this.pool.send({ type: "Login", sessionId, spawn: this.options.spawn, regionId: redirectRegionId });
+    const cursor = this.needsReset ? "" : this.view.getCursor();
+    this.pool.send({
+      type: "Resume",
+      sessionId,
+      sessionEpoch,
+      regionId,
+      version: state.version,
+      acknowledgedSequence,
+      pinnedIds: [...this.pinnedIds],
+      cursor,
+    });
+    for (let offset = 0; offset < pendingInputs.length; offset += MAX_INPUTS_PER_MESSAGE) {
+      const inputs = pendingInputs.slice(offset, offset + MAX_INPUTS_PER_MESSAGE);
+      this.pool.send({ type: "Inputs", firstSequence: acknowledgedSequence + 1 + offset, inputs });
+    }
+  }
+
+  private handleMessage(message: GatewayMessage): void {
+    if (message.type === "Attached") {
+      this.state = message.state;
+      this.sessionEpoch = message.sessionEpoch;
+      this.needsReset = false;
+      this.view.dropEntities();
+      this.acknowledgeInputs(message.state.lastInputSequence);
+      for (const { sequence } of message.state.recentResults) this.unresolvedSequences.delete(sequence);
+    } else if (message.type === "ResetRequired") {
+      this.needsReset = true;
+      this.attachSession(0);
+    }
+    if (message.type === "Attached" || message.type === "Resumed") this.progressTimeoutMs = FIRST_PROGRESS_TIMEOUT_MS;
+  }
+
+  private acknowledgeInputs(sequence: number): void {
+    if (sequence <= this.acknowledgedSequence) return;
+    this.pendingInputs.splice(0, sequence - this.acknowledgedSequence);
+    this.acknowledgedSequence = sequence;
+    this.lastProgressMs = this.environment.recorder.getTimeMs();
+    this.progressTimeoutMs = PROGRESS_TIMEOUT_MS;
+  }
+
+  private applyOwnVersion(
+    { version, regionId, x, y, z }: Entity,
+    events: readonly EntityEvent[],
+    sequence: number,
+  ): void {
+    this.isFenced ||= events.some((event) => event.type === "SessionStarted" && event.sessionEpoch > this.sessionEpoch);
+    if (this.isFenced || !this.state) return;
+    this.regionId = regionId;
+    this.state.version = version;
+    this.state.position = { x, y, z };
+    this.acknowledgeInputs(sequence);
+    for (const event of events) {
+      if (event.type === "ActionResult" && event.status !== "PENDING") this.unresolvedSequences.delete(event.sequence);
+      applyEvent(this.state, event);
+      this.onEvent(event);
+    }
+  }
+}
+
+function applyEvent(state: AvatarState, event: EntityEvent): void {
+  switch (event.type) {
+    case "ItemAdded":
+      state.itemIds.push(event.itemId);
+      break;
+    case "ItemRemoved":
+      state.itemIds = state.itemIds.filter((itemId) => itemId !== event.itemId);
+      break;
+    case "TradeOpened":
+      state.openTrades.push(event.trade);
+      break;
+    case "TradeClosed":
+      state.openTrades = state.openTrades.filter(
+        (trade) => trade.offererId !== event.offererId || trade.offerSequence !== event.offerSequence,
+      );
+      break;
+    case "GroupChanged":
+      state.roster = event.roster;
+  }
+}

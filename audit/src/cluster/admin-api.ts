@@ -1,0 +1,71 @@
+import { Agent as HttpAgent, request as requestHttp } from "node:http";
+import { Agent as HttpsAgent, request as requestHttps } from "node:https";
+import { text } from "node:stream/consumers";
+import type { Credentials } from "../client/credentials";
+import type { NodeStatus } from "../record/notes";
+import type { Recorder } from "../record/record-file";
+
+const REQUEST_TIMEOUT_MS = 3000;
+
+/** One node's admin API, from docs/operations.md. A failed call is an expected result of a fault, not an error. */
+export class AdminApi {
+  private readonly agent: HttpAgent;
+  private readonly sendRequest: typeof requestHttp;
+  private readonly authorization: string;
+
+  constructor(
+    private readonly address: string,
+    credentials: Credentials,
+  ) {
+    const isSecure = address.startsWith("https:");
+    this.agent = isSecure
+      ? new HttpsAgent({ keepAlive: true, secureContext: credentials.secureContext })
+      : new HttpAgent({ keepAlive: true });
+    this.sendRequest = isSecure ? requestHttps : requestHttp;
+    this.authorization = `Bearer ${credentials.readAdminToken()}`;
+  }
+
+  async post(path: string, body: object): Promise<boolean> {
+    return (await this.callRoute("POST", path, JSON.stringify(body))) !== null;
+  }
+
+  async getStatus(): Promise<NodeStatus | null> {
+    const body = await this.callRoute("GET", "/api/status");
+    if (body === null) return null;
+    const { node, ready, load, maxNeighbourSkewMicros, shards, counters } = JSON.parse(body).world;
+    const { splits, merges, tickOverruns, stateDivergences } = counters;
+    return {
+      nodeId: node.nodeId,
+      capacity: node.capacity,
+      ready,
+      load,
+      maxNeighbourSkewMicros,
+      shards: (shards as NodeStatus["shards"]).map(({ shardId, avatarCount, healthyNodeIds }) => ({
+        shardId,
+        avatarCount,
+        healthyNodeIds,
+      })),
+      counters: { splits, merges, tickOverruns, stateDivergences },
+    };
+  }
+
+  async recordStatus(recorder: Recorder): Promise<void> {
+    const status = await this.getStatus();
+    if (status) recorder.writeNote({ type: "status", status });
+  }
+
+  private callRoute(method: string, path: string, body?: string): Promise<string | null> {
+    const headers = { authorization: this.authorization, "content-type": "application/json" };
+    const options = { method, headers, agent: this.agent, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
+    return new Promise((resolve) => {
+      this.sendRequest(new URL(path, this.address), options, (response) =>
+        text(response).then(
+          (content) => resolve(response.statusCode! < 300 ? content : null),
+          () => resolve(null),
+        ),
+      )
+        .on("error", () => resolve(null))
+        .end(body);
+    });
+  }
+}

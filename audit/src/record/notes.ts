@@ -1,0 +1,50 @@
+/** What a record holds besides wire bytes. */
+
+export const FAULT_ACTIONS = [
+  "kill",
+  "wipe",
+  "rollback",
+  "powerCut",
+  "pause",
+  "partition",
+  "partitionOneWay",
+  "clockSkew",
+  "drain",
+  "restart",
+] as const;
+export type FaultAction = (typeof FAULT_ACTIONS)[number];
+
+export interface Fault {
+  action: FaultAction;
+  nodeIds: number[];
+  startMs: number;
+  endMs: number;
+}
+
+/** The part of `GET /api/status` that the audit uses. */
+export interface NodeStatus {
+  nodeId: number;
+  ready: boolean;
+  capacity: number;
+  load: number;
+  maxNeighbourSkewMicros: number;
+  shards: { shardId: number; avatarCount: number; healthyNodeIds: number[] }[];
+  counters: Record<"splits" | "merges" | "tickOverruns" | "stateDivergences", number>;
+}
+
+export type Note =
+  | { type: "run"; seed: number; startUnixMs: number; warmupMs: number }
+  | { type: "session"; avatarId: number; partyId: number; isFinal: boolean }
+  | { type: "gateway"; nodeId: number }
+  | { type: "connectionClosed"; code: number; reason: string }
+  | { type: "sessionEnded"; code: number; reason: string }
+  /** The client stops reading, or drops its connections, on purpose. */
+  | { type: "absence"; durationMs: number }
+  /** The audit's own event loop was blocked for the preceding `durationMs`. */
+  | { type: "stall"; durationMs: number }
+  | { type: "probe"; name: string; expectedCode: number; actualCode: number }
+  | { type: "grant"; avatarId: number; itemId: number; confirmed: boolean }
+  | { type: "fault"; fault: Fault }
+  | { type: "status"; status: NodeStatus }
+  | { type: "clusterFailure"; detail: string }
+  | { type: "end" };

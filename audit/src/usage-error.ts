@@ -1,0 +1,2 @@
+/** Bad usage or input, which ends the process with status 2. */
+export class UsageError extends Error {}
