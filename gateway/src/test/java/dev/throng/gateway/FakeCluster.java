@@ -44,6 +44,8 @@ final class FakeCluster implements ClientLoop, Connector {
     /** Nothing reaches a client before this time. */
     long downlinkStallEndNs = Long.MIN_VALUE;
 
+    long readBacklogNs;
+
     final FakeWorld world;
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::timeNs).thenComparingLong(Event::index));
@@ -99,6 +101,11 @@ final class FakeCluster implements ClientLoop, Connector {
                 pausedTasks.clear();
             }
         }
+    }
+
+    @Override
+    public long getReadBacklogNs() {
+        return readBacklogNs;
     }
 
     FakeCluster(long seed) {

@@ -40,6 +40,23 @@ class SessionFailoverTest {
     }
 
     @Test
+    void clientWhoseThreadIsBehindStaysOnItsGatewayUntilThatIsSilentForLonger() {
+        var cluster = new FakeCluster(1);
+        List<Player> players = Player.loginMany(cluster, 10, WEST_X);
+        int socketCount = cluster.sockets.size();
+        cluster.readBacklogNs = 1000 * FakeCluster.MS;
+        cluster.downlinkStallEndNs = cluster.nanoTime() + 900 * FakeCluster.MS;
+        cluster.runFor(2000);
+        assertThat(cluster.sockets).hasSize(socketCount);
+
+        cluster.getNode(1).setHealth(Health.PAUSED);
+        cluster.runFor(2000);
+        assertThat(players)
+                .allSatisfy(player -> assertThat(player.gatewayIds.getLast()).isNotEqualTo(1));
+        Player.assertConverged(cluster, players);
+    }
+
+    @Test
     void repeatedNetworkStallsStopCausingNewConnections() {
         var cluster = new FakeCluster(1);
         List<Player> players = Player.loginMany(cluster, 30, WEST_X);

@@ -25,7 +25,8 @@ final class BlockEncoder {
         }
         long previousUs = timeUs;
         for (TimedRecord timed : records) {
-            if (timed.timeUs / 1_000_000 != previousUs / 1_000_000 || timed.record instanceof HistoryRecord.RunEnded) {
+            if (Math.floorDiv(timed.timeUs, 1_000_000) != Math.floorDiv(previousUs, 1_000_000)
+                    || timed.record instanceof HistoryRecord.RunEnded) {
                 writeActivities(previousUs);
             }
             previousUs = timed.timeUs;

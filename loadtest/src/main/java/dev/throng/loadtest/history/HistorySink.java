@@ -4,8 +4,7 @@ import java.util.function.Supplier;
 
 /** Receives the bytes of one history, in order. */
 public interface HistorySink {
-    /** Takes ownership of {@code bytes}. It may block while the destination is behind. */
-    /** Appends what {@code encoder} returns. The encoders run one at a time and in order, on any thread. */
+    /** Appends what {@code encoder} returns. Encoders run in order on any thread. It may block while they are behind. */
     void write(Supplier<byte[]> encoder);
 
     /** Returns when all bytes have reached the destination. */

@@ -29,6 +29,17 @@ class OwnershipTest extends SyntheticRunTestBase {
     }
 
     @Test
+    void rejectsForkBetweenProcessesOfSampledRun() {
+        run.plannedAvatarCount = 100_000;
+        run.shardCount = 2;
+        run.doctor = (delivery, version) ->
+                delivery.observerId() > 2 && delivery.subjectId() == 1 && delivery.tick() / 64 == 1
+                        ? version.withX(5)
+                        : version;
+        assertViolates(Promise.P1, "two bot processes saw different owners or values of entity 1 version 127");
+    }
+
+    @Test
     void findsShortForkInSampledRunAtChangeOfOwner() {
         run.plannedAvatarCount = 100_000;
         run.ownerByAvatarAndTick = (avatarId, tick) -> avatarId <= 2 || tick <= 100 ? 1 : 2;
