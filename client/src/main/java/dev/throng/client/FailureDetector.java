@@ -31,6 +31,10 @@ final class FailureDetector {
     private static final int EXPECTED_SUSPICION_COUNT = 3;
 
     private static final int MAX_CONGESTION_SHIFT = 2;
+
+    /** Stalls that are further apart are separate failures, each of which must be detected promptly. */
+    private static final long CONGESTION_WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
+
     private static final int ROUND_TRIP_SAMPLE_COUNT = 4;
     private static final long MAX_ROUND_TRIP_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -68,7 +72,7 @@ final class FailureDetector {
         if (recentSuspicionCount > 0) {
             if (nowNs - getProgressNs() >= SUSPICION_TIMEOUT_NS) {
                 lastStallNs = nowNs;
-            } else if (nowNs - lastStallNs >= BACKOFF_WINDOW_NS) {
+            } else if (nowNs - lastStallNs >= CONGESTION_WINDOW_NS) {
                 recentSuspicionCount = 0;
             }
         }
@@ -80,13 +84,6 @@ final class FailureDetector {
             Arrays.fill(roundTripsNs, MAX_ROUND_TRIP_NS);
         }
         roundTripsNs[roundTripCount++ % ROUND_TRIP_SAMPLE_COUNT] = Math.min(roundTripNs, MAX_ROUND_TRIP_NS);
-    }
-
-    void onSuspicion(long nowNs) {
-        if (loggedIn) {
-            recentSuspicionCount++;
-            lastStallNs = nowNs;
-        }
     }
 
     void onInputSent(long nowNs) {
@@ -141,8 +138,13 @@ final class FailureDetector {
         return true;
     }
 
-    void endSuspicion() {
+    /** Counts a suspicion only when it proves false, since a longer timeout would otherwise end and repeat it. */
+    void endSuspicion(long nowNs) {
         probeDueNs = Long.MIN_VALUE;
+        if (loggedIn) {
+            recentSuspicionCount++;
+            lastStallNs = nowNs;
+        }
     }
 
     private long getProgressNs() {

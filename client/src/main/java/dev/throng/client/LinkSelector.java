@@ -215,16 +215,13 @@ final class LinkSelector implements GatewayLink.Owner {
         if (current != null && nowNs < detector.getSuspicionNs()) {
             if (suspectedSinceNs != GatewayLink.NEVER) {
                 suspectedSinceNs = GatewayLink.NEVER;
-                detector.endSuspicion();
+                detector.endSuspicion(nowNs);
             }
             pool.resetAttempts(null);
             return detector.getSuspicionNs();
         }
         // Timeouts count from the first probe, so a client that was itself paused reads its sockets before it decides.
-        if (suspectedSinceNs == GatewayLink.NEVER) {
-            suspectedSinceNs = nowNs;
-            detector.onSuspicion(nowNs);
-        }
+        suspectedSinceNs = Math.min(suspectedSinceNs, nowNs);
         if (detector.tryStartProbe(nowNs)) {
             pool.listLinks().stream().filter(GatewayLink::isWelcomed).forEach(GatewayLink::sendPing);
         }
