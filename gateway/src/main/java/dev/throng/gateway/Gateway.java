@@ -141,6 +141,8 @@ public final class Gateway implements Component {
             case WorldNotice.LoginRefused refused -> notifySessions(refused.avatarId(), Session::onLoginRefused);
             case WorldNotice.LoginSuperseded superseded ->
                 notifySessions(superseded.avatarId(), session -> session.onLoginSuperseded(superseded.sessionId()));
+            case WorldNotice.Offline offline ->
+                notifySessions(offline.avatarId(), session -> session.onOffline(offline.sessionId()));
             case WorldNotice.Attached attached ->
                 notifySessions(attached.state().avatarId(), session -> session.onAttached(attached));
             case WorldNotice.Fenced fenced -> notifySessions(fenced.avatarId(), session -> session.onFenced(fenced));

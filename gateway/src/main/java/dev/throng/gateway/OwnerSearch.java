@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Without a region, a login sends {@code Login} and a resume sends {@code Locate} to the home shard.
  *   <li>With a region, it sends {@code Attach} there, and follows each {@code Located} with a newer ownership epoch.
  *   <li>A retry also asks the home shard, since the region may be gone or may have forgotten the avatar.
+ *   <li>A resume that finds the avatar offline sends {@code Attach} to the home shard, whose answer is never stale.
  * </ol>
  */
 final class OwnerSearch {
@@ -27,12 +28,6 @@ final class OwnerSearch {
 
     private static final int MAX_ARRIVAL_RETRY_COUNT = 8;
 
-    /**
-     * A deposed leader of the home shard can report an online avatar as offline, until its successor is known. This is
-     * longer than an election, and shorter than the time after which a client tries another gateway.
-     */
-    private static final long OFFLINE_CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(300);
-
     private final GatewayContext context;
     private final Identity identity;
     private final long sessionId;
@@ -40,10 +35,9 @@ final class OwnerSearch {
     private final int homeId;
     private int regionId;
     private long ownershipEpoch = -1;
-    private int denyingRegionId;
+
     private int arrivalRetryCount;
-    private long offlineSinceNs = Long.MAX_VALUE;
-    private boolean offline;
+
     private long retryDueNs;
 
     /** {@code spawn} is null for a resume. {@code regionHint} may be any number, since it can come from a client. */
@@ -59,11 +53,6 @@ final class OwnerSearch {
     /** Returns the region that probably owns the avatar, or 0. */
     int getRegionId() {
         return regionId;
-    }
-
-    /** Returns whether the home shard keeps reporting the avatar offline, and its last region does not have it. */
-    boolean isOffline() {
-        return offline && (regionId == 0 || regionId == denyingRegionId);
     }
 
     void sendRequest() {
@@ -87,10 +76,7 @@ final class OwnerSearch {
     boolean onLocated(WorldNotice.Located located) {
         boolean fromHome = located.senderShardId() == homeId;
         if (isRegion(located.regionId())) {
-            if (fromHome) {
-                offlineSinceNs = Long.MAX_VALUE;
-                offline = false;
-            }
+
             if (located.ownershipEpoch() > ownershipEpoch) {
                 boolean changed = located.regionId() != regionId;
                 ownershipEpoch = located.ownershipEpoch();
@@ -100,12 +86,11 @@ final class OwnerSearch {
         } else if (fromHome) {
             onOffline();
         }
-        if (located.senderShardId() == regionId && located.regionId() != regionId) {
-            denyingRegionId = regionId;
-            if (arrivalRetryCount < MAX_ARRIVAL_RETRY_COUNT) {
-                arrivalRetryCount++;
-                retryDueNs = Math.min(retryDueNs, context.nanoTime() + ARRIVAL_RETRY_INTERVAL_NS);
-            }
+        if (located.senderShardId() == regionId
+                && located.regionId() != regionId
+                && arrivalRetryCount < MAX_ARRIVAL_RETRY_COUNT) {
+            arrivalRetryCount++;
+            retryDueNs = Math.min(retryDueNs, context.nanoTime() + ARRIVAL_RETRY_INTERVAL_NS);
         }
         return false;
     }
@@ -130,9 +115,7 @@ final class OwnerSearch {
             regionId = 0;
             ownershipEpoch = -1;
         } else {
-            long nowNs = context.nanoTime();
-            offlineSinceNs = Math.min(offlineSinceNs, nowNs);
-            offline = nowNs - offlineSinceNs >= OFFLINE_CONFIRMATION_NS;
+            context.link().sendRequest(new GatewayRequest.Attach(homeId, identity.avatarId(), sessionId, true));
         }
     }
 

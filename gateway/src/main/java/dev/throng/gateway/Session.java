@@ -147,7 +147,11 @@ final class Session implements Views.Owner {
             } else {
                 current.sendRequest();
             }
-        } else if (current.isOffline()) {
+        }
+    }
+
+    void onOffline(long askingSessionId) {
+        if (search != null && state != State.LOGGING_IN && askingSessionId == sessionId) {
             closeOffline();
         }
     }

@@ -66,6 +66,10 @@ final class FakeWorld {
 
     boolean full;
     boolean ignoringLogins;
+
+    /** Whether the shards find nobody, as deposed leaders do that have missed the logins. */
+    boolean staleLeaders;
+
     private final FakeCluster cluster;
     private final ClusterDefinition definition;
     private final Map<Integer, Shard> shards = new LinkedHashMap<>();
@@ -111,6 +115,9 @@ final class FakeWorld {
             case GatewayRequest.Login login -> onLogin(gatewayId, shard, login);
             case GatewayRequest.Locate locate ->
                 locate.avatarIds().forEach(avatarId -> sendLocated(shard, gatewayId, avatarId));
+            case GatewayRequest.Attach attach
+            when shard.shardId == homeId && avatars.get(attach.avatarId()).regionId == 0 ->
+                sendNotice(shard, gatewayId, new WorldNotice.Offline(attach.avatarId(), attach.sessionId()));
             case GatewayRequest.Attach attach when attach.resume() -> answerAttach(shard, gatewayId, attach);
             case GatewayRequest.Attach attach -> shard.attaches.add(new QueuedAttach(gatewayId, attach));
             case GatewayRequest.Inputs inputs -> {
@@ -241,7 +248,7 @@ final class FakeWorld {
 
     private void answerAttach(Shard region, int gatewayId, GatewayRequest.Attach attach) {
         FakeAvatar avatar = region.avatars.get(attach.avatarId());
-        if (avatar == null) {
+        if (avatar == null || staleLeaders) {
             sendLocated(region, gatewayId, attach.avatarId());
         } else if (avatar.sessionId == attach.sessionId()) {
             sendNotice(
@@ -260,7 +267,7 @@ final class FakeWorld {
 
     private void sendLocated(Shard shard, int gatewayId, long avatarId) {
         FakeAvatar avatar = avatars.get(avatarId);
-        boolean known = avatar != null && !shard.arrivals.containsKey(avatar);
+        boolean known = avatar != null && !staleLeaders && !shard.arrivals.containsKey(avatar);
         sendNotice(
                 shard,
                 gatewayId,

@@ -165,6 +165,19 @@ class SessionLifecycleTest {
     }
 
     @Test
+    void sessionSurvivesStaleReportsThatItsAvatarIsOffline() {
+        List<Player> players = Player.loginMany(cluster, 1, WEST_X);
+        cluster.world.staleLeaders = true;
+        players.getFirst().client.reconnect(0);
+        cluster.runFor(1500);
+        cluster.world.staleLeaders = false;
+        cluster.runFor(2000);
+
+        assertThat(players.getFirst().closeReason).isNull();
+        Player.assertConverged(cluster, players);
+    }
+
+    @Test
     void actionsCarryHints() {
         var actor = new Player(cluster, 10, 10, WEST_X);
         var member = new Player(cluster, 11, 10, FakeWorld.BORDER_X + 200_000);

@@ -145,8 +145,14 @@ final class AdmissionCheck implements Check {
             case LOGGED_OUT -> ended.logoutRequested();
             case FENCED ->
                 login.avatar.logins.stream().anyMatch(other -> other != login && other.endedUs >= login.dueUs);
+            // A client that was cut off may learn of another login only after that session's logout.
             case EXPIRED ->
                 ended.logoutRequested()
+                        || login.avatar.logins.stream()
+                                .anyMatch(other -> other != login
+                                        && other.loggedInUs != Avatar.NEVER
+                                        && other.dueUs <= timeUs
+                                        && other.endedUs >= login.dueUs)
                         || (login.currentUs < timeUs - timeoutUs + Run.SECOND_US
                                 && (!run.plan.timingChecked()
                                         || login.avatar.wasAbsentSince(timeUs - timeoutUs)

@@ -26,6 +26,7 @@ public sealed interface GatewayRequest {
      * Binds a session to an avatar. With {@code resume} false, the owner commits a new session epoch that fences
      * every other {@code sessionId}; a repeat changes nothing. With {@code resume} true it only checks. The answer is
      * {@link WorldNotice.Attached}, {@link WorldNotice.Fenced}, {@link WorldNotice.LoginSuperseded} or {@link WorldNotice.Located}.
+     * A home shard answers {@link WorldNotice.Offline} or {@link WorldNotice.Located}.
      */
     @Tag(2)
     record Attach(int shardId, long avatarId, long sessionId, boolean resume) implements GatewayRequest {}

@@ -39,4 +39,8 @@ public sealed interface WorldNotice {
     /** {@code sessionId} has had the avatar and has ended, so its late or repeated login has no effect. */
     @Tag(7)
     record LoginSuperseded(long avatarId, long sessionId) implements WorldNotice {}
+
+    /** The avatar was offline in an entry that its home shard proposed after {@code sessionId} had asked to resume. */
+    @Tag(8)
+    record Offline(long avatarId, long sessionId) implements WorldNotice {}
 }

@@ -5,6 +5,7 @@ import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.node.WorldNotice;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.Replica;
 import dev.throng.replication.ShardDefinition;
@@ -22,6 +23,7 @@ import java.util.Objects;
 
 /** The leader of a home shard: it decides logins, grants items, and on the first home shard defines new regions. */
 public final class HomeLeader implements ShardLeader {
+    private static final int MAX_PENDING_REPLIES = 16_384;
     private final NodeContext context;
     private final HomeState state;
     private final SeatClient seats;
@@ -46,7 +48,7 @@ public final class HomeLeader implements ShardLeader {
             case GatewayRequest.Login login -> logins.onRequest(gatewayNodeId, login);
             case GatewayRequest.Locate locate ->
                 locate.avatarIds().forEach(id -> logins.sendLocation(gatewayNodeId, id));
-            case GatewayRequest.Attach attach -> logins.sendLocation(gatewayNodeId, attach.avatarId());
+            case GatewayRequest.Attach attach -> confirmOffline(gatewayNodeId, attach);
             // A gateway can still relay these when it learns of a logout.
             case GatewayRequest.Inputs _, GatewayRequest.Gather _ -> {}
         }
@@ -79,7 +81,7 @@ public final class HomeLeader implements ShardLeader {
 
     @Override
     public boolean hasPendingWork() {
-        return !pendingCommands.isEmpty();
+        return !pendingCommands.isEmpty() || !pendingReplies.isEmpty();
     }
 
     @Override
@@ -127,6 +129,20 @@ public final class HomeLeader implements ShardLeader {
         answersArrived = false;
         admissions.advanceAll();
         logins.advanceAll();
+    }
+
+    /** Answers after the next commit, since a deposed leader may not know of the avatar's login. */
+    private void confirmOffline(int gatewayNodeId, GatewayRequest.Attach attach) {
+        if (pendingReplies.size() < MAX_PENDING_REPLIES) {
+            pendingReplies.add(() -> {
+                if (state.findLocation(attach.avatarId()) == null) {
+                    context.sendToGateway(
+                            gatewayNodeId, new WorldNotice.Offline(attach.avatarId(), attach.sessionId()));
+                } else {
+                    logins.sendLocation(gatewayNodeId, attach.avatarId());
+                }
+            });
+        }
     }
 
     private void onGrantRequest(int senderNodeId, WorldMessage.GrantRequest request) {
