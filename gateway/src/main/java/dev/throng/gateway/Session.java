@@ -11,6 +11,7 @@ import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.InputRecords;
@@ -336,12 +337,23 @@ final class Session implements Views.Owner {
 
     private int findHint(Action action) {
         return switch (action) {
-            case Action.Targeted targeted -> context.views().findRegionId(targeted.targetId());
+            case Action.Targeted targeted -> findRegionHint(targeted.targetId());
             case Action.Teleport(Position destination, boolean _)
             when view != null && view.isNearGroupMember(destination.x(), destination.y(), STRAGGLER_DISTANCE) ->
                 InputRecords.STRAGGLER_HINT;
             default -> 0;
         };
+    }
+
+    /** A ground object that the mirror lacks, as just after a resume, is found from the region that created it. */
+    private int findRegionHint(long entityId) {
+        int regionId = context.views().findRegionId(entityId);
+        int creatorId = Ids.getAllocatingRegionId(entityId);
+        return regionId == 0
+                        && !ShardIds.isHome(creatorId)
+                        && context.directory().findShard(creatorId) != null
+                ? creatorId
+                : regionId;
     }
 
     private boolean isAttached() {

@@ -18,6 +18,7 @@ final class Avatar {
         final long dueUs;
         long loggedInUs = NEVER;
         long endedUs = NEVER;
+        long firstVersion;
 
         /** Whether the bot itself ended the session. */
         boolean audited;

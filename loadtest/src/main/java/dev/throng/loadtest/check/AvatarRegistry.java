@@ -102,6 +102,7 @@ final class AvatarRegistry {
             case HistoryRecord.LoggedIn loggedIn -> {
                 Login login = getLogin(entry, loggedIn.sessionId());
                 login.loggedInUs = timeUs;
+                login.firstVersion = loggedIn.state().version();
                 login.avatar.inWorldUntilUs = Avatar.NEVER;
                 login.avatar.absent = false;
                 setGroup(login.avatar, loggedIn.state().roster(), timeUs);
@@ -157,11 +158,11 @@ final class AvatarRegistry {
         if (activity.currentSlotMask() != 0) {
             int lastSlot = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(activity.currentSlotMask());
             long currentUs = entry.toRunTimeUs(activity.second() * Run.SECOND_US + lastSlot * Activity.SLOT_US);
-            for (Login login : get(activity.avatarId()).logins) {
-                if (login.loggedInUs <= currentUs && currentUs <= login.endedUs) {
-                    login.currentUs = currentUs;
-                }
-            }
+            // A fenced session that has not learnt of it yet is open too, but only the newest one can be up to date.
+            get(activity.avatarId()).logins.stream()
+                    .filter(login -> login.loggedInUs <= currentUs && login.endedUs == Avatar.NEVER)
+                    .max(Comparator.comparingLong(login -> login.firstVersion))
+                    .ifPresent(login -> login.currentUs = currentUs);
         }
     }
 

@@ -40,6 +40,7 @@ public final class Checker {
                 new CrowdCheck(run),
                 new DeadlineCheck(run),
                 new TransferCheck(run),
+                new PickupCheck(run),
                 new GroupCheck(run),
                 admission,
                 new ServerCheck(run),

@@ -121,6 +121,22 @@ class DurabilityTest extends SyntheticRunTestBase {
     }
 
     @Test
+    void rejectsPickupThatMissesExistingObject() {
+        dropItem(4);
+        run.send(1, 150, new Action.Pickup(OBJECT_ID), ActionStatus.NOT_FOUND);
+        run.send(4, 200, new Action.Pickup(OBJECT_ID), ActionStatus.OK, new ItemAdded(ITEM_ID));
+        assertViolates(Promise.P5, "before anybody took it");
+    }
+
+    @Test
+    void acceptsPickupThatLosesRace() {
+        dropItem(4);
+        run.send(1, 200, new Action.Pickup(OBJECT_ID), ActionStatus.NOT_FOUND);
+        run.send(4, 200, new Action.Pickup(OBJECT_ID), ActionStatus.OK, new ItemAdded(ITEM_ID));
+        assertPasses();
+    }
+
+    @Test
     void rejectsViewThatLacksNearbyObject() {
         dropItem(3);
         assertViolates(Promise.P3, "first tier of client 4 lacks object");

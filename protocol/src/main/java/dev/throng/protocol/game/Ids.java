@@ -13,7 +13,18 @@ public final class Ids {
     public static final long MAX_ID = (1L << 53) - 1;
     public static final int STARTER_ITEM_COUNT = 8;
 
+    private static final int ALLOCATION_COUNTER_BITS = 34;
+
     private Ids() {}
+
+    public static long createAllocatedId(int regionId, long counter) {
+        return MIN_ALLOCATED_ID | ((long) regionId << ALLOCATION_COUNTER_BITS) | counter;
+    }
+
+    /** Returns the region that allocated {@code id}, or 0 for an identifier outside that range. */
+    public static int getAllocatingRegionId(long id) {
+        return id < MIN_ALLOCATED_ID || id > MAX_ID ? 0 : (int) ((id - MIN_ALLOCATED_ID) >> ALLOCATION_COUNTER_BITS);
+    }
 
     public static boolean isAvatar(long entityId) {
         return entityId >= 1 && entityId <= MAX_STUDIO_ID;

@@ -13,7 +13,7 @@ public final class InputRecords {
     /**
      * Appends the three identifiers as varints, the input, and after an action the hint as a varint.
      *
-     * @param hint for an {@link Action.Targeted}, the region that last owned the target; for a teleport,
+     * @param hint for an {@link Action.Targeted}, a region that has owned the target; for a teleport,
      *     {@link #STRAGGLER_HINT}; otherwise, and when unknown, 0
      */
     public static void write(ByteWriter writer, long avatarId, int sessionEpoch, long sequence, Input input, int hint) {

@@ -73,7 +73,10 @@ public final class HomeState implements ShardState {
             }
             case ChannelMessage.ToEntity routed -> route(routed);
             case ChannelMessage.ToGroup toGroup -> groups.apply(toGroup.message());
-            case ChannelMessage.AssignArea _, ChannelMessage.RecallArea _, ChannelMessage.ReturnArea _ ->
+            case ChannelMessage.ObjectRemoved _,
+                    ChannelMessage.AssignArea _,
+                    ChannelMessage.RecallArea _,
+                    ChannelMessage.ReturnArea _ ->
                 throw new IllegalStateException("homeShardId=%d received message=%s".formatted(getShardId(), message));
         }
     }

@@ -3,10 +3,14 @@ package dev.throng.world.region;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.protocol.game.Ids;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Where recently released entities went. After a hint expires, messages go by the home shard. */
+/**
+ * Where released entities went. After an avatar's hint expires, messages go by its home shard. A ground object has no
+ * home shard, so its hints last until it is picked up, and lead to it from every region that has owned it.
+ */
 final class ForwardingHints {
     private static final int LIFETIME_MS = 20_000;
 
@@ -17,17 +21,19 @@ final class ForwardingHints {
     /** In order of expiry. */
     private final LinkedHashMap<Long, Hint> hints = new LinkedHashMap<>();
 
+    private final LinkedHashMap<Long, Hint> objectHints = new LinkedHashMap<>();
+
     @Nullable
     Hint find(long entityId) {
-        return hints.get(entityId);
+        return getHints(entityId).get(entityId);
     }
 
     void add(long entityId, int shardId, long ownershipEpoch, long nowMs) {
-        hints.putLast(entityId, new Hint(entityId, shardId, ownershipEpoch, nowMs + LIFETIME_MS));
+        getHints(entityId).putLast(entityId, new Hint(entityId, shardId, ownershipEpoch, nowMs + LIFETIME_MS));
     }
 
     void remove(long entityId) {
-        hints.remove(entityId);
+        getHints(entityId).remove(entityId);
     }
 
     void removeExpired(long nowMs) {
@@ -37,19 +43,25 @@ final class ForwardingHints {
     }
 
     int size() {
-        return hints.size();
+        return hints.size() + objectHints.size();
     }
 
     void write(ByteWriter writer) {
-        writer.writeVarint(hints.size());
+        writer.writeVarint(size());
+        objectHints.values().forEach(hint -> CODEC.write(writer, hint));
         hints.values().forEach(hint -> CODEC.write(writer, hint));
     }
 
     void read(ByteReader reader) {
         hints.clear();
+        objectHints.clear();
         for (int remaining = reader.readLength(); remaining > 0; remaining--) {
             Hint hint = CODEC.read(reader);
-            hints.put(hint.entityId, hint);
+            getHints(hint.entityId).put(hint.entityId, hint);
         }
+    }
+
+    private LinkedHashMap<Long, Hint> getHints(long entityId) {
+        return Ids.isAvatar(entityId) ? hints : objectHints;
     }
 }

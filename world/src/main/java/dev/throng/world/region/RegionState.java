@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * next ones.
  */
 public final class RegionState implements ShardState {
-    private static final int ALLOCATION_COUNTER_BITS = 34;
 
     private final int regionId;
     private final Outbox outbox;
@@ -67,6 +66,7 @@ public final class RegionState implements ShardState {
         switch (message) {
             case ChannelMessage.Handoff handoff -> install(sourceShardId, handoff);
             case ChannelMessage.ToEntity routed -> route(routed);
+            case ChannelMessage.ObjectRemoved removed -> hints.remove(removed.objectId());
             case ChannelMessage.AssignArea assign -> territory.onAssign(sourceShardId, assign);
             case ChannelMessage.RecallArea recall -> territory.onRecall(sourceShardId, recall.bounds());
             case ChannelMessage.ReturnArea returned -> territory.onReturn(sourceShardId, returned.bounds());
@@ -263,6 +263,9 @@ public final class RegionState implements ShardState {
     private void sendDepartedEntities() {
         for (Entity entity : entities.getChanged()) {
             FrameReference target = entity.departure();
+            if (target != null && entity instanceof GroundObject object) {
+                trackObject(object, target.shardId());
+            }
             if (target != null && target.shardId() != 0) {
                 outbox.send(
                         target.shardId(),
@@ -276,10 +279,21 @@ public final class RegionState implements ShardState {
         }
     }
 
+    /** Notes that this region will hold a hint for {@code object}, or has all its hints removed after a pickup. */
+    private void trackObject(GroundObject object, int targetShardId) {
+        if (targetShardId != 0) {
+            object.addFormerRegion(regionId);
+            return;
+        }
+        for (long formerRegionId : object.listFormerRegionIds()) {
+            outbox.send((int) formerRegionId, new ChannelMessage.ObjectRemoved(object.id()));
+        }
+    }
+
     private final class ActionHost implements Actions.Host {
         @Override
         public long allocateId() {
-            return Ids.MIN_ALLOCATED_ID | ((long) regionId << ALLOCATION_COUNTER_BITS) | ++allocatedIdCount;
+            return Ids.createAllocatedId(regionId, ++allocatedIdCount);
         }
 
         @Override

@@ -44,4 +44,8 @@ public sealed interface ChannelMessage {
 
     @Tag(7)
     record ReturnArea(Rectangle bounds) implements ChannelMessage {}
+
+    /** Tells a former owner of a ground object that it was picked up. */
+    @Tag(8)
+    record ObjectRemoved(long objectId) implements ChannelMessage {}
 }

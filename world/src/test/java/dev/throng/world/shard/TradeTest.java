@@ -9,6 +9,7 @@ import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -109,11 +110,7 @@ class TradeTest {
     @Test
     void givesObjectInHandoffToOneOfTwoPickups() {
         world.runAction(OFFERER_ID, new Action.Drop(OFFERED_ITEM_ID));
-        long objectId = world.listEntities().stream()
-                .filter(entity -> entity.itemId() == OFFERED_ITEM_ID)
-                .findFirst()
-                .orElseThrow()
-                .id();
+        long objectId = findObjectId();
         world.startHandoff(objectId, REGION_C);
         long firstSequence = world.sendAction(OFFERER_ID, new Action.Pickup(objectId), REGION_A);
         long secondSequence = world.sendAction(RECEIVER_ID, new Action.Pickup(objectId), REGION_A);
@@ -123,6 +120,29 @@ class TradeTest {
         assertThat(world.getResult(RECEIVER_ID, secondSequence)).isEqualTo(ActionStatus.NOT_FOUND);
         assertThat(world.findRegionId(objectId)).isZero();
         assertItems(OFFERED_ITEM_ID, PRICE_ITEM_ID);
+    }
+
+    @Test
+    void findsObjectFromItsCreatorLongAfterItsHandoffs() {
+        world.runAction(OFFERER_ID, new Action.Drop(OFFERED_ITEM_ID));
+        long objectId = findObjectId();
+        for (int regionId : List.of(REGION_B, REGION_C)) {
+            world.startHandoff(objectId, regionId);
+            world.settle();
+        }
+        TestWorld.REGION_IDS.forEach(regionId -> world.advanceShard(regionId, Limits.LOGOUT_TIMEOUT_MS / 2));
+        long sequence = world.sendAction(OFFERER_ID, new Action.Pickup(objectId), Ids.getAllocatingRegionId(objectId));
+        world.settle();
+
+        assertThat(world.getResult(OFFERER_ID, sequence)).isEqualTo(ActionStatus.OK);
+    }
+
+    private long findObjectId() {
+        return world.listEntities().stream()
+                .filter(entity -> entity.itemId() == OFFERED_ITEM_ID)
+                .findFirst()
+                .orElseThrow()
+                .id();
     }
 
     private long sendOffer() {
