@@ -1,5 +1,5 @@
 import "./console.css";
-import { AdminApi, UnauthorizedError } from "../common/cluster-api.js";
+import { AdminApi, type NodeDescriptor, UnauthorizedError } from "../common/cluster-api.js";
 import { createElement, formatCount, getElement, getErrorMessage, updateChildren } from "../common/dom.js";
 import { FragmentToken } from "../common/fragment-token.js";
 import { type Shard, union } from "../common/regions.js";
@@ -26,6 +26,7 @@ const nodePanel = new NodePanel(({ shards }) => {
   if (busiest) map.showBounds((busiest.occupied.length > 0 ? busiest.occupied : busiest.area).reduce(union));
 });
 let selectedShardId: number | undefined;
+let otherNodes: NodeDescriptor[] = [];
 
 function selectShard(shardId: number | undefined): void {
   selectedShardId = shardId;
@@ -53,10 +54,21 @@ function showConnection(className: string, text: string): void {
   Object.assign(getElement("connection"), { className, textContent: text });
 }
 
+/** Links to the console of another node, for when this page's node is the one that failed. */
+function offerOtherNode(adminToken: string): void {
+  const node = otherNodes[0];
+  if (!node) return;
+  const link = createElement("a", "", `Continue on node ${node.nodeId}`);
+  link.href = `${node.adminAddress}/console.html#token=${adminToken}`;
+  getElement("connection").append(" ", link);
+}
+
 async function pollCluster(): Promise<void> {
   const adminToken = storedToken.load();
   try {
-    model.update(await new AdminApi(location.href, adminToken).fetchCluster());
+    const report = await new AdminApi(location.href, adminToken).fetchCluster();
+    model.update(report);
+    otherNodes = report.nodes.map(({ world }) => world.node).filter((node) => node.adminAddress !== location.origin);
     showConnection("healthy", "● live");
     renderMetricTiles(getElement("tiles"), model);
     nodePanel.update(model.nodes);
@@ -69,6 +81,7 @@ async function pollCluster(): Promise<void> {
       return;
     }
     showConnection("critical", `○ data is out of date: ${getErrorMessage(error)}`);
+    offerOtherNode(adminToken);
   }
   setTimeout(pollCluster, POLL_INTERVAL_MS);
 }

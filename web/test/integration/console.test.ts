@@ -81,5 +81,6 @@ test("the console asks for a token, navigates a report of 1,000 nodes, and shows
 
   available = false;
   await page.getByText("data is out of date").waitFor();
+  await page.getByRole("link", { name: "Continue on node 1" }).waitFor();
   assert.deepEqual(errors, []);
 });

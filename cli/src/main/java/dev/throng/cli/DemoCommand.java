@@ -20,9 +20,13 @@ import picocli.CommandLine.Option;
         description =
                 "Surges a crowd onto one field of a local cluster, kills the busiest node, and checks every promise.")
 final class DemoCommand implements Callable<Integer> {
-    private static final int AVATARS_PER_CORE = 90;
+    private static final int AVATARS_PER_CORE = 60;
     private static final int MAX_AVATAR_COUNT = 3_000;
+    private static final int CORES_PER_NODE = 3;
     private static final int MAX_NODE_COUNT = 12;
+
+    /** Each region has a fixed cost, and smaller nodes would need many regions for the scenario's groups. */
+    private static final int MIN_NODE_CAPACITY = 100;
 
     /** The cluster's capacity per avatar. The field then needs several nodes, and the others can absorb a failure. */
     private static final double CAPACITY_PER_AVATAR = 2.5;
@@ -37,8 +41,8 @@ final class DemoCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         int coreCount = Runtime.getRuntime().availableProcessors();
         int avatarCount = Math.clamp((long) coreCount * AVATARS_PER_CORE, 2 * AVATARS_PER_CORE, MAX_AVATAR_COUNT);
-        int nodeCount = Math.clamp(coreCount / 2, ClusterOptions.MIN_NODE_COUNT, MAX_NODE_COUNT);
-        int nodeCapacity = (int) (avatarCount * CAPACITY_PER_AVATAR / nodeCount);
+        int nodeCount = Math.clamp(coreCount / CORES_PER_NODE, ClusterOptions.MIN_NODE_COUNT, MAX_NODE_COUNT);
+        int nodeCapacity = Math.max(MIN_NODE_CAPACITY, (int) (avatarCount * CAPACITY_PER_AVATAR / nodeCount));
         Path file = Path.of(System.getProperty("throng.home", "."), "scenarios", "demo.json");
         double scale =
                 (double) avatarCount / ScenarioSource.read(file, 1, null).load().getAvatarCount();
@@ -49,8 +53,10 @@ final class DemoCommand implements Callable<Integer> {
         var options = ClusterOptions.forLoadTest(directory.getClusterDirectory(), nodeCount, nodeCapacity);
         RunReport report;
         try (LocalCluster cluster = RunCommand.startCluster(options, source.load())) {
-            System.out.println(
-                    "The fans surge onto the field, lose their busiest node and go home; then regions merge.");
+            System.out.printf(
+                    "For %.0f s, teleports and short pauses warm up the JVMs; latency is judged after that.%n"
+                            + "Then the fans surge onto the field, lose their busiest node and go home, and the regions merge.%n",
+                    source.load().warmupSeconds());
             var run = new LocalRun(cluster, source, null, System.out);
             List<RunJournal.Event> events = run.play(directory.getHistoryDirectory());
             report = RunReport.check(directory.getHistoryDirectory(), events);

@@ -21,6 +21,9 @@ final class BotWorkers implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BotWorkers.class);
     private static final int USAGE_EXIT_STATUS = 2;
 
+    /** Up to this many bots in a process, C2 takes more CPU than its code saves. */
+    private static final int MAX_BOT_COUNT_WITHOUT_C2 = 300;
+
     private final List<Process> processes = new ArrayList<>();
     private final Map<Process, Progress> progressByProcess = new ConcurrentHashMap<>();
 
@@ -143,6 +146,9 @@ final class BotWorkers implements AutoCloseable {
                 "-Xlog:disable",
                 "-Xlog:all=warning:stderr",
                 "-XX:ActiveProcessorCount=" + Math.max(2, layout.threadCount())));
+        if (botCount <= MAX_BOT_COUNT_WITHOUT_C2) {
+            command.add("-XX:TieredStopAtLevel=1");
+        }
         Arrays.stream(System.getenv()
                         .getOrDefault("THRONG_BOT_JAVA_OPTIONS", "")
                         .split("\\s+"))
