@@ -30,7 +30,9 @@ export function checkGroupOwners({ history, logs, faults, findings }: Context): 
       const pair = pairs.get(avatarId)!;
       if (timeMs - pair.sinceMs < TOGETHER_MS || !faults.isSteady(timeMs - TOGETHER_MS, timeMs)) continue;
       findings.addEvidence("togetherSamples");
-      pair.apartCount = member.ownerNodeId === leader.ownerNodeId ? 0 : pair.apartCount + 1;
+      // An avatar without inputs gets no new version, so its last one can name its region's previous leader.
+      const hasSameOwner = member.ownerNodeId === leader.ownerNodeId || member.regionId === leader.regionId;
+      pair.apartCount = hasSameOwner ? 0 : pair.apartCount + 1;
       if (pair.apartCount !== 2) continue;
       const owners = [leader, member].map(
         ({ id, version, regionId, ownerNodeId }) =>
@@ -82,6 +84,7 @@ export class VoiceRules {
   checkLatency(): void {
     const { history, faults, findings, roundTripMs } = this.context;
     const delays: number[] = [];
+    const losses = new Map<string, number[]>();
     for (const speaker of history.sessions.values()) {
       for (const { timeMs, receivedMs } of speaker.sentVoice.values()) {
         const [startMs, endMs] = [timeMs - MEMBERSHIP_LAG_MS, timeMs + LOST_VOICE_MS];
@@ -92,14 +95,23 @@ export class VoiceRules {
           if (listener.avatarId === speaker.avatarId || !isPresent(listener, startMs, endMs)) continue;
           if (history.getSteadyGroupId(listener.avatarId, startMs, endMs) !== groupId) continue;
           delays.push((receivedMs.get(listener.avatarId) ?? endMs) - timeMs);
-          if (!receivedMs.has(listener.avatarId)) findings.addEvidence("lostVoiceFrames");
+          if (receivedMs.has(listener.avatarId)) continue;
+          findings.addEvidence("lostVoiceFrames");
+          getOrCreate(losses, `session=${speaker.index} to session=${listener.index}`, () => []).push(timeMs);
         }
       }
     }
     const p99Ms = getPercentile(delays, 0.99);
     findings.addEvidence("voiceFrames", delays.length);
     findings.recordMaximum("voiceP99Ms", p99Ms);
-    if (p99Ms > VOICE_P99_MS + roundTripMs)
-      findings.reportDeadline("P3", "voice-p99", history.durationMs, `p99=${Math.round(p99Ms)} ms`);
+    if (p99Ms <= VOICE_P99_MS + roundTripMs) return;
+    const worst = [...losses].sort((a, b) => b[1].length - a[1].length).slice(0, 5);
+    const examples = worst.map(([pair, times]) => `${times.length} frames of ${pair} from ${Math.round(times[0])} ms`);
+    findings.reportDeadline(
+      "P3",
+      "voice-p99",
+      history.durationMs,
+      `p99=${Math.round(p99Ms)} ms; lost: ${examples.join(", ")}`,
+    );
   }
 }

@@ -89,13 +89,13 @@ export class TierRules {
     view.lastCrowdMs = timeMs;
     if (!this.isJudged(view, timeMs - 2500, timeMs)) return;
     const own = history.getEntity(view.session.avatarId);
-    const gridTimes = [0, 1000, 2000].map((ageMs) => Math.floor((timeMs - ageMs) / GRID_MS) * GRID_MS);
-    const expectedCount = this.getSnapshot(gridTimes[0]).filter(
+    const sampleTimes = [0, 500, 1000, 1500, 2000].map((ageMs) => timeMs - ageMs);
+    const expectedCount = this.getSnapshot(Math.floor(timeMs / GRID_MS) * GRID_MS).filter(
       ({ id }) =>
         !view.entities.get(id)?.tier &&
         history.isOnline(id, timeMs - 2500, timeMs) &&
-        gridTimes.every((gridMs) => {
-          const [observer, other] = [own.findVersionAt(gridMs), history.getEntity(id).findVersionAt(gridMs)];
+        sampleTimes.every((sampleMs) => {
+          const [observer, other] = [own.findVersionAt(sampleMs), history.getEntity(id).findVersionAt(sampleMs)];
           return observer && other && getDistance(observer, other) < CROWD_RADIUS;
         }),
     ).length;
@@ -151,7 +151,7 @@ export class TierRules {
     nearest.forEach(({ version }, rank) =>
       requirements.set(version.id, { tier: rank < 100 ? 1 : 2, reason: "neighbour" }),
     );
-    const firstTierRadius = nearest[Math.min(nearest.length, 100) - 1]?.distance ?? 0;
+    const firstTierRadius = nearest[99]?.distance ?? NEARBY_RADIUS;
     for (const {
       version: { id, itemId, groupId, performer },
       distance,

@@ -1,0 +1,279 @@
+/** Each rule must reject a record that was falsified against it. */
+import assert from "node:assert/strict";
+import { readdirSync, readFileSync } from "node:fs";
+import { test } from "node:test";
+import { checkRun } from "../src/check/check";
+import type { GatewayMessage } from "../src/protocol/messages";
+import type { Fault } from "../src/record/notes";
+import type { EntityObservation, Observation } from "../src/record/replay";
+import {
+  createStatus,
+  DELIVERY_MS,
+  DROP_TICK,
+  type Entry,
+  FINAL_SESSION_OFFSET,
+  generateRun,
+  GROUP_ID,
+  OBJECT_ID,
+  Script,
+} from "./synthetic-run";
+
+/** A generated record, and the edits that the tests make to it. */
+class EditableRecord {
+  readonly faults: Fault[] = [];
+
+  constructor(private entries: Entry[]) {}
+
+  check() {
+    const entries = this.entries.toSorted((a, b) => a.timeMs - b.timeMs);
+    const options = { readExternalFaults: () => this.faults, faultUncertaintyMs: 0, roundTripMs: 0 };
+    return checkRun(
+      (observer) => entries.forEach(({ timeMs, session, observation }) => observer(timeMs, session, observation)),
+      options,
+    );
+  }
+
+  add(timeMs: number, session: number, observation: Observation): void {
+    this.entries.push({ timeMs, session, observation });
+  }
+
+  remove(predicate: (entry: Entry) => boolean): void {
+    this.entries = this.entries.filter((entry) => !predicate(entry));
+  }
+
+  /** Returns the updates of one entity, to one session or to all. */
+  findUpdates(id: number, session?: number): EntityObservation[] {
+    return this.entries.flatMap((entry) =>
+      isUpdateOf(entry, id) && entry.session === (session ?? entry.session)
+        ? [entry.observation as EntityObservation]
+        : [],
+    );
+  }
+
+  findMessage<T extends GatewayMessage["type"]>(session: number, type: T): Extract<GatewayMessage, { type: T }> {
+    const messages = this.entries.flatMap((entry) =>
+      entry.session === session && entry.observation.type === "received" ? [entry.observation.message] : [],
+    );
+    return messages.find((message): message is Extract<GatewayMessage, { type: T }> => message.type === type)!;
+  }
+
+  findFinalState(avatarId: number) {
+    return this.findMessage(avatarId + FINAL_SESSION_OFFSET, "Attached").state;
+  }
+
+  /** Holds back the matching entries from 4 s for `durationMs`. */
+  delay(durationMs: number, predicate: (entry: Entry) => boolean): void {
+    for (const entry of this.entries)
+      if (predicate(entry) && entry.timeMs > 4000) entry.timeMs = Math.max(entry.timeMs, 4000 + durationMs);
+  }
+
+  /** Holds back everything that session 3 receives. */
+  stallSession(durationMs: number): void {
+    this.delay(durationMs, ({ session, observation }) => session === 3 && observation.type !== "input");
+  }
+
+  failNode(nodeIds: number[]): void {
+    this.faults.push({ action: "kill", nodeIds, startMs: 4000, endMs: 5000 });
+  }
+
+  /** Adds a login of avatar 21 that ends with `code`. */
+  addFailedLogin(partyId: number, durationMs: number, code: number): void {
+    this.add(1000, 21, { type: "session", avatarId: 21, partyId, isFinal: false });
+    this.add(1000 + durationMs, 21, { type: "sessionEnded", code, reason: "" });
+  }
+}
+
+function isUpdateOf({ observation }: Entry, id: number): boolean {
+  return observation.type === "entity" && observation.state.id === id;
+}
+
+function createRecord(editScript?: (script: Script) => unknown): EditableRecord {
+  const script = new Script();
+  editScript?.(script);
+  return new EditableRecord(generateRun(script));
+}
+
+/** By rule, a change to what happened, which all clients then see consistently. */
+const scriptEdits: { [rule: string]: (script: Script) => unknown } = {
+  "result-without-action": (script) =>
+    script.getStep(1, 5).events.push({ type: "ActionResult", sequence: 5, status: "OK" }),
+  "second-result": (script) => script.getStep(1, 11).events.push({ type: "ActionResult", sequence: 10, status: "OK" }),
+  "missing-result": (script) => script.getStep(1, 10).events.pop(),
+  "wrong-effect": (script) => (script.getStep(1, 30).action = { type: "Push", targetId: 2, dx: 5, dy: 6 }),
+  "doubled-effect": (script) => script.getStep(3, 31).events.push(...script.getStep(3, 30).events),
+  "lost-effect": (script) => script.getStep(3, 30).events.pop(),
+  "rejected-action-took-effect": (script) => script.setStatus(1, 30, "BUSY"),
+  "chat-out-of-order": (script) => script.getStep(1, 81).events.push(script.getStep(1, 10).events.shift()!),
+  "online-target-not-found": (script) =>
+    script.addAction(2, 60, { type: "Push", targetId: 3, dx: 1, dy: 1 }, "NOT_FOUND"),
+  "near-target-out-of-reach": (script) =>
+    script.addAction(2, 60, { type: "Push", targetId: 3, dx: 1, dy: 1 }, "OUT_OF_REACH"),
+  "trade-parties-disagree": (script) => script.setStatus(1, 40, "EXPIRED"),
+  "wrong-destination": (script) =>
+    (script.getStep(1, 150).action = { type: "Teleport", destination: { x: 0, y: 0, z: 0 }, withGroup: true }),
+  "member-left-behind": (script) => script.getStep(2, 150).events.pop(),
+  "item-not-conserved": (script) => script.finalItemIds.set(3, [103]),
+  "object-picked-up-twice": (script) => script.addAction(2, 101, { type: "Pickup", targetId: OBJECT_ID }, "OK"),
+  "existing-object-not-found": (script) =>
+    script.addAction(2, 60, { type: "Pickup", targetId: OBJECT_ID }, "NOT_FOUND"),
+  "needless-refusal": (script) =>
+    script.addAction(3, 60, { type: "Teleport", destination: { x: 0, y: 0, z: 0 }, withGroup: false }, "REFUSED"),
+  "oversized-group": (script) =>
+    script
+      .getStep(1, 5)
+      .events.push({
+        type: "GroupChanged",
+        roster: { groupId: GROUP_ID, version: 2, memberIds: [...Array(51).keys()] },
+      }),
+  "conflicting-roster": (script) =>
+    script
+      .getStep(1, 5)
+      .events.push({ type: "GroupChanged", roster: { groupId: GROUP_ID, version: 1, memberIds: [1] } }),
+};
+
+/** By rule, a change to what some client received. */
+const recordEdits: { [rule: string]: (record: EditableRecord) => unknown } = {
+  "conflicting-state": (record) => (record.findUpdates(1, 3)[20].state.ownerNodeId = 2),
+  "conflicting-events": (record) => (record.findUpdates(1, 3)[10].events = []),
+  "conflicting-private-state": (record) =>
+    record.add(9000, 1, { ...record.findUpdates(1, 1)[20], isShadow: true, lastInputSequence: 19 }),
+  "shared-epoch": (record) => (record.findMessage(1 + FINAL_SESSION_OFFSET, "Attached").sessionEpoch = 1),
+  "epoch-went-back": (record) => (record.findMessage(1, "Attached").sessionEpoch = 3),
+  "acknowledged-input-lost": (record) => record.findFinalState(1).lastInputSequence--,
+  "version-went-back": (record) => record.findFinalState(1).version--,
+  "sequence-went-back": (record) => (record.findUpdates(1, 1)[20].lastInputSequence = 18),
+  "unsent-input-applied": (record) => record.findFinalState(1).lastInputSequence++,
+  "wrong-position": (record) => record.findUpdates(1).forEach(({ state }) => state.version >= 20 && state.x++),
+  "final-login-failed": (record) =>
+    record.remove(
+      ({ session, observation }) => session === 1 + FINAL_SESSION_OFFSET && observation.type === "received",
+    ),
+  "late-input": (record) => record.stallSession(700),
+  "recovery-p99": (record) => [record.stallSession(700), record.failNode([1])],
+  "slow-recovery": (record) => [record.stallSession(2200), record.failNode([1])],
+  "latency-goal": (record) =>
+    record.delay(450, ({ observation }) => observation.type === "entity" || observation.type === "frameEnd"),
+  "too-many-marks": (record) =>
+    [1, 2, 3].forEach((session) => record.add(1000, session, { type: "mark", id: 1, marked: true })),
+  "stale-without-mark": (record) => record.delay(400, (entry) => entry.session === 3 && isUpdateOf(entry, 1)),
+  "slow-second-tier": (record) => record.delay(1000, (entry) => entry.session === 3 && isUpdateOf(entry, 4)),
+  "version-out-of-order": (record) =>
+    record.remove((entry) => entry.session === 3 && isUpdateOf(entry, 1) && entry.timeMs === 1000 + DELIVERY_MS),
+  "private-event-leaked": (record) => (record.findUpdates(1, 3)[80].events = record.findUpdates(1, 2)[80].events),
+  "group-chat-missing": (record) => (record.findUpdates(1, 2)[80].events = []),
+  "needless-reset": (record) => record.add(4000, 1, { type: "received", message: { type: "ResetRequired" } }),
+  "missing-neighbour": (record) => record.remove((entry) => entry.session === 3 && isUpdateOf(entry, 1)),
+  "missing-member": (record) => record.findUpdates(1, 2).forEach((update) => (update.tier = 2)),
+  "missing-pin": (record) =>
+    record.add(1000, 1, { type: "sent", message: { type: "Pin", avatarId: 20, pinned: true } }),
+  "missing-performer": (record) => record.findUpdates(20).forEach(({ state }) => (state.performer = true)),
+  "missing-trade-partner": (record) =>
+    (record.findUpdates(1, 1)[5].events = [
+      {
+        type: "TradeOpened",
+        trade: { offererId: 20, offerSequence: 1, receiverId: 1, itemId: 120, requestedItemId: 0 },
+      },
+    ]),
+  "missing-object": (record) => record.add(DROP_TICK * 50 + 100, 1, { type: "leave", id: OBJECT_ID }),
+  "departed-entity-shown": (record) => record.remove(({ observation }) => observation.type === "leave"),
+  "late-crowd-summary": (record) => record.delay(1500, ({ observation }) => observation.type === "crowd"),
+  "crowd-undercounted": (record) =>
+    record.add(4000, 1, { type: "crowd", summary: { minX: 0, minY: 0, cellSize: 5000, columnCount: 1, counts: [0] } }),
+  "wrong-voice-frame": (record) => (record.findMessage(2, "Voice").frame = "cd"),
+  "voice-to-non-member": (record) => record.add(4600, 3, { type: "received", message: record.findMessage(2, "Voice") }),
+  "voice-p99": (record) =>
+    record.remove(({ observation }) => observation.type === "received" && observation.message.type === "Voice"),
+  "group-has-two-owners": (record) =>
+    record.findUpdates(2).forEach(({ state }) => Object.assign(state, { regionId: 129, ownerNodeId: 2 })),
+  "session-ended-without-cause": (record) => record.addFailedLogin(0, 100, 4003),
+  "party-partly-refused": (record) => record.addFailedLogin(GROUP_ID, 100, 4001),
+  "late-first-answer": (record) => record.addFailedLogin(0, 1100, 4001),
+  "late-final-answer": (record) => record.addFailedLogin(0, 5100, 4001),
+  "old-session-not-ended": (record) => [
+    record.remove(({ observation }) => observation.type === "sessionEnded"),
+    record.add(16_000, 0, { type: "end" }),
+  ],
+  "replicas-diverged": (record) => record.add(4500, 0, createStatus({ stateDivergences: 1 })),
+  "tick-overrun": (record) => record.add(4500, 0, createStatus({ tickOverruns: 1 })),
+  "neighbour-skew": (record) => record.add(4500, 0, createStatus({}, -5001)),
+  "cluster-failure": (record) => record.add(4500, 0, { type: "clusterFailure", detail: "" }),
+  "wrong-close-code": (record) =>
+    record.add(4500, 0, { type: "probe", name: "", expectedCode: 4005, actualCode: 4000 }),
+  "malformed-message": (record) => record.add(4500, 1, { type: "malformed", detail: "" }),
+};
+
+function findViolatedRules(record: EditableRecord): string[] {
+  return record.check().violations.map(({ rule }) => rule);
+}
+
+function assertRejected(record: EditableRecord, rule: string): void {
+  const { verdict, violations } = record.check();
+  assert.ok(
+    violations.some((violation) => violation.rule === rule),
+    `expected rule=${rule} in ${JSON.stringify(violations)}`,
+  );
+  assert.equal(verdict, "fail");
+}
+
+test("passes a flawless run", () => {
+  const { verdict, violations } = createRecord().check();
+  assert.deepEqual({ verdict, violations }, { verdict: "pass", violations: [] });
+});
+
+for (const [rule, edit] of Object.entries(scriptEdits))
+  test(`rejects ${rule}`, () => assertRejected(createRecord(edit), rule));
+
+for (const [rule, edit] of Object.entries(recordEdits)) {
+  test(`rejects ${rule}`, () => {
+    const record = createRecord();
+    edit(record);
+    assertRejected(record, rule);
+  });
+}
+
+test("has a falsified record for every rule that the checker names", () => {
+  const directory = new URL("../src/check/", import.meta.url);
+  const source = readdirSync(directory)
+    .map((name) => readFileSync(new URL(name, directory), "utf8"))
+    .join();
+  const rules = [...source.matchAll(/report(?:Safety|Deadline)\(\s*"\w+",\s*"([\w-]+)"/g)].map(([, rule]) => rule);
+  assert.ok(rules.length > 40);
+  assert.deepEqual(
+    rules.filter((rule) => !(rule in scriptEdits || rule in recordEdits)),
+    [],
+  );
+});
+
+test("rejects a lost item", () =>
+  assertRejected(
+    createRecord((script) => script.finalItemIds.set(1, [102])),
+    "item-not-conserved",
+  ));
+
+test("does not excuse a delay by the failure of a node that the avatar does not use", () => {
+  const record = createRecord();
+  record.stallSession(700);
+  record.failNode([2]);
+  assertRejected(record, "late-input");
+});
+
+test("suspends deadlines, but not safety, when three nodes have failed", () => {
+  const record = createRecord((script) => script.finalItemIds.set(3, [103]));
+  record.stallSession(2200);
+  record.failNode([1, 2, 3]);
+  assert.deepEqual(findViolatedRules(record), ["item-not-conserved"]);
+});
+
+test("accepts an old version while the gateway has marked it", () => {
+  const record = createRecord();
+  record.add(4100, 3, { type: "mark", id: 1, marked: true });
+  record.delay(400, (entry) => entry.session === 3 && isUpdateOf(entry, 1));
+  record.add(4401, 3, { type: "mark", id: 1, marked: false });
+  assert.ok(!findViolatedRules(record).includes("stale-without-mark"));
+});
+
+test("voids a truncated record", () => {
+  const record = createRecord();
+  record.remove(({ observation }) => observation.type === "end");
+  assert.equal(record.check().verdict, "void");
+});
