@@ -54,6 +54,10 @@ final class LatencyCheck implements Check {
         voice = new WindowedLatency(run);
     }
 
+    double getGoalMs() {
+        return (GOAL_US + run.getRoundTripUs()) / 1e3;
+    }
+
     boolean hasSamples() {
         return overall.hasSamples();
     }
@@ -133,7 +137,7 @@ final class LatencyCheck implements Check {
         if (!run.plan.timingChecked()) {
             return;
         }
-        double goalMs = (GOAL_US + run.getRoundTripUs()) / 1e3;
+        double goalMs = getGoalMs();
         if (overall.getWorstWindowP99Ms() > goalMs) {
             run.findings.reportLatencyGoalMissed(
                     "p99 was %.1f ms in the 10 s from %d s; the goal is %.0f ms",

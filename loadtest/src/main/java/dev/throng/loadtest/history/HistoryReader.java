@@ -17,6 +17,7 @@ public final class HistoryReader implements AutoCloseable {
     private final ActivityCodec activityCodec = new ActivityCodec();
     private final ArrayDeque<HistoryRecord> batchedRecords = new ArrayDeque<>();
     private ByteReader block = new ByteReader(new byte[0]);
+    private boolean decodingActivities = true;
     private boolean headerRead;
     private int blockCount;
     private long timeUs;
@@ -28,6 +29,11 @@ public final class HistoryReader implements AutoCloseable {
         } catch (IOException e) {
             throw new HistoryException("cannot open history=" + name, e);
         }
+    }
+
+    /** Returns activities as their undecoded batches from now on, which is several times faster. */
+    public void skipActivities() {
+        decodingActivities = false;
     }
 
     /** Returns the next record, or null at the end. */
@@ -42,7 +48,8 @@ public final class HistoryReader implements AutoCloseable {
                 }
                 timeUs += block.readSigned();
                 switch (HistoryRecord.CODEC.read(block)) {
-                    case HistoryRecord.ActivityBatch batch -> activityCodec.decodeBatch(batch, batchedRecords::add);
+                    case HistoryRecord.ActivityBatch batch
+                    when decodingActivities -> activityCodec.decodeBatch(batch, batchedRecords::add);
                     case HistoryRecord.ViewSample sample ->
                         batchedRecords.add(sample.mapIds(HistoryReader::sumDifferences));
                     case HistoryRecord record -> batchedRecords.add(record);

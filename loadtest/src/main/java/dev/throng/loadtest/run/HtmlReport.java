@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -13,19 +15,44 @@ import java.util.stream.Stream;
 
 /** Renders the JSON report as one page that has no script and loads nothing. */
 final class HtmlReport {
-    /** A plot of the time series' {@code fieldNames}. */
-    private record Plot(String title, List<String> fieldNames) {}
+    /** A column of the time series, and its name in the legend. */
+    private record Line(String fieldName, String label) {}
 
-    private static final List<Plot> PLOTS = List.of(
-            new Plot("Avatars", List.of("avatars")),
-            new Plot("Regions, and the nodes that lead them", List.of("regions", "activeNodes")),
-            new Plot("Input-to-visible latency (ms)", List.of("windowP99Ms", "p99Ms", "p50Ms")),
-            new Plot("Latency at borders (ms)", List.of("p99Ms", "handoffP99Ms", "crossBorderP99Ms")),
-            new Plot("Handoffs per second", List.of("handoffs", "repartitionMoves")),
-            new Plot("Longest input delay and recovery (ms)", List.of("maxInputDelayMs", "maxRecoveryMs")),
-            new Plot("Longest tick (ms)", List.of("maxTickMs")),
-            new Plot("Server CPU (cores)", List.of("serverCpuSeconds")));
+    private record Plot(String title, boolean withGoal, List<Line> lines) {
+        Plot(String title, Line... lines) {
+            this(title, false, List.of(lines));
+        }
+    }
 
+    private static final List<Plot> MAIN_PLOTS = List.of(
+            new Plot("Avatars", new Line("avatars", "online")),
+            new Plot("Regions", new Line("regions", "regions"), new Line("activeNodes", "nodes that lead them")),
+            new Plot(
+                    "Input-to-visible latency (ms)",
+                    true,
+                    List.of(
+                            new Line("windowP99Ms", "p99 of the last 10 s"),
+                            new Line("p99Ms", "p99"),
+                            new Line("p50Ms", "p50"))));
+    private static final List<Plot> DETAIL_PLOTS = List.of(
+            new Plot(
+                    "Latency at borders, p99 (ms)",
+                    true,
+                    List.of(
+                            new Line("p99Ms", "overall"),
+                            new Line("handoffP99Ms", "in a handoff"),
+                            new Line("crossBorderP99Ms", "across a border"))),
+            new Plot(
+                    "Handoffs per second",
+                    new Line("handoffs", "all"),
+                    new Line("repartitionMoves", "repartition moves")),
+            new Plot(
+                    "Longest wait (ms)",
+                    new Line("maxInputDelayMs", "input delay"),
+                    new Line("maxRecoveryMs", "recovery")),
+            new Plot("Longest tick (ms)", new Line("maxTickMs", "any node")),
+            new Plot("Server CPU (cores)", new Line("serverCpuSeconds", "all nodes")),
+            new Plot("Inputs per second", new Line("inputs", "sent"), new Line("lateInputs", "sent late by the bots")));
     private static final Set<String> NON_FIGURE_FIELD_NAMES =
             Set.of("formatVersion", "scenario", "verdict", "findings", "timeSeries", "events");
 
@@ -50,8 +77,13 @@ final class HtmlReport {
         page.appendList(
                 "Findings",
                 report.path("findings").valueStream().map(JsonNode::asText).toList());
-        Stream.concat(PLOTS.stream(), report.path("venues").valueStream().flatMap(HtmlReport::listVenuePlots))
-                .forEach(plot -> page.appendPlot(plot, report.path("timeSeries"), events));
+        List<Plot> venuePlots = report.path("venues")
+                .valueStream()
+                .flatMap(HtmlReport::listVenuePlots)
+                .toList();
+        Stream.of(MAIN_PLOTS, venuePlots, DETAIL_PLOTS)
+                .flatMap(List::stream)
+                .forEach(plot -> page.appendPlot(plot, report, events));
         page.appendList(
                 "Events",
                 events.stream()
@@ -67,8 +99,8 @@ final class HtmlReport {
     private static Stream<Plot> listVenuePlots(JsonNode venue) {
         String name = venue.path("name").asText();
         return Stream.of(
-                new Plot("Avatars in venue " + name, List.of("venue." + name + ".avatars")),
-                new Plot("Nodes of venue " + name, List.of("venue." + name + ".nodes")));
+                new Plot("Crowd in the venue of " + name, new Line("venue." + name + ".avatars", "avatars")),
+                new Plot("Servers of the venue of " + name, new Line("venue." + name + ".nodes", "nodes")));
     }
 
     private void appendList(String heading, List<String> items) {
@@ -79,11 +111,21 @@ final class HtmlReport {
         }
     }
 
-    private void appendPlot(Plot plot, JsonNode rows, List<RunJournal.Event> events) {
-        List<SvgPlot.Series> series = plot.fieldNames.stream()
-                .map(name -> new SvgPlot.Series(name, getColumn(rows, name)))
-                .toList();
-        html.append(SvgPlot.draw(plot.title, getColumn(rows, "second"), series, events))
+    private void appendPlot(Plot plot, JsonNode report, List<RunJournal.Event> events) {
+        JsonNode rows = report.path("timeSeries");
+        List<SvgPlot.Series> series = new ArrayList<>();
+        plot.lines.forEach(line -> series.add(new SvgPlot.Series(line.label, getColumn(rows, line.fieldName))));
+        if (plot.withGoal) {
+            var goalMs = new double[rows.size()];
+            Arrays.fill(goalMs, report.path("latencyGoalMs").asDouble());
+            series.add(new SvgPlot.Series("goal", goalMs));
+        }
+        html.append(SvgPlot.draw(
+                        plot.title,
+                        getColumn(rows, "second"),
+                        report.path("warmupSeconds").asDouble(),
+                        series,
+                        events))
                 .append('\n');
     }
 
@@ -101,9 +143,11 @@ final class HtmlReport {
         }
     }
 
+    /** A duration of 0 stands for a second without samples, so it becomes a gap. */
     private static double[] getColumn(JsonNode rows, String fieldName) {
         return rows.valueStream()
                 .mapToDouble(row -> row.path(fieldName).asDouble(Double.NaN))
+                .map(value -> value == 0 && fieldName.endsWith("Ms") ? Double.NaN : value)
                 .toArray();
     }
 

@@ -27,8 +27,9 @@ final class SvgPlot {
         this.maxValue = maxValue;
     }
 
-    /** Draws {@code series} over {@code seconds}, with a vertical line at each event. */
-    static String draw(String title, double[] seconds, List<Series> series, List<RunJournal.Event> events) {
+    /** Draws {@code series} over {@code seconds}, with a shaded warm-up and a vertical line at each event. */
+    static String draw(
+            String title, double[] seconds, double warmupSeconds, List<Series> series, List<RunJournal.Event> events) {
         double largestValue = series.stream()
                 .flatMapToDouble(line -> Arrays.stream(line.values))
                 .filter(Double::isFinite)
@@ -38,6 +39,10 @@ final class SvgPlot {
                 Arrays.stream(seconds).reduce(1, Math::max), Math.ceil(largestValue / valueStep) * valueStep);
         plot.append("<svg viewBox=\"0 0 %d %d\" role=\"img\" aria-label=\"%s\">", WIDTH, HEIGHT, escape(title));
         plot.append("<text class=\"title\" x=\"%d\" y=\"16\">%s</text>", LEFT, escape(title));
+        plot.append(
+                "<path class=\"warmup\" d=\"M%d %dH%.1fV%dH%dz\"><title>warm-up</title></path>",
+                LEFT, TOP, plot.toX(warmupSeconds), BOTTOM, LEFT);
+        plot.drawLegend(series);
         plot.drawAxes(valueStep);
         events.forEach(plot::drawEvent);
         for (int index = 0; index < series.size(); index++) {
@@ -76,15 +81,21 @@ final class SvgPlot {
                 toX(event.seconds()), TOP, BOTTOM, escape(event.description()));
     }
 
+    private void drawLegend(List<Series> series) {
+        append("<text x=\"%d\" y=\"16\" text-anchor=\"end\">", RIGHT);
+        for (int index = 0; index < series.size(); index++) {
+            append("<tspan class=\"series%d\" dx=\"16\">%s</tspan>", index, escape(series.get(index).name));
+        }
+        svg.append("</text>");
+    }
+
+    /** A value between two gaps is a segment of length 0, which the round line cap shows as a dot. */
     private void drawSeries(double[] seconds, Series series, int seriesIndex) {
-        append(
-                "<text class=\"series%d\" x=\"%d\" y=\"16\" text-anchor=\"end\">%s</text>",
-                seriesIndex, RIGHT - 110 * seriesIndex, escape(series.name));
         append("<path class=\"line series%d\" d=\"", seriesIndex);
         for (int index = 0; index < seconds.length; index++) {
             if (Double.isFinite(series.values[index])) {
                 boolean connected = index > 0 && Double.isFinite(series.values[index - 1]);
-                append("%s%.1f %.1f", connected ? "L" : "M", toX(seconds[index]), toY(series.values[index]));
+                append(connected ? "L%.1f %.1f" : "M%.1f %.1fh0", toX(seconds[index]), toY(series.values[index]));
             }
         }
         svg.append("\"/>");

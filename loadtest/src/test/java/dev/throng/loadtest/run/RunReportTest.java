@@ -70,8 +70,13 @@ class RunReportTest {
     void plotScalesValuesAndLeavesGaps() {
         var series = new SvgPlot.Series("p99", new double[] {0, 100, Double.NaN, 50});
 
-        String svg = SvgPlot.draw("Latency", new double[] {0, 5, 8, 10}, List.of(series), List.of());
+        String svg = SvgPlot.draw("Latency", new double[] {0, 5, 8, 10}, 5, List.of(series), List.of());
 
-        assertThat(svg).contains("d=\"M64.0 166.0L472.0 30.0M880.0 98.0\"", ">100</text>", ">10 s</text>");
+        assertThat(svg)
+                .contains(
+                        "d=\"M64.0 166.0h0L472.0 30.0M880.0 98.0h0\"",
+                        "d=\"M64 30H472.0V166H64z\"",
+                        ">100</text>",
+                        ">10 s</text>");
     }
 }
