@@ -81,6 +81,7 @@ final class CrowdRun {
                 .load();
         var run = new CrowdRun(scenario, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[3]));
         int endSecond = arguments.length > 5 ? Integer.parseInt(arguments[5]) : (int) scenario.durationSeconds();
+
         int intervalSeconds = Integer.getInteger("intervalSeconds", 10);
         for (int second = intervalSeconds; second <= endSecond; second += intervalSeconds) {
             run.resetMeters();

@@ -45,7 +45,7 @@ final class WorldCluster {
         long sentBytes;
         long computeNs;
         boolean running;
-        private final MemoryStorage storage;
+        final MemoryStorage storage;
         private final Transport transport;
         private @Nullable WorldNode world;
         private @Nullable SimulatedThread thread;

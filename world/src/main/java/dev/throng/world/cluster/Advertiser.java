@@ -121,6 +121,7 @@ public final class Advertiser {
         double fragment = context.getCapacity() * Capacity.FRAGMENT;
         return !known.coverage().equals(shard.coverage())
                 || (known.avatarCount() > 0 && shard.avatarCount() == 0)
+                || (known.avatarCount() <= fragment) != (shard.avatarCount() <= fragment)
                 || (known.peakLoad() <= fragment) != (shard.peakLoad() <= fragment)
                 || (known.peakLoad() > 0 && shard.peakLoad() == 0)
                 || Math.abs(known.peakLoad() - shard.peakLoad())

@@ -106,9 +106,11 @@ final class LeaderBalancer {
         if (node == null || !(leadership.getLeader() instanceof RegionLeader region)) {
             return node != null;
         }
+        // The next leader starts from the advertised peak, and would keep it for a whole merge window.
+        Advertisement.Shard advertised = context.getDirectory().findShard(region.getRegionId());
         double fragment = context.getCapacity() * Capacity.FRAGMENT;
         return region.getDemand() <= fragment
-                ? region.getArea().leaves().isEmpty() || region.getPeakDemand() <= fragment
+                ? region.getArea().leaves().isEmpty() || (advertised != null && advertised.peakLoad() <= fragment)
                 : node.peakLoad() <= fragment && region.getDemand() <= Capacity.countFreeSeats(node, Capacity.SPLIT);
     }
 

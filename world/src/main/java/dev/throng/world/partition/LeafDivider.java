@@ -21,8 +21,8 @@ final class LeafDivider {
     /** The box leaves a crowd room to grow and move: its own extent, or at least this much. */
     private static final int MIN_MARGIN = 30_000;
 
-    /** The least fraction of the demand that the parent keeps, over the number of children. */
-    private static final double MIN_KEPT_FRACTION = 0.15;
+    /** The parent keeps at least this fraction of the demand or the tolerance, or else nothing. */
+    private static final double MIN_KEPT_FRACTION = 0.25;
 
     /** Movement at this speed, in centimetres a second, causes as many crossings as a crowd that stands. */
     private static final double BASE_SPEED = 50;
@@ -74,10 +74,9 @@ final class LeafDivider {
     private List<Leaf> cut(Rectangle bounds, List<CutPlanner.Point> points) {
         double demand = CutPlanner.sumWeights(points);
         List<CutPlanner.Share> shares = new ArrayList<>(childShares);
-        // A crowd that the children can take whole is not cut for the sake of the parent.
-        if (bounds.equals(leaf.bounds()) || demand > grantedDemand + tolerance) {
-            double keptDemand = Math.max(demand - grantedDemand, demand * MIN_KEPT_FRACTION / shares.size());
-            shares.addFirst(new CutPlanner.Share(leaf.regionId(), keptDemand));
+        // The parent keeps no sliver of a crowd that the children can take whole.
+        if (demand - grantedDemand > Math.min(tolerance, demand * MIN_KEPT_FRACTION)) {
+            shares.addFirst(new CutPlanner.Share(leaf.regionId(), demand - grantedDemand));
         }
         return CutPlanner.partition(bounds, points, shares, tolerance, weights);
     }

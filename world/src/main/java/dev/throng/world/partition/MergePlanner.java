@@ -31,11 +31,14 @@ final class MergePlanner {
                     continue;
                 }
                 int peak = child.peakLoad();
+                // A child that has emptied waits for its peak to expire, which would otherwise last another window
+                // here.
                 boolean fits = peak <= capacity * Capacity.FRAGMENT
                         ? peak == 0
                                 || nodeLoad.getLoad() + addedLoad + peak
                                         <= capacity * Capacity.HOTSPOT_ENTRY - capacity * Capacity.FRAGMENT
-                        : parent.getPeakDemand() + peak < capacity * Capacity.MERGE
+                        : child.avatarCount() > capacity * Capacity.FRAGMENT
+                                && parent.getPeakDemand() + peak < capacity * Capacity.MERGE
                                 && nodeLoad.getPeakLoad() + addedLoad + peak <= capacity * Capacity.MOVE;
                 if (fits) {
                     parent.changeTree(

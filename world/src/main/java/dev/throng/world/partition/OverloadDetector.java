@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when a node must shed load.
  *
- * <p>The threshold is {@link Capacity#SPLIT}, or up to {@link Capacity#HOTSPOT_ENTRY} on a node that carried nearly as much
- * over a minute ago. Otherwise the noise on a swaying crowd's peaks would split some node every few minutes for ever.
+ * <p>The threshold is {@link Capacity#SPLIT}. For load that comes on foot, it rises to a margin above what the node
+ * carried over a minute ago: otherwise the noise on a swaying crowd's peaks would split some node every few minutes for
+ * ever. Credit keeps such a node within its capacity, and load that stays high splits it all the same.
  *
  * <p>In a rush of logins or teleports it first pauses entries, so that one split sees most of the crowd before it lands.
  */
@@ -22,16 +23,18 @@ final class OverloadDetector {
     private static final int SAMPLES_PER_SECOND = 1000 / Limits.TICK_MS / INTERVAL_TICKS;
 
     private static final double NOISE_MARGIN = Capacity.HOTSPOT_ENTRY - Capacity.SPLIT;
+    private static final double MAX_THRESHOLD = 1.1;
     private static final int HISTORY_DELAY_SAMPLES = 60 * SAMPLES_PER_SECOND;
+    private static final int SUSTAINED_SAMPLES = 20 * SAMPLES_PER_SECOND;
     private static final long HISTORY_WINDOW_NS = TimeUnit.MINUTES.toNanos(10);
 
     /** Load counts as arriving by entries while they bring this fraction of capacity in 10 s. */
-    private static final double ENTERING_FRACTION = 0.02;
+    private static final double ENTERING_FRACTION = 0.01;
 
     private static final int ENTRY_WINDOW_SAMPLES = 10 * SAMPLES_PER_SECOND;
 
     /** A rush brings this fraction of capacity in half a second, and more than two whole groups. */
-    private static final double RUSH_FRACTION = 0.25;
+    private static final double RUSH_FRACTION = 0.12;
 
     private static final int RUSH_WINDOW_SAMPLES = SAMPLES_PER_SECOND / 2;
     private static final long MAX_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(1_400);
@@ -39,7 +42,7 @@ final class OverloadDetector {
     /** A pause goes on until its split has committed, but no longer than this. */
     private static final long SPLIT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
-    /** No pause starts this soon after a pause or a change of area, so no entry waits through two. */
+    /** No pause starts this soon after a pause or the assignment of an area, so no entry waits through two. */
     private static final long PAUSE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(3);
 
     private final NodeContext context;
@@ -51,7 +54,8 @@ final class OverloadDetector {
     private final long[] entryCounts = new long[ENTRY_WINDOW_SAMPLES + 1];
 
     private long sampleIndex;
-    private long areaChangeCount;
+    private long assignmentCount;
+    private int highSampleCount;
     private boolean accumulating;
     private long accumulationEndNs;
     private long nextPauseNs;
@@ -69,7 +73,14 @@ final class OverloadDetector {
         long nowNs = context.nanoTime();
         int demand = nodeLoad.measureDemand();
         int capacity = context.getCapacity();
-        recordSample(nowNs, demand);
+        entryCounts[(int) (++sampleIndex % entryCounts.length)] = nodeLoad.getEntryCount();
+        boolean entering = countEntries(ENTRY_WINDOW_SAMPLES) >= capacity * ENTERING_FRACTION;
+        recordDemand(nowNs, entering ? 0 : demand);
+        highSampleCount = demand > capacity * Capacity.HOTSPOT_ENTRY ? highSampleCount + 1 : 0;
+        if (assignmentCount != nodeLoad.getAssignmentCount()) {
+            assignmentCount = nodeLoad.getAssignmentCount();
+            nextPauseNs = nowNs + PAUSE_INTERVAL_NS;
+        }
         int rushCount = countEntries(RUSH_WINDOW_SAMPLES);
         boolean rush = rushCount > Math.max(capacity * RUSH_FRACTION, 2 * Limits.MAX_GROUP_SIZE);
         if (accumulating && (!rush || nowNs - accumulationEndNs >= 0)) {
@@ -85,25 +96,21 @@ final class OverloadDetector {
             context.getMetrics().increment("entryPauses");
         }
         double earlier = (double) earlierPeak.getPeak(nowNs, HISTORY_WINDOW_NS) / capacity;
-        boolean overloaded =
-                demand > capacity * Math.clamp(earlier + NOISE_MARGIN, Capacity.SPLIT, Capacity.HOTSPOT_ENTRY);
+        boolean recurring = !entering && highSampleCount < SUSTAINED_SAMPLES && nodeLoad.countAvatars() <= capacity;
+        boolean overloaded = demand
+                > capacity
+                        * (recurring
+                                ? Math.clamp(earlier + NOISE_MARGIN, Capacity.SPLIT, MAX_THRESHOLD)
+                                : Capacity.SPLIT);
         nodeLoad.setEntriesPaused(accumulating || (overloaded && nowNs - accumulationEndNs < SPLIT_TIMEOUT_NS));
         // Avatars that walk in, or come with a dead node's regions, cannot be kept waiting.
         if (!overloaded || (accumulating && nodeLoad.countAvatars() < capacity * Capacity.HOTSPOT_ENTRY)) {
             return null;
         }
-        boolean entering = countEntries(ENTRY_WINDOW_SAMPLES) >= capacity * ENTERING_FRACTION;
-        return new Overload(demand, demand + Math.min(demand, rushCount), !entering);
+        return new Overload(demand, demand + Math.min(demand, rushCount), recurring);
     }
 
-    private void recordSample(long nowNs, int demand) {
-        entryCounts[(int) (++sampleIndex % entryCounts.length)] = nodeLoad.getEntryCount();
-        if (areaChangeCount != nodeLoad.getAreaChangeCount()) {
-            areaChangeCount = nodeLoad.getAreaChangeCount();
-            recentDemands.clear();
-            earlierPeak.clear();
-            nextPauseNs = nowNs + PAUSE_INTERVAL_NS;
-        }
+    private void recordDemand(long nowNs, int demand) {
         recentDemands.addInt(demand);
         if (recentDemands.size() > HISTORY_DELAY_SAMPLES) {
             earlierPeak.record(nowNs, recentDemands.pollInt());

@@ -50,7 +50,13 @@ public final class SplitPlanner {
     /** How much a claimed node's load may have grown since its advertisement. */
     private static final double LOAD_TOLERANCE = 0.05;
 
+    /** After a split that could not help, the next waits this long, unless the demand grows. */
+    private static final long FUTILE_RETRY_NS = TimeUnit.SECONDS.toNanos(5);
+
     private record Candidate(Advertisement.Node node, int load, double order) {}
+
+    /** A node's share of the present demand, and the most with which it stays below the overloaded node. */
+    private record Claim(double demand, double maxDemand) {}
 
     private static final class Plan {
         final long claimId;
@@ -59,8 +65,8 @@ public final class SplitPlanner {
         final double level;
         final Overload overload;
 
-        /** In units of the present demand. */
-        final Map<Integer, Double> claimedDemandByNodeId = new TreeMap<>();
+        final Map<Integer, Claim> openClaimsByNodeId = new TreeMap<>();
+        final Map<Integer, Double> maxDemandByRegionId = new HashMap<>();
 
         final List<CutPlanner.Share> shares = new ArrayList<>();
 
@@ -77,6 +83,7 @@ public final class SplitPlanner {
     private final NodeLoad nodeLoad;
     private final Map<Integer, Long> skippedUntilNsByNodeId = new HashMap<>();
     private @Nullable Plan plan;
+    private @Nullable Plan futilePlan;
 
     SplitPlanner(NodeContext context, NodeLoad nodeLoad) {
         this.context = context;
@@ -103,11 +110,12 @@ public final class SplitPlanner {
         if (plan == null || plan.claimId != reply.claimId()) {
             return;
         }
-        Double demand = plan.claimedDemandByNodeId.remove(senderNodeId);
-        if (demand != null && reply.spareRegionId() != 0) {
-            plan.shares.add(new CutPlanner.Share(reply.spareRegionId(), demand));
+        Claim claim = plan.openClaimsByNodeId.remove(senderNodeId);
+        if (claim != null && reply.spareRegionId() != 0) {
+            plan.shares.add(new CutPlanner.Share(reply.spareRegionId(), claim.demand));
+            plan.maxDemandByRegionId.put(reply.spareRegionId(), claim.maxDemand);
         }
-        if (plan.claimedDemandByNodeId.isEmpty()) {
+        if (plan.openClaimsByNodeId.isEmpty()) {
             proposeSplit(plan);
         }
     }
@@ -117,7 +125,7 @@ public final class SplitPlanner {
         long nowNs = context.nanoTime();
         if (plan != null
                 && nowNs - plan.startNs >= (plan.shares.isEmpty() ? FIRST_CLAIM_TIMEOUT_NS : CLAIM_TIMEOUT_NS)) {
-            plan.claimedDemandByNodeId.keySet().forEach(nodeId -> skippedUntilNsByNodeId.put(nodeId, nowNs + SKIP_NS));
+            plan.openClaimsByNodeId.keySet().forEach(nodeId -> skippedUntilNsByNodeId.put(nodeId, nowNs + SKIP_NS));
             proposeSplit(plan);
         }
         return plan != null || nodeLoad.getLeaders().stream().anyMatch(RegionLeader::isChangingTree);
@@ -125,10 +133,16 @@ public final class SplitPlanner {
 
     /** Starts a split if other nodes have room. */
     void relieve(Overload overload) {
+        if (futilePlan != null
+                && context.nanoTime() - futilePlan.startNs < FUTILE_RETRY_NS
+                && overload.demand() <= futilePlan.overload.demand() + context.getCapacity() * LOAD_TOLERANCE) {
+            return;
+        }
         // In a nearly full cluster, levelling nodes that are close to the mean would only fragment the crowd.
         double fraction = (double) overload.demand() / context.getCapacity();
-        boolean urgent =
-                fraction >= Capacity.HOTSPOT_ENTRY && !context.getClusterLoad().isFull(0, fraction - MIN_PART);
+        boolean urgent = fraction >= (overload.recurring() ? Capacity.CROSSING : Capacity.HOTSPOT_ENTRY)
+                && !context.getClusterLoad()
+                        .isFull(0, fraction - (nodeLoad.countAvatars() > context.getCapacity() ? 0 : MIN_PART));
         if (!claimSpares(overload, MIN_PART) && urgent) {
             claimSpares(new Overload(overload.demand(), overload.forecast(), false), MIN_URGENT_PART);
         }
@@ -136,17 +150,24 @@ public final class SplitPlanner {
 
     /** Claims a spare on each node that would get at least {@code minPart}, and returns whether there was one. */
     private boolean claimSpares(Overload overload, double minPart) {
+        RegionLeader region = Collections.max(nodeLoad.getLeaders(), Comparator.comparingInt(RegionLeader::getDemand));
+        // A node beyond its capacity, after a failover, may fill the others as far as crossings can.
+        double maxLevel = nodeLoad.countAvatars() > context.getCapacity() ? Capacity.CROSSING : Capacity.HOTSPOT_ENTRY;
+        double unplacedDemand = (double) region.getDemand() * overload.forecast() / overload.demand();
         List<Candidate> chosen = new ArrayList<>();
         double totalLoad = overload.forecast();
         double totalCapacity = context.getCapacity();
         for (Candidate candidate : listCandidates(overload)) {
             int capacity = candidate.node.descriptor().capacity();
-            double level = Math.min(Capacity.HOTSPOT_ENTRY, (totalLoad + candidate.load) / (totalCapacity + capacity));
-            if (totalLoad / totalCapacity <= Capacity.TARGET || chosen.size() == MAX_CHILDREN_PER_SPLIT) {
+            double level = Math.min(maxLevel, (totalLoad + candidate.load) / (totalCapacity + capacity));
+            if (totalLoad / totalCapacity <= Capacity.TARGET
+                    || (!chosen.isEmpty() && unplacedDemand < capacity * MIN_PART)
+                    || chosen.size() == MAX_CHILDREN_PER_SPLIT) {
                 break;
             }
             if (level - (double) candidate.load / capacity >= minPart) {
                 chosen.add(candidate);
+                unplacedDemand -= capacity * Math.min(level, Capacity.MOVE) - candidate.load;
                 totalLoad += candidate.load;
                 totalCapacity += capacity;
             }
@@ -154,14 +175,18 @@ public final class SplitPlanner {
         if (chosen.isEmpty()) {
             return false;
         }
-        RegionLeader region = Collections.max(nodeLoad.getLeaders(), Comparator.comparingInt(RegionLeader::getDemand));
-        double level = Math.min(Capacity.HOTSPOT_ENTRY, totalLoad / totalCapacity);
+        double level = Math.min(maxLevel, totalLoad / totalCapacity);
         plan = new Plan(context.getRandom().nextLong(), region.getRegionId(), context.nanoTime(), level, overload);
         for (Candidate candidate : chosen) {
             NodeDescriptor node = candidate.node.descriptor();
             int seatCount = Math.max(1, (int) (node.capacity() * level) - candidate.load);
             int maxLoad = candidate.load + (int) (node.capacity() * LOAD_TOLERANCE);
-            plan.claimedDemandByNodeId.put(node.nodeId(), (double) seatCount * overload.demand() / overload.forecast());
+            double maxFraction = (double) overload.demand() / context.getCapacity() - LOAD_TOLERANCE;
+            plan.openClaimsByNodeId.put(
+                    node.nodeId(),
+                    new Claim(
+                            (double) seatCount * overload.demand() / overload.forecast(),
+                            node.capacity() * maxFraction - candidate.load));
             context.sendToNode(node.nodeId(), new WorldMessage.ClaimRequest(plan.claimId, seatCount, maxLoad));
         }
         return true;
@@ -176,7 +201,7 @@ public final class SplitPlanner {
             double fraction =
                     (double) overload.getLoad(node) / node.descriptor().capacity();
             if (node.spareCount() > 0
-                    && fraction < Capacity.HOTSPOT_ENTRY
+                    && fraction < Capacity.CROSSING
                     && nodeId != context.getNodeId()
                     && !skippedUntilNsByNodeId.containsKey(nodeId)) {
                 candidates.add(new Candidate(
@@ -197,7 +222,7 @@ public final class SplitPlanner {
         }
         int capacity = context.getCapacity();
         var sample = new DemandSample(region.getDemand(), finished.shares.size() + 1);
-        region.forEachDemand(sample);
+        region.forEachUnitDemand(sample);
         Rectangle bounds = region.getArea().listOwnBounds().stream()
                 .max(Comparator.comparingDouble(sample::sumWithin))
                 .orElse(null);
@@ -211,18 +236,29 @@ public final class SplitPlanner {
                 tolerance,
                 region.getFlow().getSpeedX(),
                 region.getFlow().getSpeedY());
-        List<Leaf> parts = divider.divide(sample.listWithin(bounds));
+        // Groups cannot be divided, so a part may be too large to relieve anybody. The region keeps it.
+        List<Leaf> parts = divider.divide(sample.listWithin(bounds)).stream()
+                .map(part -> {
+                    double demand = sample.sumWithin(part.bounds());
+                    boolean helps =
+                            demand > 0 && demand <= finished.maxDemandByRegionId.getOrDefault(part.regionId(), 0.0);
+                    return helps ? part : new Leaf(part.bounds(), region.getRegionId());
+                })
+                .toList();
         if (parts.stream().anyMatch(part -> part.regionId() != region.getRegionId())) {
             String reason = "demand %d on node %d with capacity %d"
                     .formatted(finished.overload.demand(), context.getNodeId(), capacity);
-            region.changeTree(new Command.Split(bounds, parts, chooseMergeWindowMs(region)), reason);
+            region.changeTree(new Command.Split(bounds, parts, chooseMergeWindowMs(region, finished.overload)), reason);
+        } else {
+            futilePlan = finished;
+            context.getMetrics().increment("splitsFutile");
         }
     }
 
-    /** Doubles the window where a merge is being undone, so that a crowd with any period stops causing merges. */
-    private static int chooseMergeWindowMs(RegionLeader region) {
+    /** Doubles the window where a crowd on foot undoes a merge, so that a sway with any period stops causing merges. */
+    private static int chooseMergeWindowMs(RegionLeader region, Overload overload) {
         int windowMs = region.getArea().mergeWindowMs();
-        return region.hasMergedWithin(TimeUnit.MILLISECONDS.toNanos(2L * windowMs))
+        return overload.recurring() && region.hasMergedWithin(TimeUnit.MILLISECONDS.toNanos(2L * windowMs))
                 ? Math.min(MAX_MERGE_WINDOW_MS, 2 * windowMs)
                 : windowMs;
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * identifier among them.
  */
 final class MovePlanner {
-    private static final int BORDER_MARGIN = 200;
+    static final int BORDER_MARGIN = 200;
     private static final int MIN_STAY_MS = 1_000;
 
     /** Beyond this distance from the area, after a teleport, the minimum stay does not apply. */
@@ -87,13 +87,17 @@ final class MovePlanner {
     }
 
     private boolean isDueToCross(Entity entity) {
-        int margin = entity instanceof GroundObject
+        int margin = entity instanceof GroundObject || entity.displaced
                 ? 0
                 : state.getNowMs() - entity.arrivalMs >= MIN_STAY_MS ? BORDER_MARGIN : DISTANT;
         return !state.getTerritory().isWithin(entity.x(), entity.y(), margin);
     }
 
-    /** Returns the identifier of the entity whose position decides where {@code entity} belongs. */
+    /** Returns the entity whose position decides where {@code entity} belongs. */
+    Entity findAnchor(Entity entity) {
+        return Objects.requireNonNullElse(state.getEntities().find(findAnchorId(entity)), entity);
+    }
+
     private long findAnchorId(Entity entity) {
         if (!(entity instanceof Avatar avatar) || avatar.groupId() == 0) {
             return entity.id();

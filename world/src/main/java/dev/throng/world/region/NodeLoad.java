@@ -27,7 +27,7 @@ public final class NodeLoad {
     private final PeakWindow peakLoad = new PeakWindow(TimeUnit.SECONDS.toNanos(1));
     private long cellsCountedNs;
     private long entryCount;
-    private long areaChangeCount;
+    private long assignmentCount;
     private boolean entriesPaused;
 
     public NodeLoad(NodeContext context) {
@@ -75,9 +75,9 @@ public final class NodeLoad {
         return entryCount;
     }
 
-    /** Returns a number that grows whenever the node gains or sheds an area, which voids its load history. */
-    public long getAreaChangeCount() {
-        return areaChangeCount;
+    /** Returns how often the node has been assigned an area. */
+    public long getAssignmentCount() {
+        return assignmentCount;
     }
 
     /** While paused, logins and teleports wait, and count as demand. */
@@ -94,11 +94,10 @@ public final class NodeLoad {
     }
 
     void onAreaAssigned() {
-        areaChangeCount++;
+        assignmentCount++;
     }
 
     void onAreaShed() {
-        areaChangeCount++;
         peakLoad.clear();
     }
 
@@ -117,9 +116,6 @@ public final class NodeLoad {
 
     void add(RegionLeader leader) {
         leaders.put(leader.getRegionId(), leader);
-        if (leader.countAvatars() > 0) {
-            onAreaAssigned();
-        }
     }
 
     void remove(RegionLeader leader) {

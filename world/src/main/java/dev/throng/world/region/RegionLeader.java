@@ -175,27 +175,36 @@ public final class RegionLeader implements ShardLeader {
         promiseExpiryNs = context.nanoTime() + PROMISE_LIFETIME_NS;
     }
 
-    /** Reports the avatars, reservations and waiting requests within the region's own area. */
-    public void forEachDemand(DemandSink sink) {
+    /** Reports the demand within the region's own area, with each group at the point by which it moves. */
+    public void forEachUnitDemand(DemandSink sink) {
+        forEachDemand(sink, true);
+    }
+
+    /** Reports the avatars that belong here, which includes those that overhang a border, and the seats of others. */
+    private void forEachDemand(DemandSink sink, boolean atAnchors) {
         Territory territory = state.getTerritory();
-        DemandSink withinArea = (x, y, weight) -> {
+        for (Entity entity : state.getEntities().getAll()) {
+            if (entity instanceof Avatar avatar) {
+                boolean inside = !atAnchors && territory.contains(avatar.x(), avatar.y());
+                Entity anchor = inside ? avatar : moves.findAnchor(avatar);
+                if (inside
+                        || territory.isWithin(
+                                anchor.x(), anchor.y(), anchor.displaced ? 0 : MovePlanner.BORDER_MARGIN)) {
+                    sink.add(anchor.x(), anchor.y(), 1 + Math.max(0, avatar.actionRate - 1) / ACTIONS_PER_AVATAR_LOAD);
+                }
+            }
+        }
+        ledger.forEachDemand((x, y, weight) -> {
             if (territory.contains(x, y)) {
                 sink.add(x, y, weight);
             }
-        };
-        for (Entity entity : state.getEntities().getAll()) {
-            if (entity instanceof Avatar avatar) {
-                withinArea.add(
-                        avatar.x(), avatar.y(), 1 + Math.max(0, avatar.actionRate - 1) / ACTIONS_PER_AVATAR_LOAD);
-            }
-        }
-        ledger.forEachDemand(withinArea);
+        });
     }
 
     /** Measures the demand that {@link #getDemand} and {@link #getPeakDemand} return. */
     public void measureDemand() {
         demand = 0;
-        forEachDemand((_, _, weight) -> demand += weight);
+        forEachDemand((_, _, weight) -> demand += weight, false);
         history.record(Math.max(getDemand(), state.getEntities().getAvatarCount()));
         flow.measure(state.getEntities(), context.nanoTime());
     }

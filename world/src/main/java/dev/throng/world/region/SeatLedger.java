@@ -21,7 +21,7 @@ final class SeatLedger {
 
     private static final int MAX_DEFERRED_REQUESTS = 4096;
     private static final long CREDIT_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(120);
-    private static final long WAITING_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long WAITING_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(450);
     private static final long RESERVATION_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(600);
 
     /** The members of a group log in one by one. */

@@ -30,9 +30,9 @@ public final class Capacity {
 
     private Capacity() {}
 
-    /** Returns whether a node with {@code load} takes {@code seatCount} entries. The last group may pass {@code fraction}. */
+    /** Returns whether a node with {@code load} takes {@code seatCount} entries. A large group may take a node that is not due to split past {@code fraction}. */
     public static boolean admitsEntry(int load, int seatCount, int capacity, double fraction) {
-        return load < capacity * fraction && load + seatCount <= capacity * CROSSING;
+        return load + seatCount <= capacity * (load <= capacity * SPLIT ? CROSSING : fraction);
     }
 
     /** Returns the seats that {@code node} has left below {@code fraction} of its capacity. */

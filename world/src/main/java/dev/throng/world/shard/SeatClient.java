@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 public final class SeatClient {
     private static final long REPEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(90);
 
-    /** Credit shows that the target had a quorum this recently. */
-    private static final long ANSWER_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(160);
+    /**
+     * Credit shows that the target had a quorum this recently. It is normally used in the next tick, but an overloaded
+     * source, which most needs it, has longer ticks.
+     */
+    private static final long ANSWER_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(550);
 
     /** A request's state: refused, granted at {@code target}, or neither yet. */
     public static final class Request {

@@ -1,0 +1,65 @@
+package dev.throng.simulation.crowd;
+
+import static dev.throng.simulation.crowd.Populations.DANCE;
+import static dev.throng.simulation.crowd.Populations.TOWNS;
+import static dev.throng.simulation.crowd.Populations.createScenario;
+import static dev.throng.simulation.crowd.Populations.population;
+import static dev.throng.simulation.crowd.Populations.rectangle;
+import static dev.throng.simulation.crowd.Populations.step;
+import static dev.throng.simulation.crowd.Populations.teleport;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AdmissionTest {
+    private static final int NODE_COUNT = 8;
+    private static final int CAPACITY = 300;
+    private static final int SEAT_COUNT = NODE_COUNT * CAPACITY;
+    private static final String FIELD = rectangle(20_000, 20_000, 70, 70);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 15})
+    void fullHotspotRefusesWholeGroupsAndAdmitsAgain(int rushSeconds) {
+        var run = new CrowdRun(
+                createScenario(
+                        rushSeconds,
+                        45,
+                        population("leaving", 400, FIELD, 0, 2, DANCE, step(30, "leave", "")),
+                        population("rush", 3_000, FIELD, 3, rushSeconds, DANCE),
+                        population("elsewhere", 40, TOWNS, 24, 1, DANCE),
+                        population("late", 200, FIELD, 34, 3, DANCE)),
+                NODE_COUNT,
+                CAPACITY);
+
+        assertThat(run.runUntil(23).getAvatarCount()).isBetween((int) (0.8 * SEAT_COUNT), (int) (0.88 * SEAT_COUNT));
+        run.runToEnd();
+
+        assertThat(run.crowd.refusedGroupCount).isPositive();
+        assertThat(run.crowd.countPartlyRefusedGroups()).isZero();
+        assertThat(run.crowd.countAdmitted("elsewhere")).isEqualTo(40);
+        assertThat(run.crowd.countAdmitted("late")).isEqualTo(200);
+        assertThat(run.crowd.loginNs.getMax()).isLessThan(TimeUnit.MILLISECONDS.toNanos(4_500));
+        assertThat(run.findMaxAvatarsOnNode()).isLessThanOrEqualTo(CAPACITY);
+    }
+
+    @Test
+    void massTeleportIsNotRefusedForItsOwnReservations() {
+        var run = new CrowdRun(
+                createScenario(
+                        1,
+                        25,
+                        population("mob", (int) (0.65 * SEAT_COUNT), TOWNS, 0, 5, DANCE, teleport(12, 1, FIELD))),
+                NODE_COUNT,
+                CAPACITY);
+
+        CrowdRun.Sample last = run.runToEnd();
+
+        assertThat(run.crowd.refusedGroupCount).isZero();
+        assertThat(run.crowd.teleportedAvatarCount).isEqualTo(last.getAvatarCount());
+        assertThat(run.crowd.teleportNs.getMax()).isLessThan(TimeUnit.MILLISECONDS.toNanos(4_500));
+        assertThat(last.misplacedCount()).isLessThan(50);
+    }
+}

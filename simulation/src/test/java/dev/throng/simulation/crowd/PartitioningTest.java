@@ -1,0 +1,164 @@
+package dev.throng.simulation.crowd;
+
+import static dev.throng.simulation.crowd.Populations.DANCE;
+import static dev.throng.simulation.crowd.Populations.TOWNS;
+import static dev.throng.simulation.crowd.Populations.createScenario;
+import static dev.throng.simulation.crowd.Populations.oscillate;
+import static dev.throng.simulation.crowd.Populations.population;
+import static dev.throng.simulation.crowd.Populations.rectangle;
+import static dev.throng.simulation.crowd.Populations.step;
+import static dev.throng.simulation.crowd.Populations.teleport;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.WorldStatus;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PartitioningTest {
+    private static final int CAPACITY = 300;
+    private static final String FIELD = rectangle(27_000, 36_000, 60, 60);
+    private static final Rectangle FIELD_BOUNDS = new Rectangle(2_697_000, 3_597_000, 2_703_000, 3_603_000);
+
+    @Test
+    void emptiedVenueGivesItsNodesBackAlthoughTownsFillAgain() {
+        var run = new CrowdRun(
+                createScenario(
+                        1,
+                        140,
+                        population("fans", 1_500, TOWNS, 0, 5, DANCE, teleport(8, 15, FIELD), teleport(30, 5, TOWNS))),
+                12,
+                CAPACITY);
+
+        assertThat(run.runUntil(29).countNodes(FIELD_BOUNDS)).isGreaterThanOrEqualTo(7);
+        assertThat(run.runUntil(125).countNodes(FIELD_BOUNDS)).isEqualTo(1);
+        assertThat(run.crowd.refusedGroupCount).isZero();
+        assertThat(run.findMaxAvatarsOnNode()).isLessThanOrEqualTo(CAPACITY);
+    }
+
+    @Test
+    void swayingCrowdSettles() {
+        var run = new CrowdRun(
+                createScenario(2, 135, population("swaying", 1_000, FIELD, 0, 5, oscillate(10, 25, 5, 30))),
+                12,
+                CAPACITY);
+
+        long settledMoves = run.runUntil(70).getCounter(WorldStatus.REPARTITION_MOVES);
+
+        assertThat(run.runUntil(130).getCounter(WorldStatus.REPARTITION_MOVES) - settledMoves)
+                .isLessThan(50);
+    }
+
+    @Test
+    void flashMobLandsMostlyOnItsFinalNodes() {
+        var run = new CrowdRun(
+                createScenario(3, 20, population("mob", 5_000, TOWNS, 0, 5, DANCE, teleport(12, 2, FIELD))), 24, 1_000);
+
+        CrowdRun.Sample last = run.runToEnd();
+
+        assertThat(run.crowd.countInside(FIELD_BOUNDS.expand(500))).isEqualTo(5_000);
+        assertThat(run.crowd.teleportNs.getMax()).isLessThan(TimeUnit.SECONDS.toNanos(4));
+        assertThat(run.crowd.secondHopCount).isLessThan(1_000);
+        assertThat(last.misplacedCount()).isZero();
+    }
+
+    @Test
+    void fewBusyAvatarsCountAsManyIdleOnes() {
+        String busy = step(0, "setRates", ", \"actionsPerMinute\": {\"emote\": 1000}");
+        var run =
+                new CrowdRun(createScenario(4, 20, population("traders", 100, FIELD, 0, 1, DANCE, busy)), 8, CAPACITY);
+
+        assertThat(run.runToEnd().countBusyNodes()).isGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void regionsOfTwoDeadNeighboursSpreadWithinSeconds() {
+        for (int firstId = 1; firstId <= 9; firstId += 2) {
+            var run = new CrowdRun(
+                    createScenario(firstId, 20, population("crowd", 1_900, FIELD, 0, 4, DANCE)), 12, CAPACITY);
+            run.runUntil(8);
+
+            run.cluster.getNode(firstId).kill();
+            run.cluster.getNode(firstId + 1).kill();
+            CrowdRun.Sample after = run.runUntil(11);
+
+            assertThat(after.getAvatarCount()).isEqualTo(1_900);
+            assertThat(after.getMaxAvatarCount()).as("firstId=%d", firstId).isLessThanOrEqualTo((int) (0.9 * CAPACITY));
+        }
+    }
+
+    @Test
+    void nearlyFullClusterSpreadsDeadNodeWithinCapacity() {
+        var run = new CrowdRun(createScenario(8, 20, population("crowd", 2_900, FIELD, 0, 6, DANCE)), 12, CAPACITY);
+        run.runUntil(12);
+
+        run.cluster.getNode(4).kill();
+
+        assertThat(run.runUntil(16).getMaxAvatarCount()).isLessThanOrEqualTo(CAPACITY);
+    }
+
+    @Test
+    void splitsDrainAlthoughCommitsTakeSeveralTicks() {
+        var run = new CrowdRun(createScenario(9, 30, population("crowd", 1_200, FIELD, 0, 15, DANCE)), 10, CAPACITY);
+        run.cluster.listRunningNodes().forEach(node -> node.storage.setLatency(100_000_000, 140_000_000));
+
+        CrowdRun.Sample last = run.runToEnd();
+
+        assertThat(last.getAvatarCount()).isEqualTo(1_200);
+        assertThat(last.misplacedCount()).isZero();
+    }
+
+    @Test
+    void drainingAllOwnersAtOnceDelaysNoInput() {
+        var run = new CrowdRun(
+                createScenario(5, 30, population("crowd", 1_500, FIELD, 0, 4, step(0, "wander", ", \"speed\": 1"))),
+                24,
+                CAPACITY);
+        List<Integer> avatarCounts = run.runUntil(8).avatarCounts();
+        List<WorldCluster.Node> owners = IntStream.range(0, 24)
+                .filter(index -> avatarCounts.get(index) > 0)
+                .mapToObj(index -> run.cluster.getNode(index + 1))
+                .toList();
+
+        owners.forEach(node -> node.setDraining(true));
+        CrowdRun.Sample after = run.runUntil(16);
+
+        assertThat(owners)
+                .hasSizeGreaterThan(6)
+                .allMatch(node -> node.getWorld().isDrained());
+        assertThat(after.getMaxAvatarCount()).isLessThanOrEqualTo((int) (0.9 * CAPACITY));
+        assertThat(run.crowd.maxInputDelayNs).isLessThan(TimeUnit.MILLISECONDS.toNanos(300));
+    }
+
+    @Test
+    void nodeDrainsAlthoughAllItsReplicasDrainToo() {
+        var run = new CrowdRun(createScenario(6, 30, population("crowd", 600, TOWNS, 0, 2, DANCE)), 14, CAPACITY);
+        run.runUntil(4);
+
+        IntStream.rangeClosed(1, 7)
+                .forEach(nodeId -> run.cluster.getNode(nodeId).setDraining(true));
+        run.runUntil(12);
+
+        assertThat(IntStream.rangeClosed(1, 7).mapToObj(run.cluster::getNode))
+                .allMatch(node -> node.getWorld().isDrained());
+    }
+
+    @Test
+    void neighboursStayInPhaseUnderDriftAndPause() {
+        var run = new CrowdRun(createScenario(7, 40, population("crowd", 1_200, FIELD, 0, 3, DANCE)), 12, CAPACITY);
+        run.cluster.listRunningNodes().forEach(node -> node.clock.setDriftPpm(node.nodeId % 3 == 0 ? 1_000 : -1_000));
+        run.runUntil(10);
+        run.cluster.getNode(3).getThread().pause();
+        run.runUntil(16);
+        long tickOverruns = run.runUntil(16).getCounter(WorldStatus.TICK_OVERRUNS);
+        run.cluster.getNode(3).getThread().resume(true);
+        run.runUntil(25);
+
+        assertThat(tickOverruns).isZero();
+        assertThat(run.samples)
+                .allMatch(sample -> sample.maxSkewMicros() < 5_000)
+                .anyMatch(sample -> sample.maxSkewMicros() > 0);
+    }
+}
