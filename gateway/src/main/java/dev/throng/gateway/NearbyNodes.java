@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class NearbyNodes {
     private static final int UPDATES_PER_SECOND = 1000;
     private static final int BURST_UPDATES = 50;
+    private static final int HYSTERESIS_RANKS = 2 * SessionLimits.MAX_NEARBY_NODE_COUNT;
 
     private final int ownNodeId;
     private final Directory directory;
@@ -74,7 +76,7 @@ final class NearbyNodes {
                         // Ties go to the following identifiers, so that not every gateway picks the same nodes.
                         .thenComparingInt(node -> Math.floorMod(node.nodeId() - ownNodeId, ShardIds.MAX_NODE_ID + 1)))
                 .toList();
-        List<Endpoint> selected = selectAcrossDomains(nearest);
+        List<Endpoint> selected = selectAcrossDomains(promoteListedNodes(nearest));
         // A gateway that has lost contact with nearly everyone is itself cut off, and its clients need the old list.
         boolean plausible = selected.size() >= Math.min(2, endpoints.size());
         if (plausible && !(selected.size() == endpoints.size() && endpoints.containsAll(selected))) {
@@ -82,6 +84,17 @@ final class NearbyNodes {
             message = GatewayMessage.CODEC.encode(new GatewayMessage.NearbyNodes(selected));
             version++;
         }
+    }
+
+    /** Each change of the list makes clients replace standbys, so a listed node stays until it ranks far behind. */
+    private List<Endpoint> promoteListedNodes(List<Endpoint> nearest) {
+        Set<Endpoint> listed = new HashSet<>(endpoints);
+        return IntStream.range(0, nearest.size())
+                .boxed()
+                .sorted(Comparator.comparingInt(
+                        rank -> listed.contains(nearest.get(rank)) ? rank - HYSTERESIS_RANKS : rank))
+                .map(nearest::get)
+                .toList();
     }
 
     /** Takes the nearest node of each failure domain first, since one machine can host many neighbours. */
