@@ -109,6 +109,8 @@ const scriptEdits: { [rule: string]: (script: Script) => unknown } = {
   "near-target-out-of-reach": (script) =>
     script.addAction(2, 60, { type: "Push", targetId: 3, dx: 1, dy: 1 }, "OUT_OF_REACH"),
   "trade-parties-disagree": (script) => script.setStatus(1, 40, "EXPIRED"),
+  "trade-terms-ignored": (script) =>
+    (script.getStep(1, 40).action = { type: "OfferTrade", targetId: 2, itemId: 101, requestedItemId: 103 }),
   "wrong-destination": (script) =>
     (script.getStep(1, 150).action = { type: "Teleport", destination: { x: 0, y: 0, z: 0 }, withGroup: true }),
   "member-left-behind": (script) => script.getStep(2, 150).events.pop(),
@@ -119,12 +121,10 @@ const scriptEdits: { [rule: string]: (script: Script) => unknown } = {
   "needless-refusal": (script) =>
     script.addAction(3, 60, { type: "Teleport", destination: { x: 0, y: 0, z: 0 }, withGroup: false }, "REFUSED"),
   "oversized-group": (script) =>
-    script
-      .getStep(1, 5)
-      .events.push({
-        type: "GroupChanged",
-        roster: { groupId: GROUP_ID, version: 2, memberIds: [...Array(51).keys()] },
-      }),
+    script.getStep(1, 5).events.push({
+      type: "GroupChanged",
+      roster: { groupId: GROUP_ID, version: 2, memberIds: [...Array(51).keys()] },
+    }),
   "conflicting-roster": (script) =>
     script
       .getStep(1, 5)

@@ -1,5 +1,5 @@
 /** P2, P3 and P5: an accepted action takes effect exactly once, and a rejected one never. */
-import { type EntityEvent, getDistance } from "../protocol/messages";
+import { type Action, type EntityEvent, getDistance } from "../protocol/messages";
 import { type ActionOutcome, describeOutcome, getEvents } from "./avatar-log";
 import type { Context } from "./context";
 import { getOrCreate, type History } from "./history";
@@ -111,7 +111,8 @@ function wasFullyObserved(history: History, subjectId: number, { input, resultMs
 /** A handoff must not look like a missing or distant target. */
 function checkRejection({ history, findings }: Context, outcome: ActionOutcome): void {
   const { action, status, input, avatarId, resultMs } = outcome;
-  if ((action.type !== "Push" && action.type !== "OfferTrade") || resultMs === Infinity) return;
+  if ((action.type !== "Push" && action.type !== "OfferTrade") || action.targetId === avatarId || resultMs === Infinity)
+    return;
   const [startMs, endMs] = [input.dueMs - 1000, resultMs + 1000];
   if (!history.isOnline(action.targetId, startMs, endMs) || !history.isOnline(avatarId, startMs, endMs)) return;
   if (status === "NOT_FOUND")
@@ -129,10 +130,22 @@ function checkRejection({ history, findings }: Context, outcome: ActionOutcome):
 function checkAcceptance(
   { logs, findings }: Context,
   outcome: ActionOutcome,
-  { offererId, offerSequence }: { offererId: number; offerSequence: number },
+  { offererId, offerSequence, itemId }: Extract<Action, { type: "AcceptTrade" }>,
 ): void {
   const offer = logs.get(offererId)?.outcomes.get(offerSequence);
-  if (outcome.status === "OK" && offer?.status && offer.status !== "OK") {
+  if (outcome.status !== "OK") return;
+  if (
+    offer?.action.type !== "OfferTrade" ||
+    offer.action.targetId !== outcome.avatarId ||
+    ![0, itemId].includes(offer.action.requestedItemId)
+  ) {
+    findings.reportSafety(
+      "P5",
+      "trade-terms-ignored",
+      outcome.input.dueMs,
+      `${describeOutcome(outcome)} for ${offer && describeOutcome(offer)}`,
+    );
+  } else if (offer.status && offer.status !== "OK") {
     findings.reportSafety(
       "P5",
       "trade-parties-disagree",

@@ -69,7 +69,7 @@ function createLedger({ history, logs }: Context): ItemLedger {
       if (action.type === "AcceptTrade") ledger.transferItem(action.itemId, avatarId, action.offererId, outcome);
       if (action.type === "Drop") ledger.transferItem(action.itemId, avatarId, GROUND, outcome);
       if (action.type === "Pickup")
-        ledger.transferItem(history.getEntity(action.targetId).timeline[0].itemId, GROUND, avatarId, outcome);
+        ledger.transferItem(history.getEntity(action.targetId).timeline[0]?.itemId ?? 0, GROUND, avatarId, outcome);
     }
   }
   return ledger;
@@ -83,6 +83,7 @@ function checkPickups({ history, logs, findings }: Context): void {
   }
   for (const [objectId, attempts] of pickups) {
     const [object] = history.getEntity(objectId).timeline;
+    if (!object?.itemId) continue;
     const successes = attempts.filter(({ status }) => status === "OK");
     if (successes.length > 1)
       findings.reportSafety(

@@ -25,14 +25,15 @@ export class AdminApi {
     this.authorization = `Bearer ${credentials.readAdminToken()}`;
   }
 
-  async post(path: string, body: object): Promise<boolean> {
-    return (await this.callRoute("POST", path, JSON.stringify(body))) !== null;
+  /** Returns the HTTP status, or 0 without a response. */
+  async post(path: string, body: object): Promise<number> {
+    return (await this.callRoute("POST", path, JSON.stringify(body))).statusCode;
   }
 
   async getStatus(): Promise<NodeStatus | null> {
-    const body = await this.callRoute("GET", "/api/status");
-    if (body === null) return null;
-    const { node, ready, load, maxNeighbourSkewMicros, shards, counters } = JSON.parse(body).world;
+    const { statusCode, content } = await this.callRoute("GET", "/api/status");
+    if (statusCode !== 200) return null;
+    const { node, ready, load, maxNeighbourSkewMicros, shards, counters } = JSON.parse(content).world;
     const { splits, merges, tickOverruns, stateDivergences } = counters;
     return {
       nodeId: node.nodeId,
@@ -54,17 +55,15 @@ export class AdminApi {
     if (status) recorder.writeNote({ type: "status", status });
   }
 
-  private callRoute(method: string, path: string, body?: string): Promise<string | null> {
+  private callRoute(method: string, path: string, body?: string): Promise<{ statusCode: number; content: string }> {
     const headers = { authorization: this.authorization, "content-type": "application/json" };
     const options = { method, headers, agent: this.agent, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
     return new Promise((resolve) => {
+      const fail = () => resolve({ statusCode: 0, content: "" });
       this.sendRequest(new URL(path, this.address), options, (response) =>
-        text(response).then(
-          (content) => resolve(response.statusCode! < 300 ? content : null),
-          () => resolve(null),
-        ),
+        text(response).then((content) => resolve({ statusCode: response.statusCode!, content }), fail),
       )
-        .on("error", () => resolve(null))
+        .on("error", fail)
         .end(body);
     });
   }

@@ -130,7 +130,7 @@ export class FaultDriver {
   }
 
   private async postFault(node: LocalNode, route: string, body: object): Promise<void> {
-    if (await waitUntil(() => node.admin.post(`/api/faults/${route}`, body), 10_000)) return;
+    if (await waitUntil(async () => (await node.admin.post(`/api/faults/${route}`, body)) === 200, 10_000)) return;
     this.recorder.writeNote({ type: "clusterFailure", detail: `node=${node.nodeId} refused /api/faults/${route}` });
   }
 }

@@ -39,7 +39,12 @@ export class Player {
     private readonly token: string,
     private readonly random: Random,
   ) {
-    this.chooser = new ActionChooser(profile, world.population, random);
+    this.chooser = new ActionChooser(
+      profile,
+      world.population,
+      random,
+      (avatarId) => world.players.get(avatarId)?.getSession()?.state,
+    );
     this.formationOffset = this.drawPosition({ x: 0, y: 0, z: 0 }, 400);
     this.waypoint = profile.home;
     this.nextLoginMs = profile.loginMs;

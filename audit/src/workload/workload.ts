@@ -110,22 +110,24 @@ export class Workload {
     }
   }
 
-  /** Repeats each grant on random nodes until two calls have succeeded. */
+  /** Repeats each grant on random nodes until two calls were answered. Most go to one avatar, to fill its inventory. */
   private async grantItems(random: Random): Promise<void> {
+    if (this.admins.length === 0) return;
     const { profiles, firstAvatarId } = this.world.population;
-    if (this.admins.length > 0) await sleep(WARMUP_MS);
-    for (let index = 0; this.admins.length > 0 && this.world.isPlaying && index < IDS_PER_SEED; index++) {
-      const grant = {
-        avatarId: random.pickElement(profiles)!.avatarId,
-        itemId: FIRST_GRANTED_ITEM_ID + firstAvatarId + index,
-      };
-      let successCount = 0;
-      for (let attempt = 0; successCount < 2 && (this.world.isPlaying || attempt < 6); attempt++) {
-        if (await random.pickElement(this.admins)!.post("/api/items", grant)) successCount++;
-        else await sleep(200);
+    const [busiest] = profiles.toSorted((a, b) => b.actionsPerSecond - a.actionsPerSecond);
+    await sleep(WARMUP_MS);
+    for (let index = 0; this.world.isPlaying && index < IDS_PER_SEED; index++) {
+      const { avatarId } = random.nextBoolean(0.7) ? busiest : random.pickElement(profiles)!;
+      const grant = { avatarId, itemId: FIRST_GRANTED_ITEM_ID + firstAvatarId + index };
+      const statusCodes: number[] = [];
+      while (
+        statusCodes.filter((code) => code !== 0 && code !== 503).length < 2 &&
+        (this.world.isPlaying || statusCodes.length < 6)
+      ) {
+        statusCodes.push(await random.pickElement(this.admins)!.post("/api/items", grant));
+        await sleep(100);
       }
-      this.environment.recorder.writeNote({ type: "grant", ...grant, confirmed: successCount > 0 });
-      await sleep(1000);
+      this.environment.recorder.writeNote({ type: "grant", ...grant, confirmed: statusCodes.includes(200) });
     }
   }
 
