@@ -143,6 +143,15 @@ final class ClientChannel implements ClientConnection.Handler {
         return writable;
     }
 
+    /** As {@link #offerMessage}, but the message waits for the next view frame, which saves a TCP segment. */
+    boolean offerWithNextFrame(byte[] message) {
+        boolean writable = isWritable();
+        if (writable) {
+            connection.enqueue(message);
+        }
+        return writable;
+    }
+
     void checkTimeouts(long nowNs) {
         int helloTimeoutMs = context.connections().getOptions().helloTimeoutMs();
         if (identity == null && nowNs - openedNs >= TimeUnit.MILLISECONDS.toNanos(helloTimeoutMs)) {

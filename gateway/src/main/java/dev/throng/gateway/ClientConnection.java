@@ -5,6 +5,9 @@ public interface ClientConnection {
     /** Sends and flushes one binary message. The bytes are valid during the call. It never calls the handler. */
     void send(byte[] bytes, int offset, int length);
 
+    /** Queues one binary message, which must not change, until the next {@link #send} or {@link #close}. */
+    void enqueue(byte[] message);
+
     /** Returns whether the unsent bytes are below the connection's high-water mark. */
     boolean isWritable();
 

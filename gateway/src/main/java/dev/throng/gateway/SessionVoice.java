@@ -75,7 +75,7 @@ final class SessionVoice {
     }
 
     void deliverFrame(long speakerId, byte[] message) {
-        if (speakerId != avatarId && !channel.offerMessage(message)) {
+        if (speakerId != avatarId && !channel.offerWithNextFrame(message)) {
             context.counters().increment(Counter.VOICE_FRAMES_DROPPED);
         }
     }

@@ -70,6 +70,11 @@ final class FakeSocket implements Connector.Connection {
 
     private final class GatewayEnd implements ClientConnection {
         @Override
+        public void enqueue(byte[] message) {
+            send(message, 0, message.length);
+        }
+
+        @Override
         public void send(byte[] bytes, int offset, int length) {
             byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
             runOnClient(() -> listener.onMessage(copy, 0, length));

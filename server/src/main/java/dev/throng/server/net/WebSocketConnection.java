@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,7 @@ final class WebSocketConnection extends ByteToMessageDecoder implements WebSocke
 
     private static final long CLOSE_TIMEOUT_SECONDS = 2;
     private static final long MAX_UNSENT_BYTES = 4 << 20;
+    private static final int MAX_QUEUED_BYTES = 4 << 10;
     private static final int FINAL_BIT = 0x80;
     private static final int RESERVED_BITS = 0x70;
     private static final int MASK_BIT = 0x80;
@@ -48,6 +50,10 @@ final class WebSocketConnection extends ByteToMessageDecoder implements WebSocke
     private final Channel channel;
     private @Nullable Handler handler;
     private @Nullable ByteWriter fragments;
+    /** The messages that wait for the next write. */
+    private @Nullable List<byte[]> queuedMessages;
+
+    private int queuedBytes;
     private boolean closing;
 
     WebSocketConnection(WebSocketServer server, Channel channel) {
@@ -79,6 +85,20 @@ final class WebSocketConnection extends ByteToMessageDecoder implements WebSocke
         }
         server.counters.clientBytesSent.add(length);
         var _ = channel.writeAndFlush(encodeFrame(OPCODE_BINARY, bytes, offset, length), channel.voidPromise());
+    }
+
+    @Override
+    public void enqueue(byte[] message) {
+        if (queuedBytes > MAX_QUEUED_BYTES) {
+            send(message, 0, message.length);
+        } else if (!closing) {
+            if (queuedMessages == null) {
+                queuedMessages = new ArrayList<>();
+            }
+            queuedMessages.add(message);
+            queuedBytes += MAX_HEADER_BYTES + message.length;
+            server.counters.clientBytesSent.add(message.length);
+        }
     }
 
     @Override
@@ -216,8 +236,19 @@ final class WebSocketConnection extends ByteToMessageDecoder implements WebSocke
         }
     }
 
+    /** Returns the frames of the queued messages, followed by a new frame. */
     private ByteBuf encodeFrame(int opcode, byte[] bytes, int offset, int length) {
-        ByteBuf frame = channel.alloc().directBuffer(MAX_HEADER_BYTES + length).writeByte(FINAL_BIT | opcode);
+        ByteBuf buffer = channel.alloc().directBuffer(queuedBytes + MAX_HEADER_BYTES + length);
+        if (queuedMessages != null) {
+            queuedMessages.forEach(message -> writeFrame(buffer, OPCODE_BINARY, message, 0, message.length));
+            queuedMessages = null;
+            queuedBytes = 0;
+        }
+        return writeFrame(buffer, opcode, bytes, offset, length);
+    }
+
+    private static ByteBuf writeFrame(ByteBuf frame, int opcode, byte[] bytes, int offset, int length) {
+        frame.writeByte(FINAL_BIT | opcode);
         if (length <= MAX_SHORT_LENGTH) {
             frame.writeByte(length);
         } else if (length <= 0xFFFF) {

@@ -7,6 +7,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.simulation.runtime.EventLoop;
 import dev.throng.simulation.runtime.Pipe;
 import dev.throng.simulation.runtime.SimulatedThread;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -127,6 +128,7 @@ final class ClientSocket implements Connector.Connection {
 
     private final class ServerEnd implements ClientConnection {
         private final SimulatedThread thread;
+        private final ArrayDeque<byte[]> queuedMessages = new ArrayDeque<>();
         private ClientConnection.@Nullable Handler handler;
 
         ServerEnd(SimulatedThread thread) {
@@ -135,16 +137,27 @@ final class ClientSocket implements Connector.Connection {
 
         @Override
         public void send(byte[] bytes, int offset, int length) {
-            if (serverEnd == null) {
-                return;
+            enqueue(Arrays.copyOfRange(bytes, offset, offset + length));
+            flushMessages();
+        }
+
+        @Override
+        public void enqueue(byte[] message) {
+            if (serverEnd != null) {
+                loop.recordTrace(Arrays.hashCode(message));
+                unreadBytes += message.length;
+                queuedMessages.add(message);
             }
-            byte[] message = Arrays.copyOfRange(bytes, offset, offset + length);
-            loop.recordTrace(Arrays.hashCode(message));
-            unreadBytes += length;
-            sendDownstream(() -> {
-                unreadBytes -= length;
-                listener.onMessage(message, 0, length);
-            });
+        }
+
+        private void flushMessages() {
+            while (!queuedMessages.isEmpty()) {
+                byte[] message = queuedMessages.remove();
+                sendDownstream(() -> {
+                    unreadBytes -= message.length;
+                    listener.onMessage(message, 0, message.length);
+                });
+            }
         }
 
         @Override
@@ -155,6 +168,7 @@ final class ClientSocket implements Connector.Connection {
         @Override
         public void close(int code, String reason) {
             if (serverEnd != null) {
+                flushMessages();
                 serverEnd = null;
                 sendClose(code, reason);
             }
