@@ -1,52 +1,59 @@
 package dev.throng.server.fault;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Partitions a node without root privileges. Like a real partition under TCP, it delays the bytes of each connection
  * until it is healed, and the remote end is not notified.
  */
 public final class NetworkPartition {
-    private final Set<Gate> gates = ConcurrentHashMap.newKeySet();
+    private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
     private volatile boolean inboundBlocked;
     private volatile boolean outboundBlocked;
 
-    /** Returns the handler that goes first in a channel's pipeline. */
-    public ChannelHandler createHandler() {
-        return new Gate();
+    /** Call it on the channel's thread. The channel gets a handler only once there is a partition. */
+    public void addChannel(Channel channel) {
+        channels.add(channel);
+        channel.closeFuture().addListener(_ -> channels.remove(channel));
+        updateGate(channel);
+    }
+
+    /** A caller that bypasses the pipeline must not write while this is true. */
+    public boolean isOutboundBlocked() {
+        return outboundBlocked;
     }
 
     public void setBlocked(boolean inbound, boolean outbound) {
         inboundBlocked = inbound;
         outboundBlocked = outbound;
-        gates.forEach(Gate::requestRelease);
+        channels.forEach(channel -> channel.eventLoop().execute(() -> updateGate(channel)));
+    }
+
+    private void updateGate(Channel channel) {
+        ChannelHandlerContext context = channel.pipeline().context(Gate.class);
+        if (context != null) {
+            ((Gate) context.handler()).release(context);
+        } else if ((inboundBlocked || outboundBlocked) && channel.isOpen()) {
+            channel.pipeline().addFirst(new Gate());
+        }
     }
 
     private final class Gate extends ChannelDuplexHandler {
         private final ArrayDeque<Object> delayedReads = new ArrayDeque<>();
         private final List<ChannelPromise> delayedCloses = new ArrayList<>();
-        private @Nullable ChannelHandlerContext handlerContext;
-
-        @Override
-        public void handlerAdded(ChannelHandlerContext context) {
-            handlerContext = context;
-            gates.add(this);
-        }
 
         @Override
         public void handlerRemoved(ChannelHandlerContext context) {
-            gates.remove(this);
+
             delayedReads.forEach(ReferenceCountUtil::release);
             delayedReads.clear();
             delayedCloses.forEach(ChannelPromise::trySuccess);
@@ -85,15 +92,7 @@ public final class NetworkPartition {
             }
         }
 
-        void requestRelease() {
-            ChannelHandlerContext context = Objects.requireNonNull(handlerContext);
-            context.executor().execute(() -> release(context));
-        }
-
-        private void release(ChannelHandlerContext context) {
-            if (context.isRemoved()) {
-                return;
-            }
+        void release(ChannelHandlerContext context) {
             if (!inboundBlocked && !delayedReads.isEmpty()) {
                 while (!delayedReads.isEmpty()) {
                     context.fireChannelRead(delayedReads.remove());

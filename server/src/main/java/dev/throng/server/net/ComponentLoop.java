@@ -46,6 +46,7 @@ public final class ComponentLoop implements Executor, AutoCloseable {
     private long readDelayNs;
     private boolean inCycle;
     private long windowStartNs = System.nanoTime();
+    private volatile @Nullable Thread sleepingThread;
     private volatile long maxCycleNs;
     private volatile long previousMaxCycleNs;
 
@@ -128,6 +129,7 @@ public final class ComponentLoop implements Executor, AutoCloseable {
                     .formatted(queuedBytes, service, MAX_LOCAL_QUEUE_BYTES));
         }
         localMessages.add(new LocalMessage(senderNodeId, service, message));
+        LockSupport.unpark(sleepingThread);
         requestCycle();
     }
 
@@ -173,12 +175,21 @@ public final class ComponentLoop implements Executor, AutoCloseable {
             long nowNs = clock.nanoTime();
             deadlineNs = localMessages.isEmpty() ? Math.clamp(deadlineNs, nowNs, nowNs + MAX_WAIT_NS) : nowNs;
             scheduleTimer(deadlineNs, nowNs);
-            LockSupport.parkNanos(Math.min(readDelayNs - cycleNs, deadlineNs - nowNs));
+            sleep(Math.min(readDelayNs - cycleNs, deadlineNs - nowNs));
             readDelayNs = 0;
         } catch (Throwable e) {
             fail(e);
         } finally {
             inCycle = false;
+        }
+    }
+
+    /** A local message ends the sleep, or at worst waits for its end. */
+    private void sleep(long durationNs) {
+        if (durationNs > 0) {
+            sleepingThread = Thread.currentThread();
+            LockSupport.parkNanos(durationNs);
+            sleepingThread = null;
         }
     }
 

@@ -100,7 +100,7 @@ public record Sockets(@Nullable TlsContexts tls, @Nullable NetworkPartition part
             @Override
             protected void initChannel(Channel channel) {
                 if (partition != null) {
-                    channel.pipeline().addLast(partition.createHandler());
+                    partition.addChannel(channel);
                 }
                 if (tls != null) {
                     channel.pipeline().addLast(role.apply(tls).newHandler(channel.alloc()));

@@ -3,10 +3,10 @@ package dev.throng.server.net;
 import dev.throng.gateway.ClientConnection;
 import dev.throng.protocol.codec.ByteWriter;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * The RFC 6455 framing of one client. Unlike Netty's codec it allocates no object per frame, and it puts a frame's
  * header and payload in one buffer.
  */
-final class WebSocketConnection extends ByteToMessageDecoder implements WebSocketFrameDecoder, ClientConnection {
+final class WebSocketConnection extends ByteToMessageDecoder implements ClientConnection {
     /** Inputs arrive at random phases; without this delay each one costs a wake-up. See journal/node-threads.md. */
-    private static final long READ_BATCH_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long READ_BATCH_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private static final long CLOSE_TIMEOUT_SECONDS = 2;
     private static final long MAX_UNSENT_BYTES = 4 << 20;
@@ -48,6 +48,7 @@ final class WebSocketConnection extends ByteToMessageDecoder implements WebSocke
 
     private final WebSocketServer server;
     private final Channel channel;
+    private final SocketWriter writer;
     private @Nullable Handler handler;
     private @Nullable ByteWriter fragments;
     /** The messages that wait for the next write. */
@@ -56,7 +57,8 @@ final class WebSocketConnection extends ByteToMessageDecoder implements WebSocke
     private int queuedBytes;
     private boolean closing;
 
-    WebSocketConnection(WebSocketServer server, Channel channel) {
+    WebSocketConnection(WebSocketServer server, Channel channel, SocketWriter writer) {
+        this.writer = writer;
         this.server = server;
         this.channel = channel;
     }
@@ -78,13 +80,13 @@ final class WebSocketConnection extends ByteToMessageDecoder implements WebSocke
         if (closing) {
             return;
         }
-        if (!channel.isWritable() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+        if (!writer.isWritable() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
             closing = true;
             var _ = channel.close();
             return;
         }
         server.counters.clientBytesSent.add(length);
-        var _ = channel.writeAndFlush(encodeFrame(OPCODE_BINARY, bytes, offset, length), channel.voidPromise());
+        writer.write(encodeFrame(OPCODE_BINARY, bytes, offset, length));
     }
 
     @Override
@@ -103,7 +105,7 @@ final class WebSocketConnection extends ByteToMessageDecoder implements WebSocke
 
     @Override
     public boolean isWritable() {
-        return channel.isWritable();
+        return writer.isWritable();
     }
 
     @Override
@@ -115,7 +117,7 @@ final class WebSocketConnection extends ByteToMessageDecoder implements WebSocke
         var payload = ByteBuffer.allocate(MAX_SHORT_LENGTH).putShort((short) code);
         // The encoder stops at a character boundary when the buffer is full.
         StandardCharsets.UTF_8.newEncoder().encode(CharBuffer.wrap(reason), payload, true);
-        var _ = channel.writeAndFlush(encodeFrame(OPCODE_CLOSE, payload.array(), 0, payload.position()));
+        writer.write(encodeFrame(OPCODE_CLOSE, payload.array(), 0, payload.position()));
         // Closing with unread input would reset the connection, and the client could lose the close frame.
         var _ = Sockets.closeAfter(channel, CLOSE_TIMEOUT_SECONDS);
     }
@@ -124,6 +126,24 @@ final class WebSocketConnection extends ByteToMessageDecoder implements WebSocke
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         closing = true;
         var _ = context.close();
+    }
+
+    /** Whole frames, the normal case, bypass the superclass and its buffer of incomplete ones. */
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        ByteBuf input = (ByteBuf) message;
+        if (actualReadableBytes() == 0) {
+            int previousIndex = -1;
+            while (input.isReadable() && input.readerIndex() > previousIndex) {
+                previousIndex = input.readerIndex();
+                decode(context, input, List.of());
+            }
+        }
+        if (input.isReadable()) {
+            super.channelRead(context, input);
+        } else {
+            input.release();
+        }
     }
 
     @Override
@@ -179,8 +199,8 @@ final class WebSocketConnection extends ByteToMessageDecoder implements WebSocke
                 var _ = channel.close();
             }
             case OPCODE_PING -> {
-                if (channel.isWritable()) {
-                    var _ = channel.writeAndFlush(encodeFrame(OPCODE_PONG, payload, 0, length));
+                if (writer.isWritable()) {
+                    writer.write(encodeFrame(OPCODE_PONG, payload, 0, length));
                 }
             }
             case OPCODE_PONG -> {}
@@ -238,7 +258,11 @@ final class WebSocketConnection extends ByteToMessageDecoder implements WebSocke
 
     /** Returns the frames of the queued messages, followed by a new frame. */
     private ByteBuf encodeFrame(int opcode, byte[] bytes, int offset, int length) {
-        ByteBuf buffer = channel.alloc().directBuffer(queuedBytes + MAX_HEADER_BYTES + length);
+        int maxBytes = queuedBytes + MAX_HEADER_BYTES + length;
+        // A queued write keeps its buffer, so only an idle socket gets the large one.
+        ByteBuf buffer = maxBytes <= RecycledBuffer.CAPACITY && writer.isIdle()
+                ? server.frameBuffer.acquire(ByteBufAllocator.DEFAULT)
+                : channel.alloc().directBuffer(maxBytes);
         if (queuedMessages != null) {
             queuedMessages.forEach(message -> writeFrame(buffer, OPCODE_BINARY, message, 0, message.length));
             queuedMessages = null;

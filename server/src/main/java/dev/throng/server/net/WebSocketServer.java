@@ -4,12 +4,10 @@ import dev.throng.gateway.ClientConnection;
 import dev.throng.gateway.Gateway;
 import dev.throng.server.security.TlsContexts;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.net.InetSocketAddress;
 import java.util.function.Function;
 
@@ -19,13 +17,13 @@ public final class WebSocketServer {
     /** Without a limit the kernel buffers megabytes for a client that does not read. */
     private static final int SEND_BUFFER_BYTES = 128 << 10;
 
-    private static final int MAX_READS_PER_CYCLE = 2;
-
     final ComponentLoop loop;
     final NetworkCounters counters;
     final Function<ClientConnection, ClientConnection.Handler> acceptor;
     /** Holds the one message that is being delivered. */
     final byte[] messageBuffer = new byte[Gateway.MAX_CLIENT_MESSAGE_BYTES];
+
+    final RecycledBuffer frameBuffer = new RecycledBuffer();
 
     private final int maxSocketCount;
     private int socketCount;
@@ -45,18 +43,16 @@ public final class WebSocketServer {
     /** Starts listening, and returns the bound port. */
     public int bind(Sockets sockets, InetSocketAddress address) {
         ServerBootstrap bootstrap = sockets.createServer(
-                        loop.getEventLoop(), TlsContexts::gateway, this::initializeChannel)
+                        loop.getEventLoop(), TlsContexts::gateway, channel -> initializeChannel(channel, sockets))
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
                 .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
-                .childOption(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new AdaptiveRecvByteBufAllocator(512, 512, 16 << 10).maxMessagesPerRead(MAX_READS_PER_CYCLE));
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator());
         return ((InetSocketAddress)
                         Sockets.bind(bootstrap, address, "--client-port").localAddress())
                 .getPort();
     }
 
-    void initializeChannel(Channel channel) {
+    private void initializeChannel(Channel channel, Sockets sockets) {
         if (socketCount >= maxSocketCount) {
             counters.clientConnectionsRefused.increment();
             var _ = channel.close();
@@ -64,6 +60,6 @@ public final class WebSocketServer {
         }
         socketCount++;
         channel.closeFuture().addListener(_ -> socketCount--);
-        channel.pipeline().addLast(new HttpServerCodec(), new HttpObjectAggregator(0), new WebSocketUpgrade(this));
+        channel.pipeline().addLast(new HttpRequestDecoder(), new WebSocketUpgrade(this, sockets));
     }
 }

@@ -1,31 +1,54 @@
 package dev.throng.server.net;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
-import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
-import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.ScheduledFuture;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Answers a client's HTTP upgrade request, on any path, and installs a {@link WebSocketConnection}. */
-final class WebSocketUpgrade extends SimpleChannelInboundHandler<FullHttpRequest> {
+/**
+ * Answers a client's HTTP upgrade request, on any path, and installs a {@link WebSocketConnection}. Netty's handshaker
+ * would add and remove four more handlers per connection, and leave its frame encoder in the path of every write.
+ */
+final class WebSocketUpgrade extends SimpleChannelInboundHandler<HttpObject> {
     private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
     private static final String VERSION = "13";
 
-    private final WebSocketServer server;
-    private @Nullable ScheduledFuture<?> timeout;
+    /** From RFC 6455, section 1.3. */
+    private static final String KEY_SUFFIX = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
 
-    WebSocketUpgrade(WebSocketServer server) {
+    private static final String ACCEPTANCE_PREFIX =
+            "HTTP/1.1 101 Switching Protocols\r\nupgrade: websocket\r\nconnection: upgrade\r\nsec-websocket-accept: ";
+    private static final String REFUSAL =
+            "HTTP/1.1 426 Upgrade Required\r\nupgrade: websocket\r\nsec-websocket-version: " + VERSION
+                    + "\r\ncontent-length: 0\r\n\r\n";
+
+    private final WebSocketServer server;
+    private final Sockets sockets;
+    private @Nullable ScheduledFuture<?> timeout;
+    private @Nullable String key;
+    private boolean refused;
+
+    WebSocketUpgrade(WebSocketServer server, Sockets sockets) {
+        super(HttpObject.class);
         this.server = server;
+        this.sockets = sockets;
     }
 
     @Override
@@ -39,28 +62,28 @@ final class WebSocketUpgrade extends SimpleChannelInboundHandler<FullHttpRequest
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-        if (request.decoderResult().isFailure()
-                || !VERSION.equals(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
-            refuse(context);
+    protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+        if (refused) {
             return;
         }
-        var connection = new WebSocketConnection(server, context.channel());
-        var handshaker = new WebSocketServerHandshaker13(
-                "", null, WebSocketDecoderConfig.newBuilder().build()) {
-            @Override
-            protected WebSocketFrameDecoder newWebsocketDecoder() {
-                return connection;
-            }
-        };
-        try {
-            var _ = handshaker.handshake(context.channel(), request);
-        } catch (WebSocketHandshakeException e) {
-            refuse(context);
-            return;
+        if (part instanceof HttpRequest request) {
+            key = findKey(request);
         }
-        context.pipeline().remove(this);
-        connection.open();
+        if (key == null
+                || part.decoderResult().isFailure()
+                || (part instanceof HttpContent body && body.content().isReadable())) {
+            refused = true;
+            server.counters.clientProtocolErrors.increment();
+            context.writeAndFlush(encodeText(context, REFUSAL)).addListener(ChannelFutureListener.CLOSE);
+        } else if (part instanceof LastHttpContent) {
+            var writer = new SocketWriter(context.channel(), sockets);
+            writer.write(encodeText(context, ACCEPTANCE_PREFIX + computeAcceptValue(key) + "\r\n\r\n"));
+            var connection = new WebSocketConnection(server, context.channel(), writer);
+            context.pipeline().replace(this, null, connection);
+            connection.open();
+            // The decoder passes on the bytes that followed the request.
+            context.pipeline().remove(HttpRequestDecoder.class);
+        }
     }
 
     @Override
@@ -68,13 +91,29 @@ final class WebSocketUpgrade extends SimpleChannelInboundHandler<FullHttpRequest
         var _ = context.close();
     }
 
-    private void refuse(ChannelHandlerContext context) {
-        server.counters.clientProtocolErrors.increment();
-        var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.UPGRADE_REQUIRED);
-        response.headers()
-                .set(HttpHeaderNames.UPGRADE, "websocket")
-                .set(HttpHeaderNames.SEC_WEBSOCKET_VERSION, VERSION)
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, 0);
-        context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+    /** Returns the key of a valid upgrade request, and otherwise null. */
+    private static @Nullable String findKey(HttpRequest request) {
+        HttpHeaders headers = request.headers();
+        boolean valid = request.method().equals(HttpMethod.GET)
+                && headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true)
+                && headers.contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
+                && VERSION.equals(headers.get(HttpHeaderNames.SEC_WEBSOCKET_VERSION));
+        return valid ? headers.get(HttpHeaderNames.SEC_WEBSOCKET_KEY) : null;
+    }
+
+    private static String computeAcceptValue(String key) {
+        try {
+            byte[] text = (key + KEY_SUFFIX).getBytes(StandardCharsets.US_ASCII);
+            return Base64.getEncoder()
+                    .encodeToString(MessageDigest.getInstance("SHA-1").digest(text));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the JDK lacks SHA-1", e);
+        }
+    }
+
+    private static ByteBuf encodeText(ChannelHandlerContext context, String text) {
+        ByteBuf buffer = context.alloc().directBuffer(text.length());
+        ByteBufUtil.writeAscii(buffer, text);
+        return buffer;
     }
 }

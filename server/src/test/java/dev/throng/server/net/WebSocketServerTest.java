@@ -5,12 +5,14 @@ import static org.awaitility.Awaitility.await;
 
 import dev.throng.gateway.ClientConnection;
 import dev.throng.gateway.Gateway;
+import dev.throng.server.fault.NetworkPartition;
 import dev.throng.server.security.Credentials;
 import dev.throng.server.security.TlsContexts;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -21,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -226,6 +229,88 @@ class WebSocketServerTest {
     }
 
     @Test
+    void keepsOrderThroughQueuedMessagesAndPartialWrites() throws Exception {
+        var client = new Client();
+        connect(client);
+        ClientConnection connection = accepted.take();
+        var random = new Random(2);
+        for (int round = 0; round < 5; round++) {
+            List<byte[]> messages = new ArrayList<>();
+            for (int index = 0; index < 900; index++) {
+                messages.add(new byte[random.nextInt(3000)]);
+                random.nextBytes(messages.getLast());
+            }
+            loop.execute(() -> {
+                for (int index = 0; index < messages.size(); index++) {
+                    byte[] message = messages.get(index);
+                    if (index % 9 < 4) {
+                        connection.enqueue(message);
+                    } else {
+                        connection.send(message, 0, message.length);
+                    }
+                }
+            });
+            for (byte[] expected : messages) {
+                assertThat(Arrays.equals(client.take(), expected)).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void keepsIncompleteFrameWhileOtherClientsAreRead() throws Exception {
+        try (Socket socket = connectRaw()) {
+            accepted.take();
+            socket.getOutputStream().write(new byte[] {(byte) 0x82, (byte) 0x82, 0, 0, 0, 0, 7});
+            var other = new Client();
+            connect(other).sendBinary(ByteBuffer.allocate(50), true).join();
+            assertThat(other.take()).hasSize(50);
+            socket.getOutputStream().write(8);
+            socket.shutdownOutput();
+            assertThat(socket.getInputStream().readAllBytes()).endsWith(0x82, 2, 7, 8);
+        }
+    }
+
+    @Test
+    void refusesInvalidUpgradeRequests() throws Exception {
+        for (String request : List.of(
+                UPGRADE_REQUEST.replace("GET", "POST"),
+                UPGRADE_REQUEST.replace("Version: 13", "Version: 8"),
+                UPGRADE_REQUEST.replace("Sec-WebSocket-Key", "Other"),
+                UPGRADE_REQUEST.replace("Upgrade: websocket", "Upgrade: h2c"),
+                UPGRADE_REQUEST.replace("Host: localhost", "Content-Length: 1") + "x",
+                "not HTTP\r\n\r\n")) {
+            try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+                assertThat(socket.getInputStream())
+                        .asString(StandardCharsets.US_ASCII)
+                        .startsWith("HTTP/1.1 426 ");
+            }
+        }
+        assertThat(accepted).isEmpty();
+    }
+
+    @Test
+    void delaysFramesDuringOutboundPartition() throws Exception {
+        var partition = new NetworkPartition();
+        int partitionedPort =
+                server.bind(new Sockets(null, partition), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), partitionedPort)) {
+            socket.getOutputStream().write(UPGRADE_REQUEST.getBytes(StandardCharsets.US_ASCII));
+            ClientConnection connection = accepted.take();
+            InputStream input = socket.getInputStream();
+            await().until(() -> input.available() > 0);
+            input.skipNBytes(input.available());
+            partition.setBlocked(false, true);
+            loop.execute(() -> connection.send(new byte[] {1}, 0, 1));
+            loop.call(() -> true).join();
+            assertThat(input.available()).isZero();
+            partition.setBlocked(false, false);
+            loop.execute(() -> connection.send(new byte[] {2}, 0, 1));
+            assertThat(input.readNBytes(6)).containsExactly(0x82, 1, 1, 0x82, 1, 2);
+        }
+    }
+
+    @Test
     void refusesSocketsBeyondLimit() throws Exception {
         List<Socket> sockets = new ArrayList<>();
         for (int index = 0; index < MAX_SOCKET_COUNT; index++) {
@@ -248,7 +333,8 @@ class WebSocketServerTest {
         for (int round = 0; round < 3000; round++) {
             var channel = new EmbeddedChannel();
             var errors = new ArrayList<Throwable>();
-            var connection = new WebSocketConnection(server, channel);
+            var connection =
+                    new WebSocketConnection(server, channel, new SocketWriter(channel, new Sockets(null, null)));
             for (int frame = 0; frame < 6; frame++) {
                 var bytes = new byte[6 + random.nextInt(140)];
                 random.nextBytes(bytes);
