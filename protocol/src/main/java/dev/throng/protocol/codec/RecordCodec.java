@@ -1,10 +1,6 @@
 package dev.throng.protocol.codec;
 
-import java.lang.reflect.Constructor;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -13,8 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 
 /**
  * The binary encoding of a record or sealed interface, derived from its declaration. It serves every message that is
@@ -30,14 +24,19 @@ import java.util.function.Function;
  * {@link MalformedMessageException}. Components are never null, and types are not recursive.
  */
 public final class RecordCodec<T> {
-    private record Layout(BiConsumer<ByteWriter, Object> encoder, Function<ByteReader, Object> decoder) {}
+    private static final ClassValue<Layout> LAYOUTS = new ClassValue<>() {
+        @Override
+        protected Layout computeValue(Class<?> type) {
+            return createLayout(type);
+        }
+    };
 
     private final Class<T> type;
     private final Layout layout;
 
     private RecordCodec(Class<T> type) {
         this.type = type;
-        this.layout = createLayout(type);
+        this.layout = getLayout(type);
     }
 
     public static <T> RecordCodec<T> of(Class<T> type) {
@@ -45,11 +44,15 @@ public final class RecordCodec<T> {
     }
 
     public void write(ByteWriter writer, T value) {
-        layout.encoder.accept(writer, value);
+        layout.encoder().accept(writer, value);
     }
 
     public T read(ByteReader reader) {
-        return type.cast(layout.decoder.apply(reader));
+        try {
+            return type.cast(layout.decoder().apply(reader));
+        } catch (IllegalArgumentException e) {
+            throw new MalformedMessageException(String.valueOf(e.getMessage()));
+        }
     }
 
     public byte[] encode(T value) {
@@ -65,11 +68,13 @@ public final class RecordCodec<T> {
         return value;
     }
 
-    private static Layout createLayout(Type genericType) {
-        if (genericType instanceof ParameterizedType list && list.getRawType() == List.class) {
-            return createListLayout(createLayout(list.getActualTypeArguments()[0]));
-        }
-        Class<?> type = (Class<?>) genericType;
+    private static Layout getLayout(Type genericType) {
+        return genericType instanceof ParameterizedType list && list.getRawType() == List.class
+                ? createListLayout(getLayout(list.getActualTypeArguments()[0]))
+                : LAYOUTS.get((Class<?>) genericType);
+    }
+
+    private static Layout createLayout(Class<?> type) {
         if (type == int.class || type == Integer.class) {
             return new Layout((writer, value) -> writer.writeSigned((Integer) value), ByteReader::readSignedInt);
         } else if (type == long.class || type == Long.class) {
@@ -105,40 +110,25 @@ public final class RecordCodec<T> {
                 (writer, value) -> {
                     List<?> list = (List<?>) value;
                     writer.writeVarint(list.size());
-                    list.forEach(item -> element.encoder.accept(writer, item));
+                    for (Object item : list) {
+                        element.encoder().accept(writer, item);
+                    }
                 },
                 reader -> {
                     var items = new Object[reader.readLength()];
-                    Arrays.setAll(items, _ -> element.decoder.apply(reader));
+                    for (int index = 0; index < items.length; index++) {
+                        items[index] = element.decoder().apply(reader);
+                    }
                     return List.of(items);
                 });
     }
 
     private static Layout createRecordLayout(Class<?> type) {
-        RecordComponent[] components = type.getRecordComponents();
-        var accessors = new Method[components.length];
-        var layouts = new Layout[components.length];
-        var parameterTypes = new Class<?>[components.length];
-        for (int index = 0; index < components.length; index++) {
-            accessors[index] = components[index].getAccessor();
-            accessors[index].setAccessible(true);
-            layouts[index] = createLayout(components[index].getGenericType());
-            parameterTypes[index] = components[index].getType();
-        }
-        Constructor<?> constructor = invoke(() -> type.getDeclaredConstructor(parameterTypes));
-        constructor.setAccessible(true);
-        return new Layout(
-                (writer, value) -> {
-                    for (int index = 0; index < layouts.length; index++) {
-                        Method accessor = accessors[index];
-                        layouts[index].encoder.accept(writer, invoke(() -> accessor.invoke(value)));
-                    }
-                },
-                reader -> {
-                    var arguments = new Object[layouts.length];
-                    Arrays.setAll(arguments, index -> layouts[index].decoder.apply(reader));
-                    return invoke(() -> constructor.newInstance(arguments));
-                });
+        return RecordCompiler.compileLayout(
+                type,
+                Arrays.stream(type.getRecordComponents())
+                        .map(component -> getLayout(component.getGenericType()))
+                        .toList());
     }
 
     private static Layout createSealedLayout(Class<?> type) {
@@ -156,35 +146,20 @@ public final class RecordCodec<T> {
                 throw new IllegalArgumentException("type=%s needs a unique @Tag".formatted(subtype.getName()));
             }
             tags.put(subtype, tag.value());
-            layouts[tag.value()] = createLayout(subtype);
+            layouts[tag.value()] = getLayout(subtype);
         }
         return new Layout(
                 (writer, value) -> {
                     int tag = Objects.requireNonNull(tags.get(value.getClass()));
                     writer.writeByte(tag);
-                    layouts[tag].encoder.accept(writer, value);
+                    layouts[tag].encoder().accept(writer, value);
                 },
                 reader -> {
                     int tag = reader.readUnsignedByte();
                     if (layouts[tag] == null) {
                         throw new MalformedMessageException("unknown %s tag=%d".formatted(type.getSimpleName(), tag));
                     }
-                    return layouts[tag].decoder.apply(reader);
+                    return layouts[tag].decoder().apply(reader);
                 });
-    }
-
-    private interface ReflectiveCall<R> {
-        R call() throws ReflectiveOperationException;
-    }
-
-    private static <R> R invoke(ReflectiveCall<R> call) {
-        try {
-            return call.call();
-        } catch (ReflectiveOperationException e) {
-            if (e instanceof InvocationTargetException && e.getCause() instanceof IllegalArgumentException invalid) {
-                throw new MalformedMessageException(String.valueOf(invalid.getMessage()));
-            }
-            throw new IllegalStateException(e);
-        }
     }
 }
