@@ -15,6 +15,9 @@ public final class EntityTable {
     private final List<Entity> changedEntities = new ArrayList<>();
     private int avatarCount;
 
+    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+    private long prefetchChecksum;
+
     /** Returns the live list of entities, which only {@link #add} and {@link #endTick} change. */
     public List<Entity> getAll() {
         return entities;
@@ -47,6 +50,22 @@ public final class EntityTable {
         entity.tableIndex = entities.size();
         entities.add(entity);
         avatarCount += entity instanceof Avatar ? 1 : 0;
+    }
+
+    /** Reads what a tick touches of each entity. That memory is cold, and in this short loop the cache misses overlap. */
+    public void prefetchEntities() {
+        long checksum = 0;
+        for (int index = 0; index < entities.size(); index++) {
+            if (entities.get(index) instanceof Avatar avatar) {
+                checksum += avatar.version
+                        + avatar.lastInputSequence()
+                        + avatar.groupId()
+                        + avatar.events().size()
+                        + avatar.trades.size()
+                        + avatar.customState().length;
+            }
+        }
+        prefetchChecksum = checksum;
     }
 
     /** Removes the departed entities, and starts the next version of the others. */

@@ -77,6 +77,7 @@ public final class RegionState implements ShardState {
 
     @Override
     public void finishEntry(Entry entry) {
+        entities.prefetchEntities();
         nowMs += entry.elapsedMs();
         for (Command command : entry.commands()) {
             if (command instanceof Command.ReplaceSession replace
