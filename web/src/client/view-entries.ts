@@ -67,11 +67,12 @@ export function applySample(reader: ByteReader, header: number, target: Snapshot
     Object.assign(target, readSnapshot(reader));
   } else if (header >= 0x80) {
     const position = reader.readByte() | (reader.readByte() << 8) | (reader.readByte() << 16);
-    target.version += (header - target.version) & 63;
+    const hasZ = header >= 0xc0;
+    target.version += 1 + ((header - target.version - 1) & (hasZ ? 15 : 63));
     target.x += extendSign(position - target.x, 12);
     target.y += extendSign((position >> 12) - target.y, 12);
     target.heading = reader.readByte();
-    if (header >= 0xc0) target.z = reader.readByte() | (reader.readByte() << 8);
+    if (hasZ) target.z += extendSign((((header >> 4) << 8) | reader.readByte()) - target.z, 10);
   } else {
     throw new MalformedMessageError(`unknown second-tier header=${header}`);
   }

@@ -67,6 +67,12 @@ final class Session implements Views.Owner {
     private boolean mayRedirectLogin;
     private boolean pendingSent;
 
+    /**
+     * Held back for the view's first frame. A client that changed gateways between the two would have no cursor, and
+     * would need a reset.
+     */
+    private GatewayMessage.@Nullable Attached unsentAttached;
+
     Session(GatewayContext context, ClientChannel channel, Identity identity, long sessionId) {
         this.context = context;
         this.channel = channel;
@@ -215,13 +221,19 @@ final class Session implements Views.Owner {
         }
         if (isAttached()) {
             relay.checkTimeout(nowNs);
-            placement.update(relay.getRegionId(), nowNs);
+            if (unsentAttached == null) {
+                placement.update(relay.getRegionId(), nowNs);
+            }
             if (search == null && relay.getStallNs(nowNs) >= SEARCH_STALL_NS) {
                 startSearch(relay.getRegionId());
             }
         } else if (nowNs - startNs >= ATTACH_TIMEOUT_NS) {
             channel.closeTimedOut("the avatar's owner has not answered");
-        } else if (state == State.LOGGING_IN && !pendingSent && nowNs - startNs >= PENDING_DELAY_NS) {
+            return;
+        }
+        if ((state == State.LOGGING_IN || unsentAttached != null)
+                && !pendingSent
+                && nowNs - startNs >= PENDING_DELAY_NS) {
             pendingSent = true;
             channel.sendMessage(new GatewayMessage.LoginPending());
         }
@@ -246,6 +258,7 @@ final class Session implements Views.Owner {
     @Override
     public void sendFrame(byte[] bytes, int offset, int length) {
         if (state == State.STREAMING) {
+            sendAttached();
             channel.sendBytes(bytes, offset, length);
         }
     }
@@ -285,6 +298,7 @@ final class Session implements Views.Owner {
             // Without a view, the session would not learn that it has left the group.
             voice.setGroup(0);
             context.counters().increment(Counter.RESETS);
+            sendAttached();
             channel.sendMessage(new GatewayMessage.ResetRequired());
         }
     }
@@ -299,10 +313,11 @@ final class Session implements Views.Owner {
         context.counters().increment(resumed ? Counter.RESUMES : Counter.LOGINS);
         state = State.STREAMING;
         sessionEpoch = attached.sessionEpoch();
-        channel.sendMessage(
-                cursor.length == 0
-                        ? new GatewayMessage.Attached(sessionEpoch, attached.state())
-                        : new GatewayMessage.Resumed());
+        if (cursor.length == 0) {
+            unsentAttached = new GatewayMessage.Attached(sessionEpoch, attached.state());
+        } else {
+            channel.sendMessage(new GatewayMessage.Resumed());
+        }
         voice.start(attached.state().roster().groupId(), resumed);
         relay.start(attached);
         try {
@@ -315,6 +330,13 @@ final class Session implements Views.Owner {
             channel.closeMalformed(e);
         }
         cursor = new byte[0];
+    }
+
+    private void sendAttached() {
+        if (unsentAttached != null) {
+            channel.sendMessage(unsentAttached);
+            unsentAttached = null;
+        }
     }
 
     private void closeFenced() {

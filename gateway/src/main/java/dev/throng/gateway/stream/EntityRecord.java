@@ -159,9 +159,10 @@ public final class EntityRecord {
         omitsCustomState = (flags & OMITS_CUSTOM_STATE) != 0;
         version = reader.readVarint();
         ownerNodeId = reader.readBounded(ShardIds.MAX_NODE_ID);
-        x = reader.readUnsignedShort() | reader.readUnsignedByte() << 16;
-        y = reader.readUnsignedShort() | reader.readUnsignedByte() << 16;
-        heading = reader.readUnsignedByte();
+        long pose = reader.readPacked(7);
+        x = (int) pose & 0xFFFFFF;
+        y = (int) (pose >> 24) & 0xFFFFFF;
+        heading = (int) (pose >> 48);
         z = reader.readBounded(Limits.WORLD_HEIGHT);
         lastInputSequence = reader.readVarint();
         groupId = reader.readVarint();
@@ -199,7 +200,8 @@ public final class EntityRecord {
         groupId = source.groupId;
         itemId = source.itemId;
         performer = source.performer;
-        if (!source.omitsCustomState) {
+        // Storing an unchanged reference would still cost the collector a scan of this object's card.
+        if (!source.omitsCustomState && customState != source.customState) {
             customState = source.customState;
         }
     }

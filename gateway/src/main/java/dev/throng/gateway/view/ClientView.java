@@ -18,7 +18,11 @@ final class ClientView implements Views.View {
     /** Frames come a tick apart, so a task that is due within half a tick runs in the current frame. */
     private static final long HALF_TICK_MS = Limits.TICK_MS / 2;
 
-    private static final long SELECTION_INTERVAL_MS = 500;
+    /** The promised second, less the age of the spatial index and the latency goal. */
+    private static final long SELECTION_INTERVAL_MS = 750;
+
+    /** A move that causes an early selection, so that the subscriptions' margin stays ahead of a fast avatar. */
+    private static final int SELECTION_DISTANCE = 300;
     /** A selection is repeated after this long when it may have caused a subscription. */
     private static final long FOLLOW_UP_DELAY_MS = 150;
     /** How long a session has to migrate before its gateway subscribes to the crowd of another node's region. */
@@ -60,7 +64,7 @@ final class ClientView implements Views.View {
     private long areaStartMs;
 
     /** When the spatial index of the latest selection was built. */
-    private long indexTimeMs;
+    private long indexTimeMs = Source.NEVER_MS;
 
     private long nextSelectionMs;
     private long nextListMs;
@@ -87,7 +91,7 @@ final class ClientView implements Views.View {
         own = mirror.getOrCreateEntity(state.avatarId(), nowMs);
         own.getOrCreateHistory();
         interests = new Interests(mirror, state);
-        lists = new ViewLists(mirror, writer);
+        lists = new ViewLists(context);
         firstTier = new FirstTierSender(context, lists, interests, nowMs);
         for (ViewCursor.Entry entry : cursor) {
             MirrorEntity entity = mirror.getOrCreateEntity(entry.entityId(), nowMs);
@@ -100,7 +104,7 @@ final class ClientView implements Views.View {
         selectedY = state.position().y();
         startArea(resumed || isLedLocally(attached.regionId()), nowMs);
         nextListMs = nowMs;
-        schedulerIndex = context.scheduler().addView(this);
+        schedulerIndex = context.scheduler().addView(this, nowMs);
         own.ownViews = Stream.concat(own.ownViews.stream(), Stream.of(this)).toList();
     }
 
@@ -194,6 +198,10 @@ final class ClientView implements Views.View {
             owner.onResetRequired();
             return 0;
         }
+        if (lists.first.size == 0) {
+            return 0;
+        }
+        started = true;
         int frameBytes = writer.size();
         context.counters().frames++;
         context.counters().frameBytes += frameBytes;
@@ -219,7 +227,6 @@ final class ClientView implements Views.View {
         writer.writeByte(ViewFormat.UNKNOWN_AGE);
         writer.writeVarint(nowMs - openedMs);
         if (!started) {
-            started = true;
             writer.writeByte(ViewFormat.START);
             writer.writeByte(ViewFormat.VERSION);
             writer.writeByte(resumed ? 1 : 0);
@@ -237,6 +244,14 @@ final class ClientView implements Views.View {
             }
             if (isSelectionDue(nowMs) && !firstTier.isInResumeGrace(nowMs)) {
                 selectEntities(nowMs);
+            }
+            lists.writeWaitingEntries(nowMs);
+            if (resuming
+                    && nowMs - openedMs >= RESUME_DURATION_MS
+                    && indexTimeMs != Source.NEVER_MS
+                    && !lists.hasWaitingEntries()) {
+                resuming = false;
+                writer.writeByte(ViewFormat.END_RESUME);
             }
             if (nowMs + HALF_TICK_MS >= nextSummaryMs && context.crowd().hasCounts(arrivedMs, nowMs)) {
                 nextSummaryMs = nowMs + SUMMARY_INTERVAL_MS;
@@ -259,11 +274,15 @@ final class ClientView implements Views.View {
         }
     }
 
-    /** A new area fills as the answers to its subscriptions arrive, so each of those causes a selection. */
+    /** A new area fills as the answers to its subscriptions arrive, so those cause selections, at doubling intervals. */
     private boolean isSelectionDue(long nowMs) {
         return nowMs + HALF_TICK_MS >= nextSelectionMs
                 || interests.isChanged()
-                || (nowMs - areaStartMs < RESUME_DURATION_MS && context.index().hasKeyframesSince(indexTimeMs));
+                || !Position.isWithin(own.head.x - selectedX, own.head.y - selectedY, SELECTION_DISTANCE)
+                || (nowMs - areaStartMs < RESUME_DURATION_MS
+                        && nowMs + HALF_TICK_MS - indexTimeMs >= indexTimeMs - areaStartMs
+                        && !lists.hasWaitingEntries()
+                        && context.index().hasKeyframesSince(indexTimeMs));
     }
 
     private void selectEntities(long nowMs) {
@@ -276,23 +295,15 @@ final class ClientView implements Views.View {
         boolean interestsChanged = interests.isChanged();
         interests.applyChanges(nowMs);
         radius = context.selector().rankEntities(selectedX, selectedY, radius);
-        ViewLists.Remainder remainder = lists.applySelection(context.selector(), interests.getEntities(), nowMs);
-        boolean complete = remainder != ViewLists.Remainder.SECOND_TIER_ENTRIES;
-
+        boolean complete = lists.applySelection(context.selector(), interests.getEntities(), nowMs);
         long areaAgeMs = nowMs - areaStartMs;
-        if (!complete) {
-            nextSelectionMs = nowMs;
-        } else if (interestsChanged || remainder == ViewLists.Remainder.STALE_ENTITIES) {
+        if (interestsChanged || !complete) {
             nextSelectionMs = nowMs + FOLLOW_UP_DELAY_MS;
         } else if (areaAgeMs < RESUME_DURATION_MS) {
             // A random phase spreads the selections of views that were opened together.
             nextSelectionMs = nowMs + context.environment().random().nextLong(Limits.TICK_MS, SELECTION_INTERVAL_MS);
         } else {
             nextSelectionMs = nowMs + SELECTION_INTERVAL_MS;
-        }
-        if (resuming && complete && nowMs - openedMs >= RESUME_DURATION_MS) {
-            resuming = false;
-            writer.writeByte(ViewFormat.END_RESUME);
         }
     }
 

@@ -30,13 +30,13 @@ final class CrowdDensity {
     private static final class RegionCounts {
         List<StreamReply.Cell> cells = List.of();
         boolean answered;
-        long nextRequestMs;
     }
 
     private final Subscriptions subscriptions;
     private final Map<Integer, RegionCounts> countsByRegionId = new LinkedHashMap<>();
     private final Int2IntHashMap countsByCell = new Int2IntHashMap(0);
     private final Int2ObjectHashMap<byte[]> commandsByCell = new Int2ObjectHashMap<>();
+    private long nextRoundMs;
     private long nextMergeMs;
     private long requestedMs = Source.NEVER_MS;
 
@@ -48,10 +48,12 @@ final class CrowdDensity {
     void requestCounts(Set<Integer> regionIds, long nowMs) {
         requestedMs = nowMs;
         countsByRegionId.keySet().retainAll(regionIds);
+        // Regions that count at the same time agree on an avatar that crosses between them.
+        boolean startsRound = nowMs >= nextRoundMs;
+        nextRoundMs = startsRound ? nowMs + REQUEST_INTERVAL_MS : nextRoundMs;
         for (int regionId : regionIds) {
             RegionCounts counts = countsByRegionId.computeIfAbsent(regionId, _ -> new RegionCounts());
-            if (nowMs >= counts.nextRequestMs) {
-                counts.nextRequestMs = nowMs + (counts.answered ? REQUEST_INTERVAL_MS : 0);
+            if (startsRound || !counts.answered) {
                 subscriptions.sendRequest(new StreamRequest.Summarize(regionId));
             }
         }
@@ -63,7 +65,7 @@ final class CrowdDensity {
             counts.cells = density.cells();
             if (!counts.answered) {
                 counts.answered = true;
-                counts.nextRequestMs += REQUEST_INTERVAL_MS;
+
                 nextMergeMs = 0;
             }
         }

@@ -74,7 +74,7 @@ final class EntityResolver {
 
     void onLocated(WorldNotice.Located located, long nowMs) {
         MirrorEntity entity = mirror.findEntity(located.avatarId());
-        if (entity == null || entity.isTracked() || entity.referenceCount == 0) {
+        if (entity == null || entity.isTracked() || !mirror.isReferenced(entity)) {
             return;
         }
         if (!ShardIds.isHome(located.regionId())) {
@@ -116,8 +116,8 @@ final class EntityResolver {
 
     private void resolveEntities(long nowMs) {
         queue.removeIf(entity -> {
-            entity.resolving =
-                    !entity.isTracked() && (entity.source.gone ? entity.interestCount : entity.referenceCount) > 0;
+            entity.resolving = !entity.isTracked()
+                    && (entity.source.gone ? entity.interestCount > 0 : mirror.isReferenced(entity));
             return !entity.resolving;
         });
         Map<Integer, List<Long>> avatarIdsByHomeId = new LinkedHashMap<>();

@@ -8,7 +8,7 @@ import dev.throng.protocol.codec.ByteWriter;
 final class EntryEncoding {
     /** The result of {@link #packStep} for a version that needs a full state. */
     static final int NO_STEP = 0;
-    /** This many steps move an entity by less than the 2,048 cm that a sample can express. */
+    /** This many steps move an entity by no more than a sample can express: 2,048 cm horizontally and 512 cm in z. */
     static final int MAX_SAMPLE_GAP = 16;
 
     private EntryEncoding() {}
@@ -36,20 +36,82 @@ final class EntryEncoding {
     }
 
     static void writeStep(ByteWriter writer, int step) {
-        writer.writePacked(step, 4 - (step >> 7 & 1));
+        writer.writePacked(step, getStepLength(step));
     }
 
-    /** Returns the bytes of a sample in the low 56 bits. */
+    /**
+     * Writes the first-tier entries from {@code fromIndex} on that are unchanged or one step behind.
+     *
+     * @param encodings those of the {@link SlotTable}
+     * @return the index of the first other entry, or the list's size
+     */
+    static int writeSteps(ByteWriter writer, long[] encodings, EntryList list, int fromIndex) {
+        int size = list.size;
+        writer.reserve((size - fromIndex + 1) * Long.BYTES);
+        byte[] bytes = writer.array();
+        int offset = writer.size();
+        int[] slots = list.slots;
+        int[] sentVersions = list.sentVersions;
+        int index = fromIndex;
+        for (; index < size; index++) {
+            long encoding = encodings[2 * slots[index]];
+            int version = SlotTable.getVersionBits(encoding);
+            int gap = version - sentVersions[index];
+            if (gap == 1 && (int) encoding != NO_STEP) {
+                sentVersions[index] = version;
+                ByteWriter.putLong(bytes, offset, encoding);
+                offset += getStepLength((int) encoding);
+            } else if (gap == 0) {
+                bytes[offset++] = ViewFormat.UNCHANGED;
+            } else {
+                break;
+            }
+        }
+        writer.setSize(offset);
+        return index;
+    }
+
+    private static int getStepLength(int step) {
+        return 4 - (step >> 7 & 1);
+    }
+
+    /** Returns the bytes of a sample in the low 48 bits. */
     static long packSample(EntityRecord state, boolean withZ) {
         int positionMask = (1 << ViewFormat.SAMPLE_POSITION_BITS) - 1;
         long position = (state.x & positionMask) | (state.y & positionMask) << ViewFormat.SAMPLE_POSITION_BITS;
-        long header = (withZ ? ViewFormat.SAMPLE_WITH_Z : ViewFormat.SAMPLE)
-                | (state.version & ((1 << ViewFormat.SAMPLE_VERSION_BITS) - 1));
-        return header | position << 8 | (long) state.heading << 32 | (long) state.z << 40;
+        long header = withZ
+                ? ViewFormat.SAMPLE_WITH_Z
+                        | (state.z >> 8 & 3) << ViewFormat.Z_SAMPLE_VERSION_BITS
+                        | (state.version & ((1 << ViewFormat.Z_SAMPLE_VERSION_BITS) - 1))
+                : ViewFormat.SAMPLE | (state.version & ((1 << ViewFormat.SAMPLE_VERSION_BITS) - 1));
+        return header | position << 8 | (long) state.heading << 32 | (state.z & 0xFFL) << 40;
     }
 
-    static void writeSample(ByteWriter writer, long sample) {
-        writer.writePacked(sample, 5 + ((int) sample >> 5 & 2));
+    /** Like {@link #writeSteps}, for the second-tier entries that are unchanged or within a sample's reach. */
+    static int writeSamples(ByteWriter writer, long[] encodings, EntryList list, int fromIndex) {
+        int size = list.size;
+        writer.reserve((size - fromIndex + 1) * Long.BYTES);
+        byte[] bytes = writer.array();
+        int offset = writer.size();
+        int[] slots = list.slots;
+        int[] sentVersions = list.sentVersions;
+        int index = fromIndex;
+        for (; index < size; index++) {
+            int version = SlotTable.getVersionBits(encodings[2 * slots[index]]);
+            long sample = encodings[2 * slots[index] + 1];
+            int gap = version - sentVersions[index];
+            if (gap <= 0) {
+                bytes[offset++] = ViewFormat.UNCHANGED;
+            } else if (gap <= SlotTable.getMaxGap(sample)) {
+                sentVersions[index] = version;
+                ByteWriter.putLong(bytes, offset, sample);
+                offset += 5 + ((int) sample >> 6 & 1);
+            } else {
+                break;
+            }
+        }
+        writer.setSize(offset);
+        return index;
     }
 
     static void writeState(ByteWriter writer, EntityRecord state) {

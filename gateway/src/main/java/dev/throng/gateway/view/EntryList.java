@@ -4,7 +4,11 @@ import java.util.Arrays;
 
 /** One of a client's lists: each entity's mirror slot, and the low 32 bits of the version that the client has. */
 sealed class EntryList permits FirstTierList {
-    private static final int INITIAL_CAPACITY = 8;
+    private static final int INITIAL_CAPACITY = 16;
+
+    /** The usual size of a list in a crowd, to which it grows in one step. */
+    private static final int CROWD_CAPACITY = 128;
+
     private static final int ENTRIES_PER_CACHE_LINE = 16;
 
     int size;
@@ -13,7 +17,7 @@ sealed class EntryList permits FirstTierList {
 
     void addEntry(int slot, int versionBits) {
         if (size == slots.length) {
-            grow(size + size / 2);
+            grow(Math.max(CROWD_CAPACITY, size + size / 2));
         }
         slots[size] = slot;
         sentVersions[size++] = versionBits;

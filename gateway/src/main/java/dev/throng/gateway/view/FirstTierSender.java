@@ -21,6 +21,7 @@ final class FirstTierSender {
     private static final int MAX_FRAME_BYTES = 256 << 10;
 
     private final Mirror mirror;
+    private final SlotTable table;
     private final EntityResolver resolver;
     private final ByteWriter writer;
     private final ViewLists lists;
@@ -44,6 +45,7 @@ final class FirstTierSender {
 
     FirstTierSender(ViewContext context, ViewLists lists, VersionHistory.Reader reader, long nowMs) {
         this.mirror = context.mirror();
+        this.table = mirror.table;
         this.resolver = context.resolver();
         this.writer = context.writer();
         this.lists = lists;
@@ -86,7 +88,7 @@ final class FirstTierSender {
         record.groupId = state.roster().groupId();
         record.performer = own.head.performer;
         record.customState = state.customState();
-        lists.enterFirstTier(own, record);
+        lists.enterOwnAvatar(own, record);
         writer.writeVarint(state.lastInputSequence());
         return true;
     }
@@ -96,29 +98,23 @@ final class FirstTierSender {
         writer.writeByte(ViewFormat.FIRST_TIER_LIST);
         awaitedInFrame = false;
         allCurrent = true;
-        int[] slots = list.slots;
-        int[] sentVersions = list.sentVersions;
-        for (int index = 0, size = list.size; index < size; index++) {
-            int version = mirror.getVersionBits(slots[index]);
-            int step = mirror.getStep(slots[index]);
-            int gap = version - sentVersions[index];
-            if (gap == 1 && step != EntryEncoding.NO_STEP) {
-                sentVersions[index] = version;
-                EntryEncoding.writeStep(writer, step);
-                if (index == 0) {
-                    writer.writeVarint(mirror.getEntity(slots[0]).head.lastInputSequence);
-                }
-            } else if (gap == 0) {
-                writer.writeByte(ViewFormat.UNCHANGED);
-            } else {
-                writeVersions(index, nowMs);
-                allCurrent &= isCurrent(index);
-            }
+        long ownEncoding = table.encodings[2 * list.slots[0]];
+        int index = 0;
+        if (SlotTable.getVersionBits(ownEncoding) - list.sentVersions[0] == 1
+                && (int) ownEncoding != EntryEncoding.NO_STEP) {
+            list.sentVersions[0]++;
+            EntryEncoding.writeStep(writer, (int) ownEncoding);
+            writer.writeVarint(mirror.getEntity(list.slots[0]).head.lastInputSequence);
+            index = EntryEncoding.writeSteps(writer, table.encodings, list, 1);
+        }
+        for (; index < list.size; index = EntryEncoding.writeSteps(writer, table.encodings, list, index + 1)) {
+            writeVersions(index, nowMs);
+            allCurrent &= isCurrent(index);
         }
         if (!awaitedInFrame) {
             awaitedEntity = null;
         }
-        while (!discontinuedIndexes.isEmpty()) {
+        while (!allCurrent && !discontinuedIndexes.isEmpty()) {
             lists.leaveList(ViewFormat.FIRST_TIER_LIST, discontinuedIndexes.removeAt(discontinuedIndexes.size() - 1));
         }
     }
@@ -186,7 +182,7 @@ final class FirstTierSender {
         list.applyCommonFreshMs();
         for (int index = 0; index < list.size; index++) {
             int slot = list.slots[index];
-            boolean known = isCurrent(index) && mirror.getSource(slot).freshMs != Source.NEVER_MS;
+            boolean known = isCurrent(index) && table.sources[slot].freshMs != Source.NEVER_MS;
             if (!known && !list.marks[index] && list.freshTimesMs[index] == Source.NEVER_MS) {
                 return true;
             }
@@ -195,7 +191,7 @@ final class FirstTierSender {
     }
 
     private boolean isCurrent(int index) {
-        return mirror.getVersionBits(list.slots[index]) - list.sentVersions[index] <= 0;
+        return table.getVersionBits(list.slots[index]) - list.sentVersions[index] <= 0;
     }
 
     /** Removes the entities that have left the world, updates the stale marks, and returns the frame's age. */
@@ -205,11 +201,17 @@ final class FirstTierSender {
             long mask = 0;
             long oldestFreshMs = nowMs;
             boolean allActive = true;
-            for (int index = 0; index < list.size; index++) {
-                Source source = mirror.getSource(list.slots[index]);
-                mask |= source.regionBit;
-                oldestFreshMs = Math.min(oldestFreshMs, source.freshMs);
-                allActive &= source.active;
+            Source[] sources = table.sources;
+            int[] slots = list.slots;
+            Source previous = null;
+            for (int index = 0, size = list.size; index < size; index++) {
+                Source source = sources[slots[index]];
+                if (source != previous) {
+                    previous = source;
+                    mask |= source.regionBit;
+                    oldestFreshMs = Math.min(oldestFreshMs, source.freshMs);
+                    allActive &= source.active;
+                }
             }
             if (allActive && nowMs - oldestFreshMs < Source.STALENESS_TIMEOUT_MS) {
                 list.setCommonFreshMs(oldestFreshMs);
@@ -227,7 +229,7 @@ final class FirstTierSender {
         long oldestFreshMs = nowMs;
         for (int index = list.size - 1; index >= 0; index--) {
             int slot = list.slots[index];
-            Source source = mirror.getSource(slot);
+            Source source = table.sources[slot];
             boolean current = isCurrent(index);
             if (source.gone && current && index != 0) {
                 lists.leaveList(ViewFormat.FIRST_TIER_LIST, index);

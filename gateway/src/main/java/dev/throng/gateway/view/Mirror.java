@@ -16,10 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The gateway's read-only copy of entities. The greatest version wins, whichever region sent it, and older ones fill
- * the entity's history. What a frame needs for each entity on every tick is in flat arrays indexed by slot.
- */
+ * the entity's history. */
 final class Mirror {
-    private static final int SAMPLE_GAP_SHIFT = 56;
+    final SlotTable table = new SlotTable();
 
     private final Long2ObjectHashMap<MirrorEntity> entitiesById = new Long2ObjectHashMap<>();
     private final IntArrayList freeSlots = new IntArrayList();
@@ -29,9 +28,6 @@ final class Mirror {
     private final List<MirrorEntity> untracked = new ArrayList<>();
 
     private @Nullable MirrorEntity[] entities = new MirrorEntity[0];
-    private Source[] sources = new Source[0];
-    /** Two values per slot: the low 32 bits of the version above its step; then the longest valid gap above a sample. */
-    private long[] encodings = new long[0];
 
     private int slotCount;
 
@@ -42,26 +38,9 @@ final class Mirror {
         this.scheduler = scheduler;
     }
 
-    int getVersionBits(int slot) {
-        return (int) (encodings[2 * slot] >> Integer.SIZE);
-    }
-
-    /** Returns the step to the latest version, or {@link EntryEncoding#NO_STEP} if that version has more to it. */
-    int getStep(int slot) {
-        return (int) encodings[2 * slot];
-    }
-
-    long getSample(int slot) {
-        return encodings[2 * slot + 1];
-    }
-
-    /** Returns how many versions a client may be behind for {@code sample} to bring it up to date. */
-    static int getMaxGap(long sample) {
-        return (int) (sample >>> SAMPLE_GAP_SHIFT);
-    }
-
-    Source getSource(int slot) {
-        return sources[slot];
+    @Nullable
+    MirrorEntity findEntityInSlot(int slot) {
+        return entities[slot];
     }
 
     MirrorEntity getEntity(int slot) {
@@ -98,18 +77,23 @@ final class Mirror {
             entity = new MirrorEntity(entityId, slot, unknownSource, nowMs);
             entitiesById.put(entityId, entity);
             entities[slot] = entity;
-            sources[slot] = unknownSource;
-            encodings[2 * slot] = 0;
+            table.clearSlot(slot, unknownSource);
         }
         return entity;
+    }
+
+    /** Like {@link #getOrCreateEntity}, but saves the lookup if {@code expected} is that entity. */
+    MirrorEntity getOrCreateEntity(long entityId, MirrorEntity expected, long nowMs) {
+        return expected.getId() == entityId && entities[expected.slot] == expected
+                ? expected
+                : getOrCreateEntity(entityId, nowMs);
     }
 
     private int addSlot() {
         if (slotCount == entities.length) {
             int capacity = Math.max(64, slotCount * 2);
             entities = Arrays.copyOf(entities, capacity);
-            sources = Arrays.copyOf(sources, capacity);
-            encodings = Arrays.copyOf(encodings, 2 * capacity);
+            table.grow(capacity);
         }
         return slotCount++;
     }
@@ -121,19 +105,23 @@ final class Mirror {
         freeSlots.addInt(entity.slot);
     }
 
-    void retainEntity(MirrorEntity entity) {
-        if (entity.referenceCount++ == 0 && !entity.isTracked()) {
-            untracked.add(entity);
+    void retainSlot(int slot) {
+        if (table.referenceCounts[slot]++ == 0 && !table.sources[slot].active) {
+            untracked.add(getEntity(slot));
         }
     }
 
-    void releaseEntity(MirrorEntity entity) {
-        entity.referenceCount--;
+    void releaseSlot(int slot) {
+        table.referenceCounts[slot]--;
+    }
+
+    boolean isReferenced(MirrorEntity entity) {
+        return table.referenceCounts[entity.slot] > 0;
     }
 
     /** Retains the entity, and keeps searching for it even while it is offline. */
     void addInterest(MirrorEntity entity) {
-        entity.referenceCount++;
+        table.referenceCounts[entity.slot]++;
         if (entity.interestCount++ == 0 && !entity.isTracked()) {
             untracked.add(entity);
         }
@@ -141,7 +129,7 @@ final class Mirror {
 
     void removeInterest(MirrorEntity entity) {
         entity.interestCount--;
-        releaseEntity(entity);
+        releaseSlot(entity.slot);
     }
 
     /** Notes that {@code regionId} owned {@code version}, which matters if the mirror knows nothing as recent. */
@@ -157,7 +145,7 @@ final class Mirror {
     void untrackEntity(MirrorEntity entity, Source inactiveSource, long nowMs) {
         setSource(entity, inactiveSource);
         entity.untrackedSinceMs = nowMs;
-        if (entity.referenceCount > 0) {
+        if (isReferenced(entity)) {
             untracked.add(entity);
         }
     }
@@ -177,9 +165,7 @@ final class Mirror {
         for (MirrorEntity entity : expected) {
             checksum += entity.head.version + entity.head.customState.length + entity.ownViews.size();
         }
-        for (MirrorEntity entity : expected) {
-            checksum += entitiesById.containsKey(entity.getId()) ? 1 : 0;
-        }
+
         for (MirrorEntity entity : expected) {
             checksum += entity.history == null ? 0 : entity.history.findOwnerNodeId(entity.head.version + 1);
         }
@@ -271,9 +257,8 @@ final class Mirror {
         head.copyStateFrom(record);
 
         int plainStep = record.keyframe || record.events.length > 0 ? EntryEncoding.NO_STEP : step;
-        encodings[2 * entity.slot] = record.version << Integer.SIZE | Integer.toUnsignedLong(plainStep);
-        encodings[2 * entity.slot + 1] = (long) entity.stepCount << SAMPLE_GAP_SHIFT
-                | EntryEncoding.packSample(head, entity.constantZCount < entity.stepCount);
+        long sample = EntryEncoding.packSample(head, entity.constantZCount < entity.stepCount);
+        table.setVersion(entity.slot, head, plainStep, sample, entity.stepCount);
     }
 
     private static int countRun(int count, boolean continues) {
@@ -282,7 +267,7 @@ final class Mirror {
 
     private void trackEntity(MirrorEntity entity, int regionId, Source source) {
         if (entity.source != source) {
-            if (entity.referenceCount > 0) {
+            if (isReferenced(entity)) {
                 scheduler.onRepair();
             }
             entity.shardId = regionId;
@@ -292,6 +277,6 @@ final class Mirror {
 
     private void setSource(MirrorEntity entity, Source source) {
         entity.source = source;
-        sources[entity.slot] = source;
+        table.sources[entity.slot] = source;
     }
 }

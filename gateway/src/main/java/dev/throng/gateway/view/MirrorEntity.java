@@ -19,16 +19,15 @@ final class MirrorEntity {
     /** The views of which this is the own avatar. Replaced, not modified, since a view can close in a callback. */
     List<ClientView> ownViews = List.of();
 
-    /** The list entries and interests that keep the entity, and its slot, in the mirror. */
-    int referenceCount;
     /** The views that need the entity wherever it is. */
     int interestCount;
     /** How many of the latest versions were steps, and how many kept z; both stop at the longest sample gap. */
     int stepCount;
 
     int constantZCount;
-    /** Whether the current spatial index contains the entity. */
-    boolean indexed;
+
+    /** The entity's index in the latest frame that listed it. */
+    int frameIndex;
 
     long untrackedSinceMs;
     /** Whether the entity is in the {@link EntityResolver}'s queue. */

@@ -1,20 +1,20 @@
 package dev.throng.gateway.view;
 
 import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
 
 /**
- * Ranks the entities around one viewer into bands, in time linear in their number. An entity enters a tier at a lower
- * rank than it leaves, so jitter changes no tier. The result is valid until the next call, and one instance serves
- * all views.
+ * Ranks the entities around one viewer into bands, in time linear in their number. An entity enters a tier at a lower rank
+ * than it leaves, so jitter changes no tier. The result is valid until the next call, and one instance serves all views.
  */
 final class NearestSelector {
-    static final byte NONE = 0;
-    static final byte ENTER_FIRST = 1;
-    static final byte KEEP_FIRST = 2;
-    static final byte ENTER_SECOND = 3;
-    static final byte KEEP_SECOND = 4;
-    /** An object has no second tier: in this band it stays in the first, but does not enter. */
-    static final byte KEEP_OBJECT = 5;
+    enum Band {
+        ENTER_FIRST,
+        KEEP_FIRST,
+        ENTER_SECOND,
+        KEEP_SECOND,
+        NONE
+    }
 
     static final int MAX_RADIUS = 10_800;
 
@@ -24,23 +24,36 @@ final class NearestSelector {
     private static final int ENTER_SECOND_RANK = 1_030;
     private static final int KEEP_SECOND_RANK = 1_100;
     private static final int MAX_OBJECT_COUNT = 512;
-    /** A threshold may admit this many more entities than its rank, which saves sorting a histogram bucket. */
-    private static final int RANK_TOLERANCE = 6;
 
-    private static final int BUCKET_BITS = 11;
+    /** A threshold may admit this many more entities than its rank, which saves sorting a histogram bucket. */
+    private static final int RANK_TOLERANCE = 7;
+
+    private static final int BUCKET_BITS = 9;
+    private static final long NO_KEY = Long.MAX_VALUE;
 
     private final Mirror mirror;
     private final SpatialIndex index;
     private final int[] histogram = new int[1 << BUCKET_BITS];
-    private byte[] bandsBySlot = new byte[0];
+
+    /** The distance key of each candidate that has not been taken, and otherwise {@link #NO_KEY}. */
+    private long[] keysBySlot = new long[0];
+
     private long[] keys = new long[0];
     private long[] otherKeys = new long[0];
     private int keyCount;
+    private int objectCount;
     private int bucketShift;
+
     /** The first histogram bucket that {@link #findThreshold} has not passed, and the number of keys before it. */
     private int bucket;
 
     private int rankBeforeBucket;
+
+    // The greatest key of each band.
+    private long enterFirst;
+    private long keepFirst;
+    private long enterSecond;
+    private long keepSecond;
 
     NearestSelector(Mirror mirror, SpatialIndex index) {
         this.mirror = mirror;
@@ -48,7 +61,8 @@ final class NearestSelector {
     }
 
     /**
-     * Assigns bands around the point. The caller must then take the band of every candidate.
+     * Assigns bands around the point. The caller takes those of the entities that it has, and then must call {@link
+     * #drainEntering}.
      *
      * @param previousRadius the viewer's last result, which bounds the search
      * @return the radius that contains the second tier
@@ -58,7 +72,8 @@ final class NearestSelector {
             int capacity = 2 * mirror.getSlotCount() + 1;
             keys = new long[capacity];
             otherKeys = new long[capacity];
-            bandsBySlot = new byte[capacity];
+            keysBySlot = new long[capacity];
+            Arrays.fill(keysBySlot, NO_KEY);
         }
         int radius = Math.min(MAX_RADIUS, previousRadius + previousRadius / 32 + 1);
         keyCount = index.avatars.collectWithin(x, y, radius, keys);
@@ -66,45 +81,76 @@ final class NearestSelector {
             radius = Math.min(MAX_RADIUS, radius + radius / 4 + 100);
             keyCount = index.avatars.collectWithin(x, y, radius, keys);
         }
-        buildHistogram(getMaxKey(radius));
-        long enterFirst = findThreshold(ENTER_FIRST_RANK, ENTER_RADIUS);
-        long keepFirst = findThreshold(KEEP_FIRST_RANK, MAX_RADIUS);
-        long enterSecond = findThreshold(ENTER_SECOND_RANK, ENTER_RADIUS);
-        long keepSecond = findThreshold(KEEP_SECOND_RANK, MAX_RADIUS);
-        // Where the radius is the limit, keepFirst exceeds enterSecond.
-        long enterAny = Math.max(keepFirst, enterSecond);
-        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-            long key = keys[keyIndex];
-            long band =
-                    ENTER_FIRST + ((enterFirst - key) >>> 63) + ((keepFirst - key) >>> 63) + ((enterAny - key) >>> 63);
-            bandsBySlot[PointRows.getSlot(key)] = (byte) (band & ~((keepSecond - key) >> 63));
-        }
-        rankObjects(x, y, enterFirst, keepFirst);
+        distributeKeys(getMaxKey(radius));
+        enterFirst = findThreshold(ENTER_FIRST_RANK, ENTER_RADIUS);
+        keepFirst = findThreshold(KEEP_FIRST_RANK, MAX_RADIUS);
+        // Where the radius is the limit, keepFirst exceeds the second tier's threshold.
+        enterSecond = Math.max(keepFirst, findThreshold(ENTER_SECOND_RANK, ENTER_RADIUS));
+        keepSecond = findThreshold(KEEP_SECOND_RANK, MAX_RADIUS);
+        rankObjects(x, y);
         return getRadius(keepSecond);
     }
 
-    /** Puts an entity in the first tier whatever its rank. The caller must take its band too. */
+    /** Puts an entity in the first tier whatever its rank. The caller must take its band. */
     void requireFirstTier(int slot) {
-        bandsBySlot[slot] = ENTER_FIRST;
+        keysBySlot[slot] = 0;
     }
 
-    /** Returns the entity's band, and {@link #NONE} from then on. */
-    byte takeBand(int slot) {
-        byte band = bandsBySlot[slot];
-        bandsBySlot[slot] = NONE;
-        return band;
+    /** Returns the entity's band, and {@link Band#NONE} from then on. */
+    Band takeBand(int slot) {
+        long key = keysBySlot[slot];
+        keysBySlot[slot] = NO_KEY;
+        if (key <= keepFirst) {
+            return key <= enterFirst ? Band.ENTER_FIRST : Band.KEEP_FIRST;
+        }
+        return key <= enterSecond ? Band.ENTER_SECOND : key <= keepSecond ? Band.KEEP_SECOND : Band.NONE;
     }
 
-    int getCandidateCount() {
-        return keyCount;
+    /**
+     * Takes the bands of the entities that stay in the second tier, from {@code fromIndex} downward.
+     *
+     * @return the index in {@code slots} of the first one that does not, or -1
+     */
+    int skipSecondTier(int[] slots, int fromIndex) {
+        long[] slotKeys = keysBySlot;
+        long minKey = enterFirst + 1;
+        long maxKey = keepSecond;
+        int slotIndex = fromIndex;
+        for (; slotIndex >= 0; slotIndex--) {
+            int slot = slots[slotIndex];
+            long key = slotKeys[slot];
+            if (((key - minKey) | (maxKey - key)) < 0) {
+                break;
+            }
+            slotKeys[slot] = NO_KEY;
+        }
+        return slotIndex;
     }
 
-    int getCandidateSlot(int candidateIndex) {
-        return PointRows.getSlot(keys[candidateIndex]);
+    /** Takes all remaining bands, and adds the slots that enter each tier to its list. */
+    void drainEntering(IntArrayList firstTierSlots, IntArrayList secondTierSlots) {
+        long[] slotKeys = keysBySlot;
+        long[] candidates = keys;
+        long maxKey = enterSecond;
+        for (int keyIndex = 0, count = keyCount; keyIndex < count; keyIndex++) {
+            int slot = PointRows.getSlot(candidates[keyIndex]);
+            long key = slotKeys[slot];
+            slotKeys[slot] = NO_KEY;
+            if (key <= maxKey) {
+                (key <= enterFirst ? firstTierSlots : secondTierSlots).addInt(slot);
+            }
+        }
+        for (int objectIndex = 0; objectIndex < objectCount; objectIndex++) {
+            int slot = PointRows.getSlot(otherKeys[objectIndex]);
+            if (takeBand(slot) == Band.ENTER_FIRST) {
+                firstTierSlots.addInt(slot);
+            }
+        }
     }
 
-    private void rankObjects(int x, int y, long enterFirst, long keepFirst) {
-        int objectCount = index.objects.collectWithin(x, y, getRadius(keepFirst), otherKeys);
+    /** An object has no second tier, so its key is moved into one of the first tier's bands. */
+    private void rankObjects(int x, int y) {
+        objectCount = index.objects.collectWithin(x, y, getRadius(keepFirst), otherKeys);
         if (objectCount > MAX_OBJECT_COUNT) {
             Arrays.sort(otherKeys, 0, objectCount);
             objectCount = MAX_OBJECT_COUNT;
@@ -112,20 +158,23 @@ final class NearestSelector {
         for (int objectIndex = 0; objectIndex < objectCount; objectIndex++) {
             long key = otherKeys[objectIndex];
             boolean enters = key >> PointRows.SLOT_BITS <= enterFirst >> PointRows.SLOT_BITS;
-            bandsBySlot[PointRows.getSlot(key)] = enters ? ENTER_FIRST : KEEP_OBJECT;
-            keys[keyCount++] = key;
+            keysBySlot[PointRows.getSlot(key)] = enters ? enterFirst : keepFirst;
         }
     }
 
-    private void buildHistogram(long maxKey) {
+    /** Stores each key by its slot, and counts it in the histogram. */
+    private void distributeKeys(long maxKey) {
         bucket = 0;
         rankBeforeBucket = 0;
-        if (keyCount >= ENTER_FIRST_RANK) {
-            bucketShift = Long.SIZE - Long.numberOfLeadingZeros(maxKey) - BUCKET_BITS;
-            Arrays.fill(histogram, 0);
-            for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-                histogram[(int) (keys[keyIndex] >> bucketShift)]++;
-            }
+        bucketShift = Long.SIZE - Long.numberOfLeadingZeros(maxKey) - BUCKET_BITS;
+        int[] counts = histogram;
+        long[] slotKeys = keysBySlot;
+        long[] candidates = keys;
+        Arrays.fill(counts, 0);
+        for (int keyIndex = 0, count = keyCount, shift = bucketShift; keyIndex < count; keyIndex++) {
+            long key = candidates[keyIndex];
+            slotKeys[PointRows.getSlot(key)] = key;
+            counts[(int) (key >> shift)]++;
         }
     }
 

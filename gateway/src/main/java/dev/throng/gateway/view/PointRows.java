@@ -57,17 +57,20 @@ final class PointRows {
     int collectWithin(int x, int y, int radius, long[] distanceKeys) {
         long squaredRadius = (long) radius * radius;
         int lastRow = (y + radius) >> ROW_BITS;
+        long[] rowKeys = keys;
+        int[] rowYs = ys;
+        int pointCount = size;
         int count = 0;
         int index = 0;
         for (int row = Math.max(0, y - radius) >> ROW_BITS; row <= lastRow && index < size; ) {
             long rowDistance = Math.max(0, Math.max((row << ROW_BITS) - y, y - ((row + 1) << ROW_BITS)));
             int halfChord = (int) Math.sqrt((double) (squaredRadius - rowDistance * rowDistance));
-            index = findFirst(index, createKey(row, Math.max(0, x - halfChord)));
+            int startIndex = findFirst(index, createKey(row, Math.max(0, x - halfChord)));
             long endKey = createKey(row, x + halfChord + 1);
-            for (; index < size && keys[index] < endKey; index++) {
-                long key = keys[index];
+            for (index = startIndex; index < pointCount && rowKeys[index] < endKey; index++) {
+                long key = rowKeys[index];
                 long dx = (key >> SLOT_BITS & ((1 << X_BITS) - 1)) - x;
-                long dy = (long) ys[index] - y;
+                long dy = (long) rowYs[index] - y;
                 long squaredDistance = dx * dx + dy * dy;
                 distanceKeys[count] = squaredDistance << SLOT_BITS | getSlot(key);
                 count += (int) ((squaredDistance - squaredRadius - 1) >>> 63);

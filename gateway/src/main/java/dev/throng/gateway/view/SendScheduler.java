@@ -29,6 +29,12 @@ final class SendScheduler {
     private static final int MAX_SLICE_BYTES = 256 << 10;
     private static final int BATCH_SIZE = 16;
 
+    /**
+     * A new view's frames cost ten times as much, so for this long they are sent only when no other is due. A mass resume
+     * then does not delay the gateway's other clients.
+     */
+    private static final long OPENING_DURATION_MS = 500;
+
     private final Int2IntHashMap bitIndexesByRegionId = new Int2IntHashMap(-1);
     private final int[] regionCountsByBit = new int[REGION_BIT_COUNT];
     private final long[] frameTimesByBit = new long[REGION_BIT_COUNT];
@@ -39,9 +45,15 @@ final class SendScheduler {
     private long[] neededMasks = new long[0];
     private long[] arrivedMasks = new long[0];
     private long[] dueTimesMs = new long[0];
+    private long[] establishedTimesMs = new long[0];
     private int indexCount;
+
+    /** When the newest view becomes established. */
+    private long allEstablishedMs;
     /** Where the next slice starts, so that an overloaded gateway serves every view in turn. */
     private int cursor;
+
+    private int openingCursor;
 
     private long nextDueMs = Long.MAX_VALUE;
     private boolean repaired;
@@ -80,7 +92,7 @@ final class SendScheduler {
     }
 
     /** Adds a view that is due at once, and returns its index. */
-    int addView(ClientView view) {
+    int addView(ClientView view, long nowMs) {
         int index = freeIndexes.isEmpty() ? indexCount++ : freeIndexes.removeAt(freeIndexes.size() - 1);
         if (index == views.length) {
             int capacity = Math.max(16, index * 2);
@@ -88,7 +100,10 @@ final class SendScheduler {
             neededMasks = Arrays.copyOf(neededMasks, capacity);
             arrivedMasks = Arrays.copyOf(arrivedMasks, capacity);
             dueTimesMs = Arrays.copyOf(dueTimesMs, capacity);
+            establishedTimesMs = Arrays.copyOf(establishedTimesMs, capacity);
         }
+        allEstablishedMs = nowMs + OPENING_DURATION_MS;
+        establishedTimesMs[index] = allEstablishedMs;
         views[index] = view;
         dueTimesMs[index] = 0;
         nextDueMs = 0;
@@ -161,10 +176,8 @@ final class SendScheduler {
                 return;
             }
             for (; remaining > 0 && batch.size() < BATCH_SIZE; remaining--) {
-                if (dueTimesMs[cursor] <= nowMs) {
-                    arrivedMasks[cursor] = 0;
-                    dueTimesMs[cursor] = nowMs + HEARTBEAT_INTERVAL_MS;
-                    batch.add(Objects.requireNonNull(views[cursor]));
+                if (dueTimesMs[cursor] <= nowMs && establishedTimesMs[cursor] <= nowMs) {
+                    addToBatch(cursor, nowMs);
                 }
                 nextDueMs = Math.min(nextDueMs, dueTimesMs[cursor]);
                 cursor = cursor + 1 == indexCount ? 0 : cursor + 1;
@@ -174,6 +187,25 @@ final class SendScheduler {
         }
         // The same order on every tick keeps each client's frames evenly spaced.
         cursor = 0;
+        if (nowMs < allEstablishedMs && nextDueMs <= nowMs) {
+            sendOpeningBatch(nowMs);
+        }
+    }
+
+    private void sendOpeningBatch(long nowMs) {
+        for (int remaining = indexCount; remaining > 0 && batch.size() < BATCH_SIZE; remaining--) {
+            if (dueTimesMs[openingCursor] <= nowMs) {
+                addToBatch(openingCursor, nowMs);
+            }
+            openingCursor = openingCursor + 1 == indexCount ? 0 : openingCursor + 1;
+        }
+        sendBatch(nowMs);
+    }
+
+    private void addToBatch(int index, long nowMs) {
+        arrivedMasks[index] = 0;
+        dueTimesMs[index] = nowMs + HEARTBEAT_INTERVAL_MS;
+        batch.add(Objects.requireNonNull(views[index]));
     }
 
     /** A view's memory is cold on every tick. Reading several views' first lets those cache misses overlap. */

@@ -1,5 +1,7 @@
 package dev.throng.gateway.view;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * How current the entities that share this object are. A subscription's source is active and advances with its frames.
  * An entity between subscriptions has an inactive one, which keeps the time at which it was last known to be current.
@@ -15,6 +17,10 @@ final class Source {
     final long regionBit;
     /** Whether the entity has left the world. */
     final boolean gone;
+
+    /** The subscription that is or was this source. */
+    @Nullable
+    Subscription subscription;
 
     boolean active;
     long freshMs;

@@ -1,7 +1,7 @@
 package dev.throng.gateway.view;
 
-import dev.throng.protocol.game.Ids;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** A recent copy of the mirror's positions, which all views share for selection. It is rebuilt on demand. */
@@ -16,6 +16,7 @@ final class SpatialIndex {
     final List<MirrorEntity> performers = new ArrayList<>();
 
     private final Mirror mirror;
+    private final BitSet indexedSlots = new BitSet();
     private long builtMs = Source.NEVER_MS;
     private long maxAgeMs = MAX_AGE_MS;
     private long keyframeTimeMs = Source.NEVER_MS;
@@ -53,19 +54,29 @@ final class SpatialIndex {
         avatars.clear();
         objects.clear();
         performers.clear();
-        mirror.forEachEntity(entity -> {
-            entity.indexed = entity.isVisible()
-                    && (entity.isTracked()
-                            || entity.referenceCount > 0
-                            || nowMs - entity.untrackedSinceMs < UNTRACKED_TIMEOUT_MS);
-            if (entity.indexed) {
-                (Ids.isAvatar(entity.getId()) ? avatars : objects).addPoint(entity.slot, entity.head.x, entity.head.y);
-                if (entity.head.performer) {
-                    performers.add(entity);
+        indexedSlots.clear();
+        SlotTable table = mirror.table;
+        for (int slot = 0; slot < mirror.getSlotCount(); slot++) {
+            if (table.sources[slot].active || isUntrackedCandidate(slot, nowMs)) {
+                indexedSlots.set(slot);
+                (table.isAvatar(slot) ? avatars : objects).addPoint(slot, table.getX(slot), table.getY(slot));
+                if (table.isPerformer(slot)) {
+                    performers.add(mirror.getEntity(slot));
                 }
             }
-        });
+        }
         avatars.sortPoints();
         objects.sortPoints();
+    }
+
+    boolean containsSlot(int slot) {
+        return indexedSlots.get(slot);
+    }
+
+    private boolean isUntrackedCandidate(int slot, long nowMs) {
+        MirrorEntity entity = mirror.findEntityInSlot(slot);
+        return entity != null
+                && entity.isVisible()
+                && (mirror.isReferenced(entity) || nowMs - entity.untrackedSinceMs < UNTRACKED_TIMEOUT_MS);
     }
 }

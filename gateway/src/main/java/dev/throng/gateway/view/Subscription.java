@@ -17,7 +17,7 @@ final class Subscription {
     final List<Long> releasedIds = new ArrayList<>();
 
     /** The entities of the latest frame, which the next one will mostly list again. */
-    final List<MirrorEntity> recentEntities = new ArrayList<>();
+    List<MirrorEntity> recentEntities = List.of();
 
     Rectangle area = NO_AREA;
     /** When the subscription last had an area, a referenced entity or a request to track one. */
@@ -45,6 +45,7 @@ final class Subscription {
         nextRequestMs = 0;
         source = new Source(regionBit, Source.NEVER_MS, false);
         source.active = true;
+        source.subscription = this;
         clockOffsetMs = Source.NEVER_MS;
     }
 

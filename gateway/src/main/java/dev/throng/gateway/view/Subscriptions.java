@@ -9,6 +9,7 @@ import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.ShardIds;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,25 +115,39 @@ final class Subscriptions {
                 mirror.untrackEntity(entity, releasedSource, nowMs);
             }
         }
-        if (update.tick()) {
-            mirror.prefetchEntities(subscription.recentEntities);
-            subscription.recentEntities.clear();
-        }
-        for (var reader = new ByteReader(update.records()); reader.hasRemaining(); ) {
-            record.read(reader, subscription.regionId);
-            MirrorEntity entity = mirror.getOrCreateEntity(record.id, nowMs);
-            if (update.tick()) {
-                subscription.recentEntities.add(entity);
-            }
-            if (!mirror.applyRecord(entity, record, source, update.tick(), nowMs)) {
-                return false;
-            }
+        if (!applyRecords(subscription, update, nowMs)) {
+            return false;
         }
         counters.streamBytes += update.records().length;
         if (update.tick()) {
             scheduler.onRegionFrame(source.regionBit, nowMs);
         } else if (update.records().length > 0) {
             index.expedite(nowMs);
+        }
+        return true;
+    }
+
+    private boolean applyRecords(Subscription subscription, StreamReply.Update update, long nowMs) {
+        List<MirrorEntity> expected = update.tick() ? subscription.recentEntities : List.of();
+        List<MirrorEntity> listed = new ArrayList<>(expected.size() + expected.size() / 8);
+        mirror.prefetchEntities(expected);
+        int expectedIndex = 0;
+        for (var reader = new ByteReader(update.records()); reader.hasRemaining(); ) {
+            record.read(reader, subscription.regionId);
+            MirrorEntity entity = expectedIndex < expected.size()
+                    ? mirror.getOrCreateEntity(record.id, expected.get(expectedIndex), nowMs)
+                    : mirror.getOrCreateEntity(record.id, nowMs);
+            if (update.tick()) {
+                expectedIndex = entity.frameIndex + 1;
+                entity.frameIndex = listed.size();
+                listed.add(entity);
+            }
+            if (!mirror.applyRecord(entity, record, subscription.source, update.tick(), nowMs)) {
+                return false;
+            }
+        }
+        if (update.tick()) {
+            subscription.recentEntities = listed;
         }
         return true;
     }
@@ -170,22 +185,28 @@ final class Subscriptions {
 
     /** Releases and evicts the entities that no view needs, and closes the subscriptions that none does. */
     private void sweepEntities(long nowMs) {
-        mirror.forEachEntity(entity -> {
-            if (entity.isTracked()) {
-                Subscription subscription = Objects.requireNonNull(byRegionId.get(entity.shardId));
-                if (entity.referenceCount > 0) {
+        SlotTable table = mirror.table;
+        for (int slot = 0; slot < mirror.getSlotCount(); slot++) {
+            Source source = table.sources[slot];
+            boolean referenced = table.referenceCounts[slot] > 0;
+            if (source.active) {
+                Subscription subscription = Objects.requireNonNull(source.subscription);
+                if (referenced) {
                     subscription.usedMs = nowMs;
-                } else if (!subscription.area.contains(entity.head.x, entity.head.y)) {
-                    subscription.releasedIds.add(entity.getId());
+                } else if (!subscription.area.contains(table.getX(slot), table.getY(slot))) {
+                    subscription.releasedIds.add(mirror.getEntity(slot).getId());
                     scheduleRequest(subscription);
                 }
-            } else if (entity.referenceCount == 0 && nowMs - entity.untrackedSinceMs > IDLE_TIMEOUT_MS) {
-                if (entity.indexed) {
-                    index.invalidate();
+            } else if (!referenced) {
+                MirrorEntity entity = mirror.findEntityInSlot(slot);
+                if (entity != null && nowMs - entity.untrackedSinceMs > IDLE_TIMEOUT_MS) {
+                    if (index.containsSlot(slot)) {
+                        index.invalidate();
+                    }
+                    mirror.evictEntity(entity);
                 }
-                mirror.evictEntity(entity);
             }
-        });
+        }
         for (Subscription subscription : List.copyOf(byRegionId.values())) {
             if (nowMs - subscription.usedMs > IDLE_TIMEOUT_MS && subscription.area.equals(Subscription.NO_AREA)) {
                 byRegionId.remove(subscription.regionId);

@@ -17,6 +17,7 @@ record ViewContext(
         SpatialIndex index,
         NearestSelector selector,
         SendScheduler scheduler,
+        EntryPacer pacer,
         AreaPlanner planner,
         CrowdDensity crowd,
         ViewCounters counters,

@@ -42,6 +42,7 @@ public final class ViewService implements Views {
                 index,
                 new NearestSelector(mirror, index),
                 scheduler,
+                new EntryPacer(),
                 new AreaPlanner(directory, mirror, index, scheduler, subscriptions, crowd),
                 crowd,
                 counters,

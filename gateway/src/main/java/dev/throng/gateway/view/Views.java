@@ -42,7 +42,7 @@ public interface Views extends Component {
         /** Returns whether the client keeps up. While it does not, the view sends nothing and falls behind. */
         boolean isWritable();
 
-        /** Sends one complete WebSocket message, which starts with the byte 0. The bytes are valid during the call. */
+        /** Sends one complete WebSocket message, which starts with the byte 0. The bytes are valid during the call. The first frame of a new view has the own avatar's entry. */
         void sendFrame(byte[] bytes, int offset, int length);
 
         /**

@@ -28,38 +28,36 @@ public final class ViewBenchmark {
     private static final int AVATARS_PER_REGION = 2_400;
     private static final int FIELD_SIZE = 3 * REGION_SIZE;
     private static final int ROUND_TICKS = 60;
+    private static final int ROUND_COUNT = 5;
     private static final int GATEWAY_NODE_ID = 5;
     private static final int STANDBY_NODE_ID = 10;
 
-    /** Keeps a tick's frames, so that decoding is timed apart from encoding. */
-    private static final class Client implements Views.Owner, ViewListener {
+    private final class Client implements Views.Owner, ViewListener {
         final FakeEntity avatar;
         final ViewDecoder decoder;
-        final ByteWriter frames = new ByteWriter(2_048);
+        final int index = clients.size();
         Views.View view;
         long byteCount;
         long frameCount;
         long updateCount;
+        long checksum;
 
         Client(FakeEntity avatar) {
             this.avatar = avatar;
             this.decoder = new ViewDecoder(avatar.id(), this);
         }
 
-        void decodeFrames(long nowNs) {
-            for (var reader = new ByteReader(frames.array(), 0, frames.size()); reader.hasRemaining(); ) {
-                int length = reader.readLength();
-                decoder.decodeFrame(reader.array(), reader.position(), length, nowNs);
-                reader.skip(length);
-                byteCount += length;
-                frameCount++;
-            }
-            frames.clear();
-        }
-
         @Override
         public void onUpdate(EntityView entity, List<EntityEvent> events) {
             updateCount++;
+            // An application reads what changed, and finds its own object for the entity.
+            checksum += entity.id()
+                    + entity.version()
+                    + entity.x()
+                    + entity.y()
+                    + entity.z()
+                    + entity.heading()
+                    + (entity.attachment() == null ? 0 : 1);
         }
 
         @Override
@@ -69,6 +67,7 @@ public final class ViewBenchmark {
 
         @Override
         public void sendFrame(byte[] bytes, int offset, int length) {
+            frames.writeVarint(index);
             frames.writeVarint(length);
             frames.writeRaw(bytes, offset, length);
         }
@@ -87,6 +86,9 @@ public final class ViewBenchmark {
 
     private final FakeWorld world = new FakeWorld(1, STANDBY_NODE_ID);
     private final List<Client> clients = new ArrayList<>();
+
+    /** Keeps a tick's frames, so that decoding is timed apart from encoding. */
+    private final ByteWriter frames = new ByteWriter(32 << 20);
 
     private ViewBenchmark(int speed) {
         world.recordsVersions = false;
@@ -109,13 +111,23 @@ public final class ViewBenchmark {
         benchmark.world.runFor(1_000);
         benchmark.openViews(GATEWAY_NODE_ID);
         benchmark.measureRound("warm-up", GATEWAY_NODE_ID, ROUND_TICKS);
-        for (int round = 1; round <= 3; round++) {
+        for (int round = 1; round <= ROUND_COUNT; round++) {
             benchmark.measureRound("steady " + round, GATEWAY_NODE_ID, ROUND_TICKS);
         }
-        benchmark.clients.forEach(client -> client.view.close());
-        benchmark.world.runFor(300);
-        benchmark.openViews(STANDBY_NODE_ID);
-        benchmark.measureRound("first second after all resume on an idle gateway", STANDBY_NODE_ID, 20);
+        for (int nodeId : List.of(STANDBY_NODE_ID, GATEWAY_NODE_ID, STANDBY_NODE_ID)) {
+            benchmark.resumeViews(nodeId);
+            benchmark.measureRound("next three seconds", nodeId, ROUND_TICKS);
+        }
+    }
+
+    private void resumeViews(int nodeId) {
+        clients.forEach(client -> client.view.close());
+        world.runFor(300);
+        FakeNode node = world.getNode(nodeId);
+        node.ingestNs = 0;
+        node.pollNs = 0;
+        openViews(nodeId);
+        measureRound("first second after all resume", nodeId, 20);
     }
 
     /** Everyone jumps. Walkers circle with a radius of 10 m, each in its own phase. A quarter of the avatars act each second. */
@@ -146,20 +158,36 @@ public final class ViewBenchmark {
         node.pollViews();
     }
 
+    private void decodeFrames(long nowNs) {
+        for (var reader = new ByteReader(frames.array(), 0, frames.size()); reader.hasRemaining(); ) {
+            Client client = clients.get((int) reader.readVarint());
+            int length = reader.readLength();
+            client.decoder.decodeFrame(reader.array(), reader.position(), length, nowNs);
+            reader.skip(length);
+            client.byteCount += length;
+            client.frameCount++;
+        }
+        frames.clear();
+    }
+
     private void measureRound(String name, int nodeId, int tickCount) {
+        FakeNode node = world.getNode(nodeId);
         long decodeNs = 0;
+        long maxTickNs = 0;
+        long previousNs = 0;
         for (int tick = 0; tick < tickCount; tick++) {
             world.runFor(Limits.TICK_MS);
+            maxTickNs = Math.max(maxTickNs, node.ingestNs + node.pollNs - previousNs);
+            previousNs = node.ingestNs + node.pollNs;
             long startNs = System.nanoTime();
-            clients.forEach(client -> client.decodeFrames(world.network.nanoTime()));
+            decodeFrames(world.network.nanoTime());
             decodeNs += System.nanoTime() - startNs;
         }
-        FakeNode node = world.getNode(nodeId);
         double clientTicks = (double) clients.size() * tickCount;
         System.gc();
         System.out.printf(
                 "%s: per client-tick ingest %.2f us, send %.2f us, decode %.2f us, %.2f frames, %.0f updates; %.0f kbit/s;"
-                        + " publish %.0f ns per avatar-tick; %d mirrored; heap with clients %d MB%n",
+                        + " longest tick %.0f ms; publish %.0f ns per avatar-tick; %d mirrored; heap with clients %d MB%n",
                 name,
                 node.ingestNs / clientTicks / 1e3,
                 node.pollNs / clientTicks / 1e3,
@@ -167,6 +195,7 @@ public final class ViewBenchmark {
                 clients.stream().mapToLong(client -> client.frameCount).sum() / clientTicks,
                 clients.stream().mapToLong(client -> client.updateCount).sum() / clientTicks,
                 clients.stream().mapToLong(client -> client.byteCount).sum() / clientTicks * 8 / Limits.TICK_MS,
+                maxTickNs / 1e6,
                 world.publishNs / (9.0 * AVATARS_PER_REGION * tickCount),
                 node.getCounter("mirrorEntities"),
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);

@@ -95,7 +95,6 @@ final class ViewAudit {
                     entity.version(),
                     entity.id(),
                     entity.tier());
-            entities.put(entity.id(), entity);
             unfollow(entity, nowUs);
             follow(entity, nowUs);
             return entity.id() == session.avatarId;

@@ -2,7 +2,7 @@ package dev.throng.protocol.client;
 
 import org.jspecify.annotations.Nullable;
 
-/** A client's copy of a visible entity. The same object is updated in place from entry until exit. */
+/** A client's copy of a visible entity. The same object is updated in place from entry until exit, and keeps its last state afterwards. Only {@link ViewListener#onUpdate} and {@link ViewListener#onAcknowledged} pass another. */
 public interface EntityView {
     long id();
 

@@ -2,7 +2,6 @@ package dev.throng.protocol.client;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.MalformedMessageException;
-import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import java.util.ArrayList;
@@ -10,7 +9,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +24,18 @@ public final class ViewDecoder {
     private static final long STALENESS_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final int MAX_CROWD_COLUMN_COUNT = 64;
+    private static final int INITIAL_ROW_COUNT = 16;
     private static final byte[] NO_BYTES = {};
 
     private final long ownAvatarId;
     private final ViewListener listener;
     private final ByteReader reader = new ByteReader(NO_BYTES);
     private final Long2ObjectHashMap<DecodedEntity> entities = new Long2ObjectHashMap<>(8, 0.65f, false);
-    private final List<List<DecodedEntity>> lists = Stream.<List<DecodedEntity>>generate(ArrayList::new)
-            .limit(1 + ViewFormat.SECOND_TIER_LIST_COUNT)
-            .toList();
-    private final List<DecodedEntity> firstTier = lists.get(ViewFormat.FIRST_TIER_LIST);
+    private final EntityRows[] lists = new EntityRows[1 + ViewFormat.SECOND_TIER_LIST_COUNT];
+    /** The previous gateways' second-tier lists, which hold the rows of the detached entities. */
+    private final List<EntityRows> detachedLists = new ArrayList<>();
+
+    private final UpdateDecoder updates;
     private final DepartedVersions departedVersions = new DepartedVersions();
     private final SenderClock gatewayClock = new SenderClock();
     /** The local time as of which every first-tier entity without a mark is current. */
@@ -43,12 +43,17 @@ public final class ViewDecoder {
 
     private boolean timedOut;
 
-    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
-    private long prefetchChecksum;
+    private EntityRows firstTier;
+
+    /** Receives the rows of entities that leave a list, so that their objects stay readable. It is replaced when full. */
+    private EntityRows unlistedRows = new EntityRows(0);
 
     public ViewDecoder(long ownAvatarId, ViewListener listener) {
         this.ownAvatarId = ownAvatarId;
         this.listener = listener;
+        updates = new UpdateDecoder(reader, listener, this::revealIfCurrent);
+        clearLists(ViewFormat.FIRST_TIER_LIST);
+        firstTier = lists[ViewFormat.FIRST_TIER_LIST];
     }
 
     /** Applies one WebSocket message, including its leading byte 0. Throws {@link MalformedMessageException}. */
@@ -74,7 +79,7 @@ public final class ViewDecoder {
         boolean expired = !firstTier.isEmpty() && nowNs - freshNs >= STALENESS_TIMEOUT_NS;
         if (expired != timedOut) {
             timedOut = expired;
-            firstTier.forEach(entity -> updateStale(entity.getVisible()));
+            firstTier.listEntities().forEach(entity -> updateStale(entity.getVisible()));
         }
         long nextTickNs = nowNs + Limits.TICK_NS;
         return expired || firstTier.isEmpty() ? nextTickNs : Math.min(nextTickNs, freshNs + STALENESS_TIMEOUT_NS);
@@ -85,18 +90,21 @@ public final class ViewDecoder {
         if (firstTier.isEmpty()) {
             return NO_BYTES;
         }
-        List<ViewCursor.Entry> entries = firstTier.stream()
+        List<ViewCursor.Entry> entries = firstTier.listEntities().stream()
                 .map(DecodedEntity::getVisible)
-                .map(entity -> new ViewCursor.Entry(entity.id, entity.version, entity.regionId(), entity.markedStale))
+                .map(entity -> new ViewCursor.Entry(
+                        entity.id(), entity.version(), entity.regionId(), entity.hasAnyFlag(EntityRow.MARKED_STALE)))
                 .toList();
         return ViewCursor.CODEC.encode(new ViewCursor(ViewFormat.VERSION, entries));
     }
 
     /** Drops every entity and calls {@link ViewListener#onViewReset}. */
     public void reset() {
-        entities.values().forEach(entity -> departedVersions.putVersion(entity.id, entity.version));
+        entities.values().forEach(entity -> departedVersions.putVersion(entity.id(), entity.version()));
         entities.clear();
-        lists.forEach(List::clear);
+        detachedLists.clear();
+        clearLists(ViewFormat.FIRST_TIER_LIST);
+        firstTier = lists[ViewFormat.FIRST_TIER_LIST];
         timedOut = false;
         listener.onViewReset();
     }
@@ -114,19 +122,23 @@ public final class ViewDecoder {
             case ViewFormat.START -> decodeStart(nowNs);
             case ViewFormat.ENTER -> decodeEnter(nowNs);
             case ViewFormat.LEAVE ->
-                dropEntity(removeEntry(lists.get(readListIndex())).getVisible());
+                dropEntity(removeEntry(lists[readListIndex()]).getVisible());
             case ViewFormat.PROMOTE -> decodePromote();
             case ViewFormat.DEMOTE -> decodeDemote();
             case ViewFormat.MARK_STALE, ViewFormat.MARK_FRESH -> decodeMark(command == ViewFormat.MARK_STALE);
             case ViewFormat.UPDATE -> decodeUpdate(readListIndex());
             case ViewFormat.CROWD -> decodeCrowd();
-            case ViewFormat.END_RESUME ->
-                entities.values().stream()
-                        .filter(entity -> entity.detached)
-                        .toList()
-                        .forEach(this::dropEntity);
+            case ViewFormat.END_RESUME -> dropDetachedEntities();
             default -> throw new MalformedMessageException("unknown view command=%d".formatted(command));
         }
+    }
+
+    private void dropDetachedEntities() {
+        detachedLists.stream()
+                .flatMap(list -> list.listEntitiesWith(EntityRow.DETACHED).stream())
+                .toList()
+                .forEach(this::dropEntity);
+        detachedLists.clear();
     }
 
     private void decodeStart(long nowNs) {
@@ -140,34 +152,52 @@ public final class ViewDecoder {
             reset();
         }
         gatewayClock.restart(nowNs);
-        firstTier.replaceAll(DecodedEntity::getVisible);
-        for (List<DecodedEntity> list : lists.subList(1, lists.size())) {
-            list.forEach(entity -> entity.getVisible().detached = true);
-            list.clear();
+        replaceShadows(firstTier);
+        detachedLists.removeIf(list -> list.listEntitiesWith(EntityRow.DETACHED).isEmpty());
+        for (int listIndex = ViewFormat.FIRST_TIER_LIST + 1; listIndex < lists.length; listIndex++) {
+            detachList(lists[listIndex]);
+        }
+        clearLists(ViewFormat.FIRST_TIER_LIST + 1);
+    }
+
+    private void detachList(EntityRows list) {
+        replaceShadows(list);
+        list.setFlagOfAll(EntityRow.DETACHED);
+        detachedLists.add(list);
+    }
+
+    private static void replaceShadows(EntityRows list) {
+        list.listEntitiesWith(EntityRow.SHADOW).forEach(shadow -> list.setEntity(shadow.index, shadow.getVisible()));
+    }
+
+    /** The entities keep their rows in the replaced lists. */
+    private void clearLists(int fromListIndex) {
+        for (int listIndex = fromListIndex; listIndex < lists.length; listIndex++) {
+            lists[listIndex] = new EntityRows(INITIAL_ROW_COUNT);
         }
     }
 
     private void decodeEnter(long nowNs) {
         int listIndex = readListIndex();
         boolean isFirstTier = listIndex == ViewFormat.FIRST_TIER_LIST;
-        List<DecodedEntity> list = lists.get(listIndex);
+        EntityRows list = lists[listIndex];
         long entityId = reader.readVarint();
         DecodedEntity known = entities.get(entityId);
         boolean own = entityId == ownAvatarId;
         if (entityId < 1
                 || entityId > Ids.MAX_ID
-                || (known != null && !known.detached)
+                || (known != null && !known.hasAnyFlag(EntityRow.DETACHED))
                 || own != firstTier.isEmpty()
                 || (own && !isFirstTier)) {
             throw new MalformedMessageException("entityId=%d cannot enter list=%d".formatted(entityId, listIndex));
         }
         if (known != null) {
-            known.detached = false;
-            long previousVersion = known.version;
-            list.add(readSnapshotOf(known));
+            known.setFlag(EntityRow.DETACHED, false);
+            long previousVersion = known.version();
+            appendSnapshotOf(known, list);
             if (isFirstTier) {
                 changeTier(known, true);
-            } else if (known.version > previousVersion) {
+            } else if (known.version() > previousVersion) {
                 listener.onUpdate(known, List.of());
             }
             return;
@@ -176,12 +206,11 @@ public final class ViewDecoder {
             freshNs = gatewayClock.isSettled(nowNs) ? nowNs : freshNs;
             timedOut = nowNs - freshNs >= STALENESS_TIMEOUT_NS;
         }
-        var entity = new DecodedEntity(entityId);
+        DecodedEntity entity = list.createEntity(entityId);
         entity.readSnapshot(reader.readVarint(), reader);
-        entity.firstTier = isFirstTier;
-        entity.stale = isFirstTier && timedOut;
-        entity.hidden = true;
-        list.add(entity);
+        entity.setFlag(EntityRow.FIRST_TIER, isFirstTier);
+        entity.setFlag(EntityRow.STALE, isFirstTier && timedOut);
+        entity.setFlag(EntityRow.HIDDEN, true);
         revealIfCurrent(entity);
         if (own) {
             listener.onAcknowledged(entity, reader.readVarint());
@@ -189,120 +218,50 @@ public final class ViewDecoder {
     }
 
     private void revealIfCurrent(DecodedEntity entity) {
-        if (entity.id == ownAvatarId || entity.version >= departedVersions.getVersion(entity.id)) {
-            entity.hidden = false;
-            if (entities.put(entity.id, entity) != null) {
-                throw new MalformedMessageException("entityId=%d is in two lists".formatted(entity.id));
+        if (entity.id() == ownAvatarId || entity.version() >= departedVersions.getVersion(entity.id())) {
+            entity.setFlag(EntityRow.HIDDEN, false);
+            if (entities.put(entity.id(), entity) != null) {
+                throw new MalformedMessageException("entityId=%d is in two lists".formatted(entity.id()));
             }
             listener.onEnter(entity);
         }
     }
 
-    /** Applies a snapshot and returns the list entry: {@code visible}, or its shadow if the snapshot is older. */
-    private DecodedEntity readSnapshotOf(DecodedEntity visible) {
+    /** Appends {@code visible} with a snapshot applied, or its shadow if the snapshot is older. */
+    private void appendSnapshotOf(DecodedEntity visible, EntityRows list) {
         long version = reader.readVarint();
         DecodedEntity entry = visible;
-        if (version < visible.version) {
-            entry = new DecodedEntity(visible.id);
+        if (version < visible.version() && !visible.hasAnyFlag(EntityRow.HIDDEN)) {
+            entry = list.createEntity(visible.id());
             entry.shadowed = visible;
+            entry.setFlag(EntityRow.SHADOW, true);
+        } else {
+            list.appendEntity(visible);
         }
         entry.readSnapshot(version, reader);
-        return entry;
     }
 
     private void decodePromote() {
         DecodedEntity visible = removeEntry(readSecondTierList()).getVisible();
-        firstTier.add(readSnapshotOf(visible));
+        appendSnapshotOf(visible, firstTier);
         changeTier(visible, true);
     }
 
     private void decodeDemote() {
-        List<DecodedEntity> target = readSecondTierList();
+        EntityRows target = readSecondTierList();
         DecodedEntity entry = removeEntry(firstTier);
-        target.add(entry);
+        target.appendEntity(entry);
         changeTier(entry.getVisible(), false);
     }
 
     private void decodeMark(boolean stale) {
-        DecodedEntity visible = firstTier.get(readIndex(firstTier)).getVisible();
-        visible.markedStale = stale;
+        DecodedEntity visible = firstTier.getEntity(readIndex(firstTier)).getVisible();
+        visible.setFlag(EntityRow.MARKED_STALE, stale);
         updateStale(visible);
     }
 
     private void decodeUpdate(int listIndex) {
-        List<DecodedEntity> list = lists.get(listIndex);
-        boolean isFirstTier = listIndex == ViewFormat.FIRST_TIER_LIST;
-        prefetchEntities(list);
-        for (int index = 0, size = list.size(); index < size; index++) {
-            int header = reader.readUnsignedByte();
-            if (header == ViewFormat.UNCHANGED) {
-                continue;
-            }
-            if (!isFirstTier) {
-                decodeSecondTierEntry(list, index, header);
-            } else if (header != ViewFormat.RUN) {
-                decodeVersion(index, header);
-            } else {
-                for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-                    decodeVersion(index, reader.readUnsignedByte());
-                }
-            }
-        }
-    }
-
-    /** Loads the entities in a loop without branches, so that their cache misses overlap; see the views journal. */
-    private void prefetchEntities(List<DecodedEntity> list) {
-        long checksum = 0;
-        for (int index = 0, size = list.size(); index < size; index++) {
-            DecodedEntity entity = list.get(index);
-            checksum += entity.version + (entity.shadowed == null ? 0 : 1);
-        }
-        prefetchChecksum = checksum;
-    }
-
-    private void decodeVersion(int index, int firstHeader) {
-        DecodedEntity entry = firstTier.get(index);
-        List<EntityEvent> events = firstHeader == ViewFormat.EVENT ? new ArrayList<>(2) : List.of();
-        int header = firstHeader;
-        for (; header == ViewFormat.EVENT; header = reader.readUnsignedByte()) {
-            EntityEvent event = EntityEvent.CODEC.read(reader);
-            if (event instanceof EntityEvent.CustomStateChanged changed) {
-                entry.customState = changed.state();
-            }
-            events.add(event);
-        }
-        entry.readNextVersion(header, reader);
-        reportUpdate(firstTier, index, entry, events);
-        if (index == 0) {
-            listener.onAcknowledged(entry, reader.readVarint());
-        }
-    }
-
-    private void decodeSecondTierEntry(List<DecodedEntity> list, int index, int header) {
-        DecodedEntity entry = list.get(index);
-        if (header >= ViewFormat.SAMPLE) {
-            entry.readSample(header, reader);
-        } else if (header == ViewFormat.SNAPSHOT) {
-            entry.readSnapshot(reader.readVarint(), reader);
-        } else {
-            throw new MalformedMessageException("unknown second-tier header=%d".formatted(header));
-        }
-        reportUpdate(list, index, entry, List.of());
-    }
-
-    private void reportUpdate(List<DecodedEntity> list, int index, DecodedEntity entry, List<EntityEvent> events) {
-        DecodedEntity shadowed = entry.shadowed;
-        if (entry.hidden) {
-            revealIfCurrent(entry);
-        } else if (shadowed == null) {
-            listener.onUpdate(entry, events);
-        } else if (entry.version >= shadowed.version) {
-            list.set(index, shadowed);
-            if (entry.version > shadowed.version) {
-                shadowed.copyVersionFrom(entry);
-                listener.onUpdate(shadowed, events);
-            }
-        }
+        updates.decodeList(lists[listIndex], listIndex == ViewFormat.FIRST_TIER_LIST);
     }
 
     private void decodeCrowd() {
@@ -323,58 +282,62 @@ public final class ViewDecoder {
         return reader.readBounded(ViewFormat.SECOND_TIER_LIST_COUNT);
     }
 
-    private List<DecodedEntity> readSecondTierList() {
+    private EntityRows readSecondTierList() {
         int listIndex = readListIndex();
         if (listIndex == ViewFormat.FIRST_TIER_LIST || firstTier.isEmpty()) {
             throw new MalformedMessageException("a tier change needs the own avatar and a second-tier list");
         }
-        return lists.get(listIndex);
+        return lists[listIndex];
     }
 
-    private int readIndex(List<DecodedEntity> list) {
+    private int readIndex(EntityRows list) {
         return reader.readBounded(list.size() - 1);
     }
 
     /** Reads an index and removes that entry; the last entry takes its index. */
-    private DecodedEntity removeEntry(List<DecodedEntity> list) {
+    private DecodedEntity removeEntry(EntityRows list) {
         int index = readIndex(list);
-        DecodedEntity entry = list.get(index);
-        if (entry.id == ownAvatarId) {
+        DecodedEntity entry = list.getEntity(index);
+        if (entry.id() == ownAvatarId) {
             throw new MalformedMessageException("own avatarId=%d cannot leave the first tier".formatted(ownAvatarId));
         }
-        list.set(index, list.getLast());
-        list.removeLast();
+        if (unlistedRows.isFull()) {
+            unlistedRows = new EntityRows(INITIAL_ROW_COUNT);
+        }
+        unlistedRows.appendEntity(entry);
+        list.removeRow(index);
         return entry;
     }
 
     private void dropEntity(DecodedEntity visible) {
-        if (!visible.hidden) {
-            entities.remove(visible.id);
-            departedVersions.putVersion(visible.id, visible.version);
+        if (!visible.hasAnyFlag(EntityRow.HIDDEN)) {
+            entities.remove(visible.id());
+            departedVersions.putVersion(visible.id(), visible.version());
             listener.onLeave(visible);
         }
     }
 
     private void changeTier(DecodedEntity visible, boolean isFirstTier) {
-        visible.firstTier = isFirstTier;
-        visible.markedStale = false;
-        boolean wasStale = visible.stale;
-        visible.stale = isFirstTier && timedOut;
-        if (visible.hidden) {
+        boolean wasStale = visible.stale();
+        visible.setFlag(EntityRow.FIRST_TIER, isFirstTier);
+        visible.setFlag(EntityRow.MARKED_STALE, false);
+        visible.setFlag(EntityRow.STALE, isFirstTier && timedOut);
+        if (visible.hasAnyFlag(EntityRow.HIDDEN)) {
             revealIfCurrent(visible);
         } else {
             listener.onTierChange(visible);
-            if (visible.stale != wasStale) {
+            if (visible.stale() != wasStale) {
                 listener.onStaleChange(visible);
             }
         }
     }
 
     private void updateStale(DecodedEntity visible) {
-        boolean stale = visible.firstTier && (visible.markedStale || timedOut);
-        if (stale != visible.stale) {
-            visible.stale = stale;
-            if (!visible.hidden) {
+        boolean stale =
+                visible.hasAnyFlag(EntityRow.FIRST_TIER) && (visible.hasAnyFlag(EntityRow.MARKED_STALE) || timedOut);
+        if (stale != visible.stale()) {
+            visible.setFlag(EntityRow.STALE, stale);
+            if (!visible.hasAnyFlag(EntityRow.HIDDEN)) {
                 listener.onStaleChange(visible);
             }
         }

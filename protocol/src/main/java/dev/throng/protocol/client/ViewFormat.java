@@ -45,6 +45,11 @@ public final class ViewFormat {
 
     public static final int SAMPLE_POSITION_BITS = 12;
 
+    /** A sample with z carries this many low bits of the version and of z. */
+    public static final int Z_SAMPLE_VERSION_BITS = 4;
+
+    public static final int SAMPLE_Z_BITS = 10;
+
     private ViewFormat() {}
 
     /** Returns the low {@code bitCount} bits of {@code value} as a two's complement number. */

@@ -7,10 +7,13 @@ import java.util.List;
 public interface ViewListener {
     default void onEnter(EntityView entity) {}
 
-    /** Reports a newer version: in the first tier, exactly the next one. The own avatar is reported too. */
+    /** Reports a newer version: in the first tier, exactly the next one. The own avatar is reported too.
+     *
+     * @param entity valid only during the call, since one object stands for each entity of a frame in turn. It has the attachment of the object that {@link #onEnter} passed, and equals it.
+     */
     default void onUpdate(EntityView entity, List<EntityEvent> events) {}
 
-    /** Reports, directly after the own avatar's entry or update, the last input that this version includes. */
+    /** Reports, directly after the own avatar's entry or update, the last input that this version includes. As in {@link #onUpdate}, {@code ownAvatar} is valid only during the call. */
     default void onAcknowledged(EntityView ownAvatar, long lastInputSequence) {}
 
     /** Reports a new tier. A promotion may skip versions; the first tier's order starts at the entity's version. */

@@ -1,9 +1,14 @@
 package dev.throng.protocol.codec;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Reads what {@link ByteWriter} wrote. Every violated bound throws {@link MalformedMessageException}. */
 public final class ByteReader {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     private byte[] bytes;
     private int position;
     private int limit;
@@ -58,6 +63,29 @@ public final class ByteReader {
 
     public int readUnsignedShort() {
         return readUnsignedByte() | (readUnsignedByte() << 8);
+    }
+
+    /** Loads 8 bytes of {@link #array()}, for a loop that calls {@link #skip} when it ends. */
+    public static long getLong(byte[] array, int offset) {
+        return (long) LONGS.get(array, offset);
+    }
+
+    /** Reads {@code byteCount} bytes, from 1 to 7, as an unsigned number. It usually takes one load. */
+    public long readPacked(int byteCount) {
+        if (limit - position < Long.BYTES) {
+            return readPackedAtEnd(byteCount);
+        }
+        long bits = getLong(bytes, position);
+        position += byteCount;
+        return bits & ~(-1L << byteCount * Byte.SIZE);
+    }
+
+    private long readPackedAtEnd(int byteCount) {
+        long bits = 0;
+        for (int index = 0; index < byteCount; index++) {
+            bits |= (long) readUnsignedByte() << index * Byte.SIZE;
+        }
+        return bits;
     }
 
     public long readVarint() {

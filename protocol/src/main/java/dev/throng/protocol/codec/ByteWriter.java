@@ -55,6 +55,15 @@ public final class ByteWriter {
         size += byteCount;
     }
 
+    /** Stores 8 bytes in a reserved part of {@link #array()}, for a loop that calls {@link #setSize} when it ends. */
+    public static void putLong(byte[] array, int offset, long bits) {
+        LONGS.set(array, offset, bits);
+    }
+
+    public void setSize(int newSize) {
+        size = newSize;
+    }
+
     /** Writes {@code value} as an unsigned varint of 1 to 10 bytes. */
     public void writeVarint(long value) {
         reserve(10);
@@ -83,7 +92,8 @@ public final class ByteWriter {
         size += length;
     }
 
-    private void reserve(int byteCount) {
+    /** Makes {@link #array()} long enough for {@code byteCount} more bytes. */
+    public void reserve(int byteCount) {
         if (size + byteCount > bytes.length) {
             bytes = Arrays.copyOf(bytes, Math.max(size + byteCount, bytes.length * 2));
         }

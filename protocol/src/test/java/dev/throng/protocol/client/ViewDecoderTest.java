@@ -12,6 +12,7 @@ import dev.throng.protocol.game.EntityEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -110,6 +111,34 @@ class ViewDecoderTest {
                         .map(step ->
                                 step.get(step.has("frame") ? "frame" : "cursor").asText())
                         .toList());
+    }
+
+    @Test
+    void keepsEntitiesReadableAfterExitButNotTheUpdateCursor() {
+        List<EntityView> entered = new ArrayList<>();
+        List<EntityView> updated = new ArrayList<>();
+        var decoder = new ViewDecoder(vectors.get("ownAvatarId").asLong(), new ViewListener() {
+            @Override
+            public void onEnter(EntityView entity) {
+                entity.attach(entity.id());
+                entered.add(entity);
+            }
+
+            @Override
+            public void onUpdate(EntityView entity, List<EntityEvent> events) {
+                assertThat(entity.attachment()).isEqualTo(entity.id());
+                assertThat(entered).contains(entity);
+                updated.add(entity);
+            }
+        });
+        runStep(decoder, vectors.at("/cases/0/steps/0"));
+        runStep(decoder, vectors.at("/cases/0/steps/1"));
+        byte[] leaveFrame = HEX.parseHex("000064030001");
+        decoder.decodeFrame(leaveFrame, 0, leaveFrame.length, 0);
+        decoder.reset();
+        assertThat(entered).extracting(EntityView::attachment).containsExactly(7L, 8L, 9L);
+        assertThat(entered).extracting(EntityView::version).containsExactly(11L, 4L, 71L);
+        assertThatThrownBy(updated.getFirst()::x).hasMessageContaining("valid only during that call");
     }
 
     @Test
