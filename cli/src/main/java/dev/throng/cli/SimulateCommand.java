@@ -63,7 +63,7 @@ final class SimulateCommand implements Callable<Integer> {
     Integer seedCount;
 
     @Option(names = "--workload", paramLabel = "NAME", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
-    List<Workload> workloads = List.of(Workload.SURGE, Workload.CROSSING, Workload.OVERLOAD, Workload.TELEPORT);
+    List<Workload> workloads = List.of(Workload.values());
 
     @Option(names = "--no-faults", description = "Omits the generated faults.")
     boolean faultFree;

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class MembershipTest {
+class FriendGroupTest {
     private static final long FOUNDER_ID = 1;
     private final TestWorld world = new TestWorld();
 
