@@ -24,7 +24,8 @@ record GatewayContext(
         MigrationPacer migrations,
         ConnectionTable connections,
         SessionCounters counters,
-        ArrayDeque<Runnable> deferredTasks) {
+        ArrayDeque<Runnable> deferredTasks,
+        long startNs) {
 
     static GatewayContext create(NodeEnvironment environment, ClusterDefinition cluster, GatewayOptions options) {
         var directory = new Directory(cluster, environment.clock());
@@ -47,7 +48,8 @@ record GatewayContext(
                 new MigrationPacer(environment, directory, nearbyNodes),
                 new ConnectionTable(options),
                 counters,
-                new ArrayDeque<>());
+                new ArrayDeque<>(),
+                environment.clock().nanoTime());
     }
 
     long nanoTime() {

@@ -14,6 +14,8 @@ import java.util.function.ToIntFunction;
 
 /** Carries one session's inputs to the avatar's region, and resends them until they are acknowledged (go-back-N). */
 final class InputRelay {
+    /** The hint of an action whose target cannot be located yet. It and the later inputs wait. */
+    static final int HINT_NOT_READY = -1;
     /** The most inputs in flight. It bounds what a client that outruns its input budget can cost a region. */
     private static final int WINDOW_SIZE = 64;
 
@@ -106,7 +108,9 @@ final class InputRelay {
             long nowNs = context.nanoTime();
             resendDueNs = nowNs + Math.clamp(getStallNs(nowNs) / 4, MIN_RESEND_TIMEOUT_NS, MAX_RESEND_TIMEOUT_NS);
             for (long sequence = queue.getAcknowledgedSequence() + 1; sequence <= relayedSequence; sequence++) {
-                writeRecord(sequence);
+                if (!tryWriteRecord(sequence)) {
+                    break;
+                }
             }
             context.batcher().expediteFlush();
             context.counters().increment(reason);
@@ -117,6 +121,7 @@ final class InputRelay {
         if (nowNs >= resendDueNs) {
             resendInputs(Counter.STALL_RESENDS);
         }
+        relayInputs();
     }
 
     private void relayInputs() {
@@ -125,19 +130,26 @@ final class InputRelay {
             if (!hasInputsInFlight()) {
                 restartTimers();
             }
-            writeRecord(++relayedSequence);
+            if (!tryWriteRecord(relayedSequence + 1)) {
+                return;
+            }
+            relayedSequence++;
             context.counters().increment(Counter.INPUTS_RELAYED);
         }
     }
 
-    private void writeRecord(long sequence) {
+    private boolean tryWriteRecord(long sequence) {
         Input input = queue.get(sequence);
         Action action = input.action();
         if (action instanceof Action.Logout) {
             logoutSequence = sequence;
         }
         int hint = action == null ? 0 : hintFinder.applyAsInt(action);
+        if (hint == HINT_NOT_READY) {
+            return false;
+        }
         InputRecords.write(context.batcher().getBatch(regionId), avatarId, sessionEpoch, sequence, input, hint);
+        return true;
     }
 
     private boolean hasInputsInFlight() {

@@ -49,6 +49,9 @@ final class Session implements Views.Owner {
     /** A teleport to within the first tier's range of a group member counts as joining it. */
     private static final int STRAGGLER_DISTANCE = 10_000;
 
+    /** After a restart of the whole cluster, a region is unknown until it has a leader. Later, an unknown one does not exist. */
+    private static final long DIRECTORY_FILL_NS = TimeUnit.SECONDS.toNanos(30);
+
     private final GatewayContext context;
     private final ClientChannel channel;
     private final Identity identity;
@@ -371,11 +374,13 @@ final class Session implements Views.Owner {
     private int findRegionHint(long entityId) {
         int regionId = context.views().findRegionId(entityId);
         int creatorId = Ids.getAllocatingRegionId(entityId);
-        return regionId == 0
-                        && !ShardIds.isHome(creatorId)
-                        && context.directory().findShard(creatorId) != null
-                ? creatorId
-                : regionId;
+        if (regionId != 0 || ShardIds.isHome(creatorId)) {
+            return regionId;
+        }
+        if (context.directory().findShard(creatorId) != null) {
+            return creatorId;
+        }
+        return context.nanoTime() - context.startNs() < DIRECTORY_FILL_NS ? InputRelay.HINT_NOT_READY : 0;
     }
 
     private boolean isAttached() {

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.throng.client.ClientListener.CloseReason;
 import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.InputRecords;
+import dev.throng.protocol.node.ShardIds;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -175,6 +177,19 @@ class SessionLifecycleTest {
 
         assertThat(players.getFirst().closeReason).isNull();
         Player.assertConverged(cluster, players);
+    }
+
+    @Test
+    void pickupOfUnmirroredObjectGoesToItsCreatorOrWaitsForDirectory() {
+        Player player = Player.loginMany(cluster, 1, WEST_X).getFirst();
+        var known = new Action.Pickup(Ids.createAllocatedId(FakeWorld.EAST_ID, 1));
+        var unknown = new Action.Pickup(Ids.createAllocatedId(ShardIds.of(99, 1), 1));
+        player.queuedActions.addAll(List.of(known, unknown));
+        cluster.runFor(500);
+        assertThat(cluster.world.hints).containsEntry(known, FakeWorld.EAST_ID).doesNotContainKey(unknown);
+
+        cluster.runFor(35_000);
+        assertThat(cluster.world.hints).containsEntry(unknown, 0);
     }
 
     @Test
