@@ -77,6 +77,20 @@ class SessionFailoverTest {
     }
 
     @Test
+    void failoverDirectlyAfterLoginNeedsNoReset() {
+        var cluster = new FakeCluster(1);
+        var player = new Player(cluster, 1, 0, WEST_X);
+        while (player.gatewayIds.isEmpty()) {
+            cluster.runFor(1);
+        }
+        cluster.getNode(player.gatewayIds.getFirst()).setHealth(Health.PAUSED);
+        cluster.runFor(3000);
+        assertThat(player.gatewayIds).hasSizeGreaterThan(1);
+        assertThat(player.resetCount).isZero();
+        Player.assertConverged(cluster, List.of(player));
+    }
+
+    @Test
     void regionFailoverAloneCausesNoSwitch() {
         var cluster = new FakeCluster(1);
         List<Player> players = Player.loginMany(cluster, 30, WEST_X);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The stream of one region replica: it retains every frame, and serves gateways while the replica leads. */
 final class RegionStream implements RegionStreams.Stream {
-    private static final long DENSITY_CACHE_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
     /** The reported age of the latest frame before this replica has published one. */
     private static final long INITIAL_FRAME_AGE_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -33,7 +33,6 @@ final class RegionStream implements RegionStreams.Stream {
     private boolean leader;
     private long frameTimeNs;
     private byte @Nullable [] densityReply;
-    private long densityTimeNs;
 
     RegionStream(
             int regionId,
@@ -51,6 +50,7 @@ final class RegionStream implements RegionStreams.Stream {
     public void publishFrame(long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
         frameTimeNs = environment.clock().nanoTime();
         frame.encode(changedEntities, ownerNodeId);
+        densityReply = null;
         for (Subscriber subscriber : subscribers.values()) {
             writer.clear();
             subscriber.filterFrame(frame, changedEntities, ownerNodeId, writer);
@@ -132,10 +132,8 @@ final class RegionStream implements RegionStreams.Stream {
     }
 
     private byte[] getDensityReply() {
-        long nowNs = environment.clock().nanoTime();
-        if (densityReply == null || nowNs - densityTimeNs > DENSITY_CACHE_NS) {
+        if (densityReply == null) {
             densityReply = StreamReply.CODEC.encode(new StreamReply.Density(regionId, countAvatarsByCell()));
-            densityTimeNs = nowNs;
         }
         return densityReply;
     }
@@ -143,12 +141,22 @@ final class RegionStream implements RegionStreams.Stream {
     private List<StreamReply.Cell> countAvatarsByCell() {
         var counts = new Int2IntCounterMap(0);
         for (PublishedEntity entity : entities) {
-            if (Ids.isAvatar(entity.id())) {
-                counts.incrementAndGet((entity.y() / StreamReply.Cell.SIZE) << 16 | entity.x() / StreamReply.Cell.SIZE);
+            countAvatar(counts, entity.id(), entity.x(), entity.y());
+        }
+        // An avatar in handoff belongs to no region until the next tick.
+        for (int index = 0; index < frame.recordCount; index++) {
+            if (frame.departs[index]) {
+                countAvatar(counts, frame.ids[index], frame.xs[index], frame.ys[index]);
             }
         }
         List<StreamReply.Cell> cells = new ArrayList<>();
         counts.forEach((key, count) -> cells.add(new StreamReply.Cell(key & 0xFFFF, key >> 16, count)));
         return cells;
+    }
+
+    private static void countAvatar(Int2IntCounterMap counts, long entityId, int x, int y) {
+        if (Ids.isAvatar(entityId)) {
+            counts.incrementAndGet((y / StreamReply.Cell.SIZE) << 16 | x / StreamReply.Cell.SIZE);
+        }
     }
 }

@@ -59,7 +59,9 @@ class ViewTiersTest {
         assertThat(client.frameCount).as("frames in 60 ticks").isBetween(59, 62);
         assertThat(client.maxSecondTierGapMs).isBetween(400L, 500L);
         assertThat(client.staleMarkCount).isZero();
-        assertThat(Arrays.stream(client.summary.counts()).sum()).isBetween(2_350, 2_401);
+        assertThat(Arrays.stream(client.summary.counts()).sum())
+                .as("avatars in handoff included")
+                .isEqualTo(2_401);
     }
 
     @Test
