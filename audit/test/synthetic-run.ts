@@ -32,8 +32,7 @@ export const DROP_TICK = 50;
 const PICKUP_TICK = 100;
 /** Avatars 1 and 2 are a group, 3 stands beside them, 4 is in their second tier, and the rest are a distant crowd. */
 const AVATAR_IDS = Array.from({ length: 20 }, (_, index) => index + 1);
-const getStartX = (avatarId: number) =>
-  100_000 + (avatarId <= 3 ? 0 : avatarId === 4 ? 15_000 : 30_000) + 10 * avatarId;
+const getStartX = (avatarId: number) => 100_000 + (avatarId <= 3 ? 0 : avatarId === 4 ? 9950 : 30_000) + 10 * avatarId;
 
 export class Script {
   /** Avatar n starts with item 100 + n. */
@@ -143,7 +142,7 @@ export function generateRun(script: Script): Entry[] {
         });
       for (const other of states) {
         const cause = tick === 0 ? "enter" : "update";
-        if (Math.abs(other.x - own.x) < 10_000)
+        if (Math.abs(other.x - own.x) < 9000)
           addEntity(
             other,
             1,

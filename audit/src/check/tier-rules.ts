@@ -44,11 +44,12 @@ export class TierRules {
       this.findRequirements(timeMs, this.createSnapshot(timeMs), view),
       ...gridTimes.map((gridMs) => this.findRequirements(gridMs, this.getSnapshot(gridMs), view)),
     ];
-    // Selection by distance may lag, even for an entity that teleported to the same place at the same time.
-    const hasTeleported = history
-      .getEntity(view.session.avatarId)
-      .getVersionsBetween(startMs, timeMs)
-      .some(({ publicEvents }) => publicEvents?.some(({ type }) => type === "Teleported"));
+    // Selection by distance may lag a teleport, even one that ends beside the same entities.
+    const hasTeleported = (id: number) =>
+      history
+        .getEntity(id)
+        .getVersionsBetween(startMs, timeMs)
+        .some(({ publicEvents }) => publicEvents?.some(({ type }) => type === "Teleported"));
     const subject = describeSession(view.session);
     for (const [id, { reason }] of samples[0]) {
       const tier = Math.max(...samples.map((sample) => sample.get(id)?.tier ?? Infinity));
@@ -56,17 +57,19 @@ export class TierRules {
         id >= FIRST_OBJECT_ID
           ? (this.pickups.get(id)?.startMs ?? Infinity) > timeMs
           : history.isOnline(id, startMs, timeMs);
-      if (tier === Infinity || !exists || (hasTeleported && DISTANCE_REASONS.includes(reason))) continue;
+      if (tier === Infinity || !exists) continue;
       findings.addEvidence(`requiredInTier${tier}`);
       const displayed = view.entities.get(id);
       const actualTier = displayed && !displayed.isHidden ? displayed.tier : 0;
-      if (actualTier === 0 || actualTier > tier)
-        findings.reportDeadline(
-          "P3",
-          `missing-${reason}`,
-          timeMs,
-          `${subject} has entity=${id} in tier=${actualTier} instead of ${tier}`,
-        );
+      if (actualTier !== 0 && actualTier <= tier) continue;
+      if (DISTANCE_REASONS.includes(reason) && [id, view.session.avatarId].some(hasTeleported)) continue;
+
+      findings.reportDeadline(
+        "P3",
+        `missing-${reason}`,
+        timeMs,
+        `${subject} has entity=${id} in tier=${actualTier} instead of ${tier}`,
+      );
     }
     for (const [id, { tier }] of view.entities) {
       const goneMs = tier ? this.findDepartureMs(id, timeMs) : Infinity;

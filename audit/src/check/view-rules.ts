@@ -1,5 +1,5 @@
 /** The second pass: P3 order, privacy and resets, and P4 staleness, for every update of every session. */
-import { type ClientMessage, type EntityEvent, type GatewayMessage, TICK_MS } from "../protocol/messages";
+import { type ClientMessage, type EntityEvent, type GatewayMessage, getDistance, TICK_MS } from "../protocol/messages";
 import type { FrameHeader } from "../protocol/view-decoder";
 import type { EntityObservation, Observation } from "../record/replay";
 import type { Context } from "./context";
@@ -11,6 +11,7 @@ import { TierRules } from "./tier-rules";
 
 const MAX_UNMARKED_MS = 250;
 const MAX_SECOND_TIER_LAG_MS = 600;
+const SECOND_TIER_RADIUS = 10_000;
 const MAX_STALE_FRACTION = 0.001;
 const SAMPLE_INTERVAL_MS = 2000;
 
@@ -163,8 +164,16 @@ export class ViewRules {
     )
       return;
     const detail = `${describeSession(view.session)} showed entity=${entity.timeline[0].id} version=${version} until ${Math.round(shownUntilMs)} ms, ${Math.round(shownUntilMs - supersededMs)} ms after a newer one was seen`;
+    // An entity that has moved out of range gets no updates during the second in which it may still be shown.
+    const own = this.context.history.getEntity(view.session.avatarId);
+    const isNearby = (atMs: number) =>
+      getDistance(own.findVersionAt(atMs) ?? own.timeline[0], entity.findVersionAt(atMs)!) <= SECOND_TIER_RADIUS;
     if (tier === 1) findings.reportDeadline("P4", "stale-without-mark", timeMs, detail);
-    else if (isPresent(view.session, supersededMs, timeMs) && faults.isSteady(supersededMs, timeMs))
+    else if (
+      isPresent(view.session, supersededMs, timeMs) &&
+      faults.isSteady(supersededMs, timeMs) &&
+      [supersededMs, timeMs].every(isNearby)
+    )
       findings.reportDeadline("P3", "slow-second-tier", timeMs, detail);
   }
 

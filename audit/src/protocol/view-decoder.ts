@@ -112,7 +112,10 @@ export class ViewDecoder {
 
   /** Returns the cursor in hexadecimal. */
   getCursor(): string {
-    const entries = this.lists[0].map((entity) => ({ ...(entity.displayed ?? entity), marked: entity.marked }));
+    const entries = this.lists[0].map((entity) => {
+      const { id, version, regionId } = entity.displayed ?? entity;
+      return { id, version, regionId, marked: entity.marked };
+    });
     return entries.length ? encode(cursor, { formatVersion: FORMAT_VERSION, entries }).toString("hex") : "";
   }
 
