@@ -272,11 +272,12 @@ export class ViewDecoder {
       readSnapshot(reader, entity);
     } else if (first >= 0x80) {
       const position = reader.readByte() | (reader.readByte() << 8) | (reader.readByte() << 16);
-      entity.version += (first - entity.version) & 63;
+      const hasHeight = first >= 0xc0;
+      entity.version += 1 + ((first - entity.version - 1) & (hasHeight ? 15 : 63));
       entity.x += extendSign(position - entity.x, 12);
       entity.y += extendSign((position >> 12) - entity.y, 12);
       entity.heading = reader.readByte();
-      if (first >= 0xc0) entity.z = reader.readByte() | (reader.readByte() << 8);
+      if (hasHeight) entity.z += extendSign((((first & 0x30) << 4) | reader.readByte()) - entity.z, 10);
     } else {
       throw new ProtocolError(`second-tier entry of id=${entity.id} starts with byte=${first}`);
     }
