@@ -12,6 +12,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.simulation.network.PeerNetwork;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -143,6 +145,24 @@ class PartitioningTest {
 
         assertThat(IntStream.rangeClosed(1, 7).mapToObj(run.cluster::getNode))
                 .allMatch(node -> node.getWorld().isDrained());
+    }
+
+    @Test
+    void fastClockThatWasCutOffDisturbsNoNeighbours() {
+        var run = new CrowdRun(createScenario(10, 50, population("crowd", 600, FIELD, 0, 3, DANCE)), 10, CAPACITY);
+        run.cluster.getNode(3).clock.setDriftPpm(1_000);
+        run.runUntil(5);
+        List<Runnable> repairs = new ArrayList<>();
+        for (int nodeId : new int[] {1, 2, 4, 5, 6, 7, 8, 9, 10}) {
+            repairs.add(run.cluster.network.obstructLink(3, nodeId, PeerNetwork.Obstruction.DROP));
+            repairs.add(run.cluster.network.obstructLink(nodeId, 3, PeerNetwork.Obstruction.DROP));
+        }
+        run.runUntil(35);
+
+        repairs.forEach(Runnable::run);
+        run.runUntil(42);
+
+        assertThat(run.samples).allMatch(sample -> sample.maxSkewMicros() < 5_000);
     }
 
     @Test

@@ -30,9 +30,13 @@ final class ClockExchange {
         return new WorldMessage.ClockSample(clock.getTimeNs(), clock.isSettled());
     }
 
-    void onSample(WorldMessage.ClockSample sample) {
+    void onReconnected() {
+        clock.onReconnected();
+    }
+
+    void onSample(int senderNodeId, WorldMessage.ClockSample sample) {
         long leadNs = clock.follow(sample.timeNs());
-        if (sample.settled() && clock.isSettled()) {
+        if (sample.settled() && clock.isSettled() && context.getDirectory().isLive(senderNodeId)) {
             context.getMetrics().recordSkew(leadNs);
         }
     }

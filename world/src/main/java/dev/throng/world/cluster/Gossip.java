@@ -68,7 +68,7 @@ public final class Gossip {
 
     public void onMessage(int senderNodeId, WorldMessage.ForGossip message) {
         switch (message) {
-            case WorldMessage.ClockSample sample -> clocks.onSample(sample);
+            case WorldMessage.ClockSample sample -> clocks.onSample(senderNodeId, sample);
             case WorldMessage.GossipBatch batch -> onBatch(senderNodeId, batch);
             case WorldMessage.SyncRequest request -> sync.onRequest(senderNodeId, request, floodCount);
             case WorldMessage.SyncReply reply -> {
@@ -122,7 +122,10 @@ public final class Gossip {
     }
 
     private void onBatch(int senderNodeId, WorldMessage.GossipBatch batch) {
-        clocks.onSample(batch.clock());
+        if (!overlay.isConnected()) {
+            clocks.onReconnected();
+        }
+        clocks.onSample(senderNodeId, batch.clock());
         overlay.onHeard(senderNodeId);
         batch.advertisements().forEach(this::receive);
         sync.onBatch(senderNodeId, batch);

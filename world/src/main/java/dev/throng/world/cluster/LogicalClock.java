@@ -9,10 +9,11 @@ import java.util.concurrent.TimeUnit;
  * delay (which would run away), and never waits. Ticks fall on its multiples of 50 ms. Safety never depends on it.
  */
 public final class LogicalClock {
-    private static final int SLEW_DIVISOR = 20;
+    /** A slew of 2% gains 2 ms between two samples, so a neighbour that follows stays well within 5 ms. */
+    private static final int SLEW_DIVISOR = 50;
 
-    /** Twice what the slew needs for a whole tick. */
-    private static final long SETTLING_NS = TimeUnit.SECONDS.toNanos(2);
+    /** Somewhat more than the slew needs for a whole tick. */
+    private static final long SETTLING_NS = TimeUnit.SECONDS.toNanos(3);
 
     private final Clock clock;
     private long offsetNs;
@@ -36,7 +37,12 @@ public final class LogicalClock {
         return nowNs + offsetNs;
     }
 
-    /** Returns false for a while after the start or a step, while the clock may still be slewing into phase. */
+    /** Reports that the node was cut off, so that its clock has drifted freely. */
+    public void onReconnected() {
+        lastStepNs = clock.nanoTime();
+    }
+
+    /** Returns false for a while after the start, a step or a reconnection, while the clock may still be slewing into phase. */
     public boolean isSettled() {
         return clock.nanoTime() - lastStepNs >= SETTLING_NS;
     }

@@ -23,10 +23,10 @@ class LogicalClockTest {
     }
 
     @Test
-    void slewsAtFivePercentWithoutOvershoot() {
+    void slewsAtTwoPercentWithoutOvershoot() {
         clock.follow(20 * MILLISECOND_NS);
         nowNs += 100 * MILLISECOND_NS;
-        assertThat(clock.getTimeNs()).isEqualTo(105 * MILLISECOND_NS);
+        assertThat(clock.getTimeNs()).isEqualTo(102 * MILLISECOND_NS);
         nowNs += 900 * MILLISECOND_NS;
         assertThat(clock.getTimeNs()).isEqualTo(1_020 * MILLISECOND_NS);
     }
