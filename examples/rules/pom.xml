@@ -9,7 +9,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <throng.version>0.1.0</throng.version>
-    <!-- The directory that holds throng-rules-VERSION.jar. Outside the checkout, pass -Dthrong.lib=RELEASE/lib. -->
+    <!-- The directory that holds throng-rules-VERSION.jar. For a copy elsewhere, pass -Dthrong.lib=RELEASE/lib. -->
     <throng.lib>${project.basedir}/../../rules/target</throng.lib>
   </properties>
 
@@ -32,4 +32,18 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>release-archive</id>
+      <activation>
+        <file>
+          <exists>${basedir}/../../lib</exists>
+        </file>
+      </activation>
+      <properties>
+        <throng.lib>${project.basedir}/../../lib</throng.lib>
+      </properties>
+    </profile>
+  </profiles>
 </project>

@@ -131,7 +131,16 @@ export class ClusterModel {
       [load > node.capacity * BUSY_LOAD_FRACTION, "full", "warning"],
     ];
     const [, state, severity] = problems.find(([present]) => present) ?? [true, "up", "healthy"];
-    return { node, state, severity, load, sessionCount, tickMs, skewMs: status.maxNeighbourSkewMicros / 1000, shards };
+    return {
+      node,
+      state,
+      severity,
+      load,
+      sessionCount,
+      tickMs,
+      skewMs: Math.max(0, status.maxNeighbourSkewMicros) / 1000,
+      shards,
+    };
   }
 }
 

@@ -1,0 +1,39 @@
+# The demo on two cores, and cold JVMs
+
+## Problem
+
+The first demo on two cores (5 nodes, 184 avatars) was void: worst-window p99 786 ms, against 65 ms once settled. Sampling
+each thread's CPU time showed about 1.1 cores in the steady state, and no idle time at three moments: the first use of a code
+path (login, teleport, split, election, resume) in six JVMs at once, C2 in the bots' JVM (up to 0.46 cores), and the restart
+of the killed node (about 4 CPU seconds). A rolling restart on three cores had the same stalls. In the simulator, which has no
+such costs, the same rolling restart delays no input beyond 68 ms, so the protocol is not the cause.
+
+All figures are single runs on shared, loaded hardware. The demo's changes were measured in the groups shown, not one by one.
+
+## The demo
+
+| Change | Avatars | Worst-window p99 | Verdict |
+| --- | --- | --- | --- |
+| None | 184 | 786 ms | void |
+| Teleports and pauses in the warm-up; the killed node stays down; no C2 in the bots and the CLI; capacity 50 | 104 | 97 ms | one P3 violation, a reset after login |
+| The same with capacity 100 | 124 | 78 ms | pass |
+
+The wrong guess was that smaller nodes are cheaper. Capacity 50 gave 16 regions instead of 6, and each active region costs
+20 replicated entries a second however few avatars it has.
+
+## An AOT cache: rejected
+
+A node of a rolling restart was recorded with `-XX:AOTMode=record`, and the 55 MB cache was given to all nodes of another
+(6 nodes, 120 avatars, three cores shared with the bots).
+
+| | Without | With |
+| --- | --- | --- |
+| Restart, until the node serves | 1.2 to 1.9 s (a run with 60 avatars) | 0.9 to 1.6 s |
+| Login p99 on the new cluster | 1,149 ms | 470 ms |
+| Longest input delay | 458 ms | 804 ms |
+
+Both runs were void, and the difference in delay is within this machine's noise. The cache removes class loading, but not
+interpretation and compilation, and it needs a training run for each build and JDK. That was not worth it for 0.3 s.
+
+With 60 avatars and no cache, the rolling restart had no violation and a longest input delay of 236 ms, but missed the
+latency goal (161 ms) while JVMs started on the shared cores.
