@@ -40,7 +40,9 @@ export class Session {
   /** The sequences of actions without a final result. */
   readonly unresolvedSequences = new Set<number>();
   /** Unacknowledged inputs, from `acknowledgedSequence + 1`. */
-  readonly pendingInputs: Input[] = [];
+  private readonly pendingInputs: Input[] = [];
+  /** The sum of the steps of `pendingInputs`. */
+  private readonly pendingOffset = { x: 0, y: 0, z: 0 };
   private readonly index: number;
   private readonly sessionId = randomInt(1, 2 ** 48);
   private readonly pool: ConnectionPool;
@@ -92,10 +94,21 @@ export class Session {
     return this.canSendInput() && this.unresolvedSequences.size < MAX_UNRESOLVED_ACTIONS;
   }
 
+  /** Returns the committed position plus the unacknowledged steps. Call it only after the first `Attached`. */
+  getPredictedPosition(): Position {
+    const { position } = this.state!;
+    return {
+      x: position.x + this.pendingOffset.x,
+      y: position.y + this.pendingOffset.y,
+      z: position.z + this.pendingOffset.z,
+    };
+  }
+
   sendInput(input: Input): void {
     const { recorder } = this.environment;
     if (this.pendingInputs.length === 0) this.lastProgressMs = recorder.getTimeMs();
     const firstSequence = this.acknowledgedSequence + this.pendingInputs.push(input);
+    this.addPendingStep(input, 1);
     if (input.action) this.unresolvedSequences.add(firstSequence);
     this.isLoggingOut = input.action?.type === "Logout";
     const message = { type: "Inputs" as const, firstSequence, inputs: [input] };
@@ -184,10 +197,17 @@ export class Session {
 
   private acknowledgeInputs(sequence: number): void {
     if (sequence <= this.acknowledgedSequence) return;
-    this.pendingInputs.splice(0, sequence - this.acknowledgedSequence);
+    for (const input of this.pendingInputs.splice(0, sequence - this.acknowledgedSequence))
+      this.addPendingStep(input, -1);
     this.acknowledgedSequence = sequence;
     this.lastProgressMs = this.environment.recorder.getTimeMs();
     this.progressTimeoutMs = PROGRESS_TIMEOUT_MS;
+  }
+
+  private addPendingStep({ dx, dy, dz }: Input, sign: 1 | -1): void {
+    this.pendingOffset.x += sign * dx;
+    this.pendingOffset.y += sign * dy;
+    this.pendingOffset.z += sign * dz;
   }
 
   private applyOwnVersion(

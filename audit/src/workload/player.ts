@@ -141,8 +141,7 @@ export class Player {
   }
 
   private chooseStep(session: Session): { dx: number; dy: number; dz: number } {
-    let { x, y, z } = session.state!.position;
-    for (const input of session.pendingInputs) [x, y, z] = [x + input.dx, y + input.dy, z + input.dz];
+    const { x, y, z } = session.getPredictedPosition();
     const leader = this.getLeaderPosition();
     const distanceToWaypoint = getDistance({ x, y }, this.waypoint);
     if (leader) {
