@@ -225,7 +225,7 @@ final class Session implements Views.Owner {
         if (isAttached()) {
             relay.checkTimeout(nowNs);
             if (unsentAttached == null) {
-                placement.update(relay.getRegionId(), nowNs);
+                placement.update(relay.getRegionId(), view, nowNs);
             }
             if (search == null && relay.getStallNs(nowNs) >= SEARCH_STALL_NS) {
                 startSearch(relay.getRegionId());

@@ -1,9 +1,11 @@
 package dev.throng.gateway;
 
 import dev.throng.gateway.SessionCounters.Counter;
+import dev.throng.gateway.view.Views;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.GatewayMessage;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Tells one session's client where its active connection and its standbys belong. */
 final class SessionPlacement {
@@ -43,7 +45,7 @@ final class SessionPlacement {
         redirected = false;
     }
 
-    void update(int regionId, long nowNs) {
+    void update(int regionId, Views.@Nullable View view, long nowNs) {
         NearbyNodes nearbyNodes = context.nearbyNodes();
         if (nearbyNodesVersion != nearbyNodes.getVersion()
                 && (nearbyNodesVersion == 0 || nearbyNodes.tryTakeUpdate(nowNs))
@@ -68,6 +70,9 @@ final class SessionPlacement {
         if (nowNs >= redirectDueNs && channel.isWritable()) {
             Endpoint target = migrations.findTarget(regionId);
             if (target != null && migrations.tryTakeRedirect(target.nodeId())) {
+                if (view != null) {
+                    view.prepareMigration();
+                }
                 sendRedirect(target, regionId);
             }
         }

@@ -71,6 +71,11 @@ final class AreaPlanner {
         return getNextPlanMs();
     }
 
+    /** Returns whether every region with an area has answered its subscription. */
+    boolean areSubscriptionsOpen() {
+        return subscriptions.areAreasOpen();
+    }
+
     private long getNextPlanMs() {
         return plannedMs + (plannedMs <= expeditedUntilMs ? EXPEDITED_INTERVAL_MS : INTERVAL_MS);
     }

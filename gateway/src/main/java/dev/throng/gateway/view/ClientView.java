@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 /** One session's view. It decides what is due in each frame, and reports the own avatar to the session. */
 final class ClientView implements Views.View {
     /** Frames come a tick apart, so a task that is due within half a tick runs in the current frame. */
-    private static final long HALF_TICK_MS = Limits.TICK_MS / 2;
+    static final long HALF_TICK_MS = Limits.TICK_MS / 2;
 
     /** The promised second, less the age of the spatial index and the latency goal. */
     private static final long SELECTION_INTERVAL_MS = 750;
@@ -27,8 +27,11 @@ final class ClientView implements Views.View {
     private static final long FOLLOW_UP_DELAY_MS = 150;
     /** How long a session has to migrate before its gateway subscribes to the crowd of another node's region. */
     private static final long MIGRATION_GRACE_MS = 300;
-    /** How long after a resume the second tier is complete, even on a gateway that had no subscription. */
-    private static final long RESUME_DURATION_MS = 600;
+    /** How long a new area may take to fill, even on a busy gateway that had no subscription. */
+    private static final long FILL_DURATION_MS = 600;
+
+    /** When a resume normally ends. The client shows entities without updates until then, which must fit their 500 ms. */
+    private static final long RESUME_DURATION_MS = 250;
 
     /** The promised second, less the wait for counts after a teleport or a migration. */
     private static final long SUMMARY_INTERVAL_MS = 800;
@@ -48,18 +51,20 @@ final class ClientView implements Views.View {
     private final Interests interests;
     private final ViewLists lists;
     private final FirstTierSender firstTier;
+    private final SecondTierSchedule secondTier;
     private final int schedulerIndex;
     private final long openedMs;
     private final boolean resumed;
 
     private boolean started;
     private boolean resuming;
+    private boolean resumeSelected;
     private boolean logoutReported;
     private boolean closed;
     private int selectedX;
     private int selectedY;
     private int radius = INITIAL_RADIUS;
-    private int nextListIndex;
+
     private long arrivedMs;
     private long areaStartMs;
 
@@ -67,7 +72,7 @@ final class ClientView implements Views.View {
     private long indexTimeMs = Source.NEVER_MS;
 
     private long nextSelectionMs;
-    private long nextListMs;
+
     private long nextSummaryMs;
     private long nextGatherMs;
 
@@ -103,7 +108,7 @@ final class ClientView implements Views.View {
         selectedX = state.position().x();
         selectedY = state.position().y();
         startArea(resumed || isLedLocally(attached.regionId()), nowMs);
-        nextListMs = nowMs;
+        secondTier = new SecondTierSchedule(nowMs);
         schedulerIndex = context.scheduler().addView(this, nowMs);
         own.ownViews = Stream.concat(own.ownViews.stream(), Stream.of(this)).toList();
     }
@@ -116,6 +121,16 @@ final class ClientView implements Views.View {
     @Override
     public boolean isNearGroupMember(int x, int y, int distance) {
         return interests.isNearGroupMember(x, y, distance);
+    }
+
+    @Override
+    public void prepareMigration() {
+        long nowMs = context.nowMs().getAsLong();
+        // After a teleport the second tier is replaced anyway.
+        if (!isMigrationExpected(nowMs)) {
+            secondTier.prepareMigration(nowMs);
+            sendFrame(nowMs);
+        }
     }
 
     @Override
@@ -160,14 +175,14 @@ final class ClientView implements Views.View {
                 + nextGatherMs
                 + lists.first.slots.length
                 + lists.first.sentVersions.length
-                + lists.getList(1 + nextListIndex).slots.length
-                + lists.getList(1 + nextListIndex).sentVersions.length;
+                + lists.getList(secondTier.getNextListIndex()).slots.length
+                + lists.getList(secondTier.getNextListIndex()).sentVersions.length;
     }
 
     /** Reads the lists that the next frame scans, and returns a sum of the values. */
     long prefetchLists(long nowMs) {
         long checksum = (long) lists.first.prefetchEntries()
-                + lists.getList(1 + nextListIndex).prefetchEntries();
+                + lists.getList(secondTier.getNextListIndex()).prefetchEntries();
         if (nowMs + HALF_TICK_MS >= nextSelectionMs) {
             for (int listIndex = 1; listIndex <= ViewFormat.SECOND_TIER_LIST_COUNT; listIndex++) {
                 checksum += lists.getList(listIndex).prefetchEntries();
@@ -236,26 +251,25 @@ final class ClientView implements Views.View {
             return;
         }
         firstTier.writeUpdate(nowMs);
-        writeSecondTierUpdates(nowMs);
+        secondTier.writeDueLists(lists, nowMs);
         if (hasCurrentOwnState()) {
             if (!Position.isWithin(own.head.x - selectedX, own.head.y - selectedY, TELEPORT_DISTANCE)) {
                 radius = INITIAL_RADIUS;
                 startArea(isLedLocally(own.shardId), nowMs);
             }
-            if (isSelectionDue(nowMs) && !firstTier.isInResumeGrace(nowMs)) {
+            boolean endsResume = resuming && !resumeSelected && isResumeOver(nowMs);
+            if (endsResume || (isSelectionDue(nowMs) && !firstTier.isInResumeGrace(nowMs))) {
                 selectEntities(nowMs);
+                resumeSelected |= endsResume;
             }
             lists.writeWaitingEntries(nowMs);
-            if (resuming
-                    && nowMs - openedMs >= RESUME_DURATION_MS
-                    && indexTimeMs != Source.NEVER_MS
-                    && !lists.hasWaitingEntries()) {
+            if (resuming && resumeSelected && !lists.hasWaitingEntries()) {
                 resuming = false;
                 writer.writeByte(ViewFormat.END_RESUME);
             }
             if (nowMs + HALF_TICK_MS >= nextSummaryMs && context.crowd().hasCounts(arrivedMs, nowMs)) {
                 nextSummaryMs = nowMs + SUMMARY_INTERVAL_MS;
-                context.crowd().writeSummary(writer, own.head.x, own.head.y, nowMs);
+                context.crowd().writeSummary(writer, own.head.x, own.head.y);
             }
         }
         int ageMs = firstTier.writeMarks(nowMs);
@@ -263,15 +277,11 @@ final class ClientView implements Views.View {
         context.scheduler().setNeededMask(schedulerIndex, firstTier.getNeededMask());
     }
 
-    /** Writes one second-tier list for each tick that has passed. */
-    private void writeSecondTierUpdates(long nowMs) {
-        nextListMs = Math.max(nextListMs, nowMs - (ViewFormat.SECOND_TIER_LIST_COUNT - 1L) * Limits.TICK_MS);
-        for (int count = 0; count < ViewFormat.SECOND_TIER_LIST_COUNT && nowMs + HALF_TICK_MS >= nextListMs; count++) {
-            lists.writeSecondTierUpdate(1 + nextListIndex);
-            nextListIndex = (nextListIndex + 1) % ViewFormat.SECOND_TIER_LIST_COUNT;
-            // Moving toward the frames' phase keeps jitter from alternating between no list and two.
-            nextListMs += Limits.TICK_MS + Long.signum(nowMs - nextListMs);
-        }
+    private boolean isResumeOver(long nowMs) {
+        return nowMs - openedMs >= FILL_DURATION_MS
+                || (nowMs - openedMs >= RESUME_DURATION_MS
+                        && !lists.hasWaitingEntries()
+                        && context.planner().areSubscriptionsOpen());
     }
 
     /** A new area fills as the answers to its subscriptions arrive, so those cause selections, at doubling intervals. */
@@ -279,7 +289,7 @@ final class ClientView implements Views.View {
         return nowMs + HALF_TICK_MS >= nextSelectionMs
                 || interests.isChanged()
                 || !Position.isWithin(own.head.x - selectedX, own.head.y - selectedY, SELECTION_DISTANCE)
-                || (nowMs - areaStartMs < RESUME_DURATION_MS
+                || (nowMs - areaStartMs < FILL_DURATION_MS
                         && nowMs + HALF_TICK_MS - indexTimeMs >= indexTimeMs - areaStartMs
                         && !lists.hasWaitingEntries()
                         && context.index().hasKeyframesSince(indexTimeMs));
@@ -299,7 +309,7 @@ final class ClientView implements Views.View {
         long areaAgeMs = nowMs - areaStartMs;
         if (interestsChanged || !complete) {
             nextSelectionMs = nowMs + FOLLOW_UP_DELAY_MS;
-        } else if (areaAgeMs < RESUME_DURATION_MS) {
+        } else if (areaAgeMs < FILL_DURATION_MS) {
             // A random phase spreads the selections of views that were opened together.
             nextSelectionMs = nowMs + context.environment().random().nextLong(Limits.TICK_MS, SELECTION_INTERVAL_MS);
         } else {

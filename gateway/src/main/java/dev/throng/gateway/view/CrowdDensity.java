@@ -24,8 +24,6 @@ final class CrowdDensity {
     /** How long a viewer that has just arrived waits for the regions around it to answer. */
     private static final long FIRST_ANSWER_TIMEOUT_MS = 150;
 
-    private static final long MERGE_INTERVAL_MS = 250;
-
     /** A region's latest answer, which stays valid while the region is silent: its avatars then stand still. */
     private static final class RegionCounts {
         List<StreamReply.Cell> cells = List.of();
@@ -37,7 +35,7 @@ final class CrowdDensity {
     private final Int2IntHashMap countsByCell = new Int2IntHashMap(0);
     private final Int2ObjectHashMap<byte[]> commandsByCell = new Int2ObjectHashMap<>();
     private long nextRoundMs;
-    private long nextMergeMs;
+    private boolean merged;
     private long requestedMs = Source.NEVER_MS;
 
     CrowdDensity(Subscriptions subscriptions) {
@@ -47,9 +45,9 @@ final class CrowdDensity {
     /** Keeps the counts of exactly these regions up to date. Call it several times a second. */
     void requestCounts(Set<Integer> regionIds, long nowMs) {
         requestedMs = nowMs;
-        countsByRegionId.keySet().retainAll(regionIds);
+        merged &= !countsByRegionId.keySet().retainAll(regionIds);
         // Regions that count at the same time agree on an avatar that crosses between them.
-        boolean startsRound = nowMs >= nextRoundMs;
+        boolean startsRound = nowMs >= nextRoundMs || regionIds.size() > countsByRegionId.size();
         nextRoundMs = startsRound ? nowMs + REQUEST_INTERVAL_MS : nextRoundMs;
         for (int regionId : regionIds) {
             RegionCounts counts = countsByRegionId.computeIfAbsent(regionId, _ -> new RegionCounts());
@@ -63,11 +61,8 @@ final class CrowdDensity {
         RegionCounts counts = countsByRegionId.get(density.regionId());
         if (counts != null) {
             counts.cells = density.cells();
-            if (!counts.answered) {
-                counts.answered = true;
-
-                nextMergeMs = 0;
-            }
+            counts.answered = true;
+            merged = false;
         }
     }
 
@@ -78,9 +73,9 @@ final class CrowdDensity {
                         && countsByRegionId.values().stream().allMatch(counts -> counts.answered));
     }
 
-    void writeSummary(ByteWriter writer, int x, int y, long nowMs) {
-        if (nowMs >= nextMergeMs) {
-            nextMergeMs = nowMs + MERGE_INTERVAL_MS;
+    void writeSummary(ByteWriter writer, int x, int y) {
+        if (!merged) {
+            merged = true;
             mergeCounts();
         }
         int column = x / CELL_SIZE;

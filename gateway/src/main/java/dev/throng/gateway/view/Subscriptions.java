@@ -56,6 +56,12 @@ final class Subscriptions {
         return byRegionId.size();
     }
 
+    boolean areAreasOpen() {
+        return byRegionId.values().stream()
+                .allMatch(subscription ->
+                        subscription.nextSequence > 0 || subscription.area.equals(Subscription.NO_AREA));
+    }
+
     /** Replaces the area of every subscription. */
     void setAreas(Map<Integer, Rectangle> areasByRegionId, long nowMs) {
         areasByRegionId.keySet().forEach(regionId -> useSubscription(regionId, nowMs));

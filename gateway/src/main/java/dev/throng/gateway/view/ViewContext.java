@@ -3,6 +3,7 @@ package dev.throng.gateway.view;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeEnvironment;
+import java.util.function.LongSupplier;
 
 /**
  * What all views of a gateway share.
@@ -11,6 +12,7 @@ import dev.throng.protocol.node.NodeEnvironment;
  */
 record ViewContext(
         NodeEnvironment environment,
+        LongSupplier nowMs,
         Directory directory,
         Mirror mirror,
         EntityResolver resolver,

@@ -36,6 +36,7 @@ public final class ViewService implements Views {
         var crowd = new CrowdDensity(subscriptions);
         context = new ViewContext(
                 environment,
+                this::getNowMs,
                 directory,
                 mirror,
                 new EntityResolver(environment, directory, mirror, subscriptions, counters),

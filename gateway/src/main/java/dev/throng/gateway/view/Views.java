@@ -34,6 +34,9 @@ public interface Views extends Component {
         /** Returns whether another online member of the group stands within {@code distance} of the point. */
         boolean isNearGroupMember(int x, int y, int distance);
 
+        /** Sends the whole second tier at once, and then at a higher rate, since a new gateway needs time to take it over. */
+        void prepareMigration();
+
         void close();
     }
 

@@ -45,6 +45,8 @@ class ViewTiersTest {
 
     @Test
     void sendsAllTiersOfDenseFieldAcrossBorderWithinBudget() {
+        // The summary is exact only if no tick falls between the regions' answers.
+        world.regions.forEach(region -> region.phaseMs = 25);
         addDenseField(BORDER_X);
         CheckedClient client = world.connectClient(world.addEntity(9_000, BORDER_X - 100, Y), 1);
         client.assertNearestVisible();
@@ -99,6 +101,21 @@ class ViewTiersTest {
         int column = (beyond.x - summary.minX()) / summary.cellSize();
         int row = (beyond.y - summary.minY()) / summary.cellSize();
         assertThat(summary.counts()[row * summary.columnCount() + column]).isEqualTo(1);
+    }
+
+    @Test
+    void keepsSecondTierRateThroughMigrationToIdleGateway() {
+        addDenseField(BORDER_X);
+        CheckedClient client = world.connectClient(world.addEntity(9_000, BORDER_X - 100, Y), 1);
+        world.runFor(1_500);
+        for (int waitMs : new int[] {0, 420}) {
+            client.maxSecondTierGapMs = 0;
+            client.view.prepareMigration();
+            world.runFor(waitMs);
+            client.connect(waitMs == 0 ? 3 : 2);
+            world.runFor(1_500);
+            assertThat(client.maxSecondTierGapMs).isLessThanOrEqualTo(500);
+        }
     }
 
     @Test

@@ -1,0 +1,47 @@
+package dev.throng.gateway.view;
+
+import dev.throng.protocol.client.ViewFormat;
+import dev.throng.protocol.game.Limits;
+
+/** Decides which second-tier lists a view's frame updates: normally one for each tick that has passed. */
+final class SecondTierSchedule {
+    private static final int LIST_COUNT = ViewFormat.SECOND_TIER_LIST_COUNT;
+
+    /** While a client waits to migrate, no entry is older than 150 ms, which leaves the new gateway 350 ms. */
+    private static final int MIGRATING_LISTS_PER_TICK = 3;
+
+    private static final long MIGRATION_TIMEOUT_MS = 3_000;
+
+    private int nextListIndex = 1;
+    private long nextTickMs;
+    private long migrationEndMs;
+    private boolean allDue;
+
+    SecondTierSchedule(long nowMs) {
+        nextTickMs = nowMs;
+    }
+
+    int getNextListIndex() {
+        return nextListIndex;
+    }
+
+    void prepareMigration(long nowMs) {
+        allDue = true;
+        migrationEndMs = nowMs + MIGRATION_TIMEOUT_MS;
+    }
+
+    void writeDueLists(ViewLists lists, long nowMs) {
+        nextTickMs = Math.max(nextTickMs, nowMs - (LIST_COUNT - 1L) * Limits.TICK_MS);
+        int dueCount = allDue ? LIST_COUNT : 0;
+        allDue = false;
+        while (nowMs + ClientView.HALF_TICK_MS >= nextTickMs) {
+            dueCount += nowMs < migrationEndMs ? MIGRATING_LISTS_PER_TICK : 1;
+            // Moving toward the frames' phase keeps jitter from alternating between no list and two.
+            nextTickMs += Limits.TICK_MS + Long.signum(nowMs - nextTickMs);
+        }
+        for (int remaining = Math.min(dueCount, LIST_COUNT); remaining > 0; remaining--) {
+            lists.writeSecondTierUpdate(nextListIndex);
+            nextListIndex = nextListIndex % LIST_COUNT + 1;
+        }
+    }
+}
