@@ -9,7 +9,10 @@ import static dev.throng.simulation.crowd.Populations.step;
 import static dev.throng.simulation.crowd.Populations.teleport;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.protocol.node.ShardIds;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +46,21 @@ class AdmissionTest {
         assertThat(run.crowd.countAdmitted("late")).isEqualTo(200);
         assertThat(run.crowd.loginNs.getMax()).isLessThan(TimeUnit.MILLISECONDS.toNanos(4_500));
         assertThat(run.findMaxAvatarsOnNode()).isLessThanOrEqualTo(CAPACITY);
+    }
+
+    @Test
+    void gatherRequestOfAnyMemberMovesItsUnit() {
+        String trio =
+                "{\"name\": \"trio\", \"count\": 3, \"spawn\": %s, \"groupSizes\": [{\"size\": 3, \"weight\": 1}]}";
+        var run = new CrowdRun(createScenario(1, 10, trio.formatted(FIELD)), NODE_COUNT, CAPACITY);
+        run.runUntil(2);
+        int anchorRegionId = ShardIds.of(7, 2);
+
+        run.cluster.getNode(1).sendRequest(new GatewayRequest.Gather(run.crowd.getRegionId(3), 3, anchorRegionId));
+        run.loop.runFor(TimeUnit.MILLISECONDS.toNanos(220));
+
+        assertThat(LongStream.rangeClosed(1, 3).mapToObj(run.crowd::getRegionId))
+                .containsOnly(anchorRegionId);
     }
 
     @Test

@@ -138,6 +138,10 @@ final class SyntheticCrowd implements RegionStreams {
         loop.schedulePeriodically(Limits.TICK_NS, () -> runTick(cluster));
     }
 
+    int getRegionId(long avatarId) {
+        return members.get((int) avatarId - 1).regionId;
+    }
+
     int countInside(Rectangle bounds) {
         return (int) members.stream()
                 .filter(member -> member.regionId != 0 && bounds.contains(member.x, member.y))

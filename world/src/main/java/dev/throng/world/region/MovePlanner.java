@@ -54,11 +54,13 @@ final class MovePlanner {
         seats.onReply(reply);
     }
 
+    /** Any member's request moves its whole unit, since the unit's own anchor may have no session to ask for it. */
     void onGather(GatewayRequest.Gather gather) {
-        if (gather.anchorRegionId() != state.getRegionId()
-                && state.getEntities().find(gather.avatarId()) != null) {
+        Entity member = state.getEntities().find(gather.avatarId());
+        if (gather.anchorRegionId() != state.getRegionId() && member != null) {
             gatherings.put(
-                    gather.avatarId(), new Gathering(gather.anchorRegionId(), context.nanoTime() + GATHER_LIFETIME_NS));
+                    findAnchorId(member),
+                    new Gathering(gather.anchorRegionId(), context.nanoTime() + GATHER_LIFETIME_NS));
         }
     }
 
