@@ -85,7 +85,9 @@ final class RunCommand implements Callable<Integer> {
                 scenario.getAvatarCount(),
                 scenario.durationSeconds(),
                 scenario.seed());
-        LocalCluster cluster = LocalCluster.start(options);
+        long startNs = System.nanoTime();
+LocalCluster cluster = LocalCluster.start(options);
+System.out.printf("The cluster accepts logins after %.1f s.%n", (System.nanoTime() - startNs) / 1e9);
         printAddresses(cluster);
         return cluster;
     }

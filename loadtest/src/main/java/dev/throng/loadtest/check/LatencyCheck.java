@@ -37,6 +37,7 @@ final class LatencyCheck implements Check {
     private final WindowedLatency handoff;
     private final WindowedLatency trade;
     private final WindowedLatency voice;
+private final WindowedLatency botLag;
     private final Map<String, WindowedLatency> populations = new TreeMap<>();
     private final Map<TradeStep, SentStep> tradeSteps = new LinkedHashMap<>();
     private final Int2IntCounterMap requiredPairCounts = new Int2IntCounterMap(0);
@@ -52,6 +53,7 @@ final class LatencyCheck implements Check {
         handoff = new WindowedLatency(run);
         trade = new WindowedLatency(run);
         voice = new WindowedLatency(run);
+botLag = new WindowedLatency(run);
     }
 
     double getGoalMs() {
@@ -71,10 +73,9 @@ final class LatencyCheck implements Check {
                 crossBorder.getPercentileMs(99),
                 handoff.getPercentileMs(99),
                 trade.getPercentileMs(99),
-                voice.getPercentileMs(99));
-    }
+                voice.getPercentileMs(99), botLag.getWorstWindowP99Ms()); }
 
-    double getWorstWindowP99Ms(String population) {
+double getWorstWindowP99Ms(String population) {
         WindowedLatency latency = populations.get(population);
         return latency == null ? 0 : latency.getWorstWindowP99Ms();
     }
@@ -169,7 +170,8 @@ final class LatencyCheck implements Check {
         populations
                 .computeIfAbsent(observer.population, _ -> new WindowedLatency(run))
                 .record(dueUs, sample.latencyUs(), sample.weight());
-        if (sample.crossBorder()) {
+        botLag.record(dueUs, sample.sendLagMs() * 1000L, sample.weight());
+if (sample.crossBorder()) {
             crossBorder.record(dueUs, sample.latencyUs(), sample.weight());
         }
     }
@@ -257,7 +259,8 @@ final class LatencyCheck implements Check {
             setP99(Metric.CROSS_BORDER_P99_MS, second, crossBorder.closeSecond(second));
             setP99(Metric.HANDOFF_P99_MS, second, handoff.closeSecond(second));
             setP99(Metric.TRADE_P99_MS, second, trade.closeSecond(second));
-            setP99(Metric.VOICE_P99_MS, second, voice.closeSecond(second));
+            setP99(Metric.BOT_LAG_P99_MS, second, botLag.closeSecond(second));
+setP99(Metric.VOICE_P99_MS, second, voice.closeSecond(second));
             populations.forEach((name, latency) -> run.series.set(
                     "population." + name + ".p99Ms",
                     second,

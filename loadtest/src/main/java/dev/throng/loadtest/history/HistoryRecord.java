@@ -180,6 +180,7 @@ public sealed interface HistoryRecord {
     /**
      * The time from an input's due time until one observer had its effect; a lower bound if it never arrived.
      *
+     * @param sendLagMs the part of the latency by which the subject's bot sent the input late, rounded down
      * @param weight the number of observer and subject pairs that the sample stands for
      * @param related whether the observer is required at any distance: itself, its group, trade partners and pins
      */
@@ -188,8 +189,7 @@ public sealed interface HistoryRecord {
             long observerId,
             long subjectId,
             long dueUs,
-            long latencyUs,
-            int weight,
+            long latencyUs, int sendLagMs, int weight,
             boolean related,
             boolean crossBorder)
             implements HistoryRecord {}

@@ -76,7 +76,8 @@ final class InputAudit {
     private List<LatencyProbe> takeProbes(long dueUs) {
         var probes = new ArrayList<LatencyProbe>();
         for (LatencyProbe probe; (probe = session.latencyProbes.poll()) != null; ) {
-            probe.dueUs = dueUs;
+            probe.sendLagUs = Math.max(0, session.history.getTimeUs() - dueUs);
+probe.dueUs = dueUs;
             probes.add(probe);
         }
         return probes;

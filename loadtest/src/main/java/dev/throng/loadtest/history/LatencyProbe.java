@@ -15,7 +15,8 @@ final class LatencyProbe {
     /** Pairs of a version and the time at which the observer got it. */
     final LongArrayList arrivals = new LongArrayList();
 
-    volatile long dueUs = UNKNOWN;
+    volatile long sendLagUs;
+volatile long dueUs = UNKNOWN;
     volatile long effectVersion = UNKNOWN;
 
     /** When the subject left the observer's first tier. */

@@ -113,9 +113,7 @@ final class LatencySampler {
                 session.avatarId,
                 probe.subject.avatarId,
                 dueUs,
-                latencyUs,
-                probe.weight,
-                probe.related && relations.isRelated(probe.subject.avatarId),
+                latencyUs, (int) (probe.sendLagUs / 1000), probe.weight, probe.related && relations.isRelated(probe.subject.avatarId),
                 probe.subjectRegionId != 0 && probe.subjectRegionId != ownRegionId));
         return true;
     }

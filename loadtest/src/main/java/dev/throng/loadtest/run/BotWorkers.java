@@ -137,7 +137,9 @@ final class BotWorkers implements AutoCloseable {
                 "-Dio.netty.leakDetection.level=disabled",
                 // A collector pause would count as the cluster's latency.
                 "-XX:+UseZGC",
-                "-Xms%dm".formatted(128 + botCount / 4),
+                // A full view takes about 300 kB. Pages that a bot's thread touches first would stall it.
+"-Xms%dm".formatted(128 + botCount / 2),
+"-XX:+AlwaysPreTouch",
                 "-Xmx%dm".formatted(1024 + botCount),
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",

@@ -52,7 +52,7 @@ final class HtmlReport {
                     new Line("maxRecoveryMs", "recovery")),
             new Plot("Longest tick (ms)", new Line("maxTickMs", "any node")),
             new Plot("Server CPU (cores)", new Line("serverCpuSeconds", "all nodes")),
-            new Plot("Inputs per second", new Line("inputs", "sent"), new Line("lateInputs", "sent late by the bots")));
+            new Plot("Lag of the bots behind their schedule (ms)", new Line("botLagP99Ms", "p99")));
     private static final Set<String> NON_FIGURE_FIELD_NAMES =
             Set.of("formatVersion", "scenario", "verdict", "findings", "timeSeries", "events");
 

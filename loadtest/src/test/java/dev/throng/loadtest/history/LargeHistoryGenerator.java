@@ -112,7 +112,7 @@ public final class LargeHistoryGenerator {
         for (int count = 0; count < 5_000 / plan.shardCount(); count++) {
             long id = drawAvatarId();
             writer.append(new HistoryRecord.LatencySample(
-                    id, getRoster(id).groupId(), timeUs.get(), 60_000, 1, false, false));
+                    id, getRoster(id).groupId(), timeUs.get(), 60_000, 0, 1, false, false));
         }
         for (int count = 0; count < avatarIds.length * 0.4; count++) {
             long id = drawAvatarId();
