@@ -18,6 +18,9 @@ public final class BotSwarm {
     private static final int SLOT_COUNT = Limits.TICK_MS;
     private static final long SLOT_NS = Limits.TICK_NS / SLOT_COUNT;
 
+    /** A late loop alternates between inputs and its sockets. Unread clients would probe their gateways, at more cost. */
+    private static final int MAX_OVERDUE_BOTS_PER_TASK = 32;
+
     /** Time for the last offers of other swarms to arrive. */
     private static final int MIN_SETTLE_TICKS = 2 * Ticks.PER_SECOND;
 
@@ -28,7 +31,7 @@ public final class BotSwarm {
     private final List<Bot> bots = new ArrayList<>();
     private final List<List<Bot>> slots = new ArrayList<>();
     private final long endTick;
-    private final Runnable dueSlotTask = this::runDueSlot;
+    private final Runnable dueSlotTask = this::runDueSlots;
     private Runnable onFinished = () -> {};
     private long tick;
     private int slotIndex;
@@ -66,19 +69,23 @@ public final class BotSwarm {
         environment.loop().schedule(getDueNs(), dueSlotTask);
     }
 
-    /** Runs one slot even if more are due. Clients that went unread meanwhile would probe their gateways, at more cost. */
-    private void runDueSlot() {
-        if (slotIndex == 0 && isFinished()) {
-            bots.forEach(Bot::finish);
-            onFinished.run();
-            return;
-        }
-        List<Bot> slot = slots.get(slotIndex);
-        long dueNs = getDueNs();
-        for (int index = 0; index < slot.size(); index++) {
-            slot.get(index).onTick(tick, dueNs);
-        }
-        advanceSlot();
+    private void runDueSlots() {
+        long nowNs = environment.loop().nanoTime();
+        int botCount = 0;
+        do {
+            if (slotIndex == 0 && isFinished(nowNs)) {
+                bots.forEach(Bot::finish);
+                onFinished.run();
+                return;
+            }
+            List<Bot> slot = slots.get(slotIndex);
+            long dueNs = getDueNs();
+            for (int index = 0; index < slot.size(); index++) {
+                slot.get(index).onTick(tick, dueNs);
+            }
+            botCount += slot.size();
+            advanceSlot();
+        } while (getDueNs() - nowNs <= 0 && botCount < MAX_OVERDUE_BOTS_PER_TASK);
         environment.loop().schedule(getDueNs(), dueSlotTask);
     }
 
@@ -93,9 +100,10 @@ public final class BotSwarm {
         }
     }
 
-    private boolean isFinished() {
+    /** The limit is on the clock, so that bots which are far behind still end with their history. */
+    private boolean isFinished(long nowNs) {
         long settleTicks = tick - endTick;
-        return settleTicks >= MAX_SETTLE_SECONDS * Ticks.PER_SECOND
+        return (nowNs - environment.startNs()) / Limits.TICK_NS - endTick >= MAX_SETTLE_SECONDS * Ticks.PER_SECOND
                 || (settleTicks >= MIN_SETTLE_TICKS && bots.stream().allMatch(Bot::isSettled));
     }
 

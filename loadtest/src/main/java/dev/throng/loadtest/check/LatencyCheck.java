@@ -37,7 +37,7 @@ final class LatencyCheck implements Check {
     private final WindowedLatency handoff;
     private final WindowedLatency trade;
     private final WindowedLatency voice;
-private final WindowedLatency botLag;
+    private final WindowedLatency botLag;
     private final Map<String, WindowedLatency> populations = new TreeMap<>();
     private final Map<TradeStep, SentStep> tradeSteps = new LinkedHashMap<>();
     private final Int2IntCounterMap requiredPairCounts = new Int2IntCounterMap(0);
@@ -53,7 +53,7 @@ private final WindowedLatency botLag;
         handoff = new WindowedLatency(run);
         trade = new WindowedLatency(run);
         voice = new WindowedLatency(run);
-botLag = new WindowedLatency(run);
+        botLag = new WindowedLatency(run);
     }
 
     double getGoalMs() {
@@ -73,9 +73,11 @@ botLag = new WindowedLatency(run);
                 crossBorder.getPercentileMs(99),
                 handoff.getPercentileMs(99),
                 trade.getPercentileMs(99),
-                voice.getPercentileMs(99), botLag.getWorstWindowP99Ms()); }
+                voice.getPercentileMs(99),
+                botLag.getWorstWindowP99Ms());
+    }
 
-double getWorstWindowP99Ms(String population) {
+    double getWorstWindowP99Ms(String population) {
         WindowedLatency latency = populations.get(population);
         return latency == null ? 0 : latency.getWorstWindowP99Ms();
     }
@@ -171,7 +173,7 @@ double getWorstWindowP99Ms(String population) {
                 .computeIfAbsent(observer.population, _ -> new WindowedLatency(run))
                 .record(dueUs, sample.latencyUs(), sample.weight());
         botLag.record(dueUs, sample.sendLagMs() * 1000L, sample.weight());
-if (sample.crossBorder()) {
+        if (sample.crossBorder()) {
             crossBorder.record(dueUs, sample.latencyUs(), sample.weight());
         }
     }
@@ -260,7 +262,7 @@ if (sample.crossBorder()) {
             setP99(Metric.HANDOFF_P99_MS, second, handoff.closeSecond(second));
             setP99(Metric.TRADE_P99_MS, second, trade.closeSecond(second));
             setP99(Metric.BOT_LAG_P99_MS, second, botLag.closeSecond(second));
-setP99(Metric.VOICE_P99_MS, second, voice.closeSecond(second));
+            setP99(Metric.VOICE_P99_MS, second, voice.closeSecond(second));
             populations.forEach((name, latency) -> run.series.set(
                     "population." + name + ".p99Ms",
                     second,

@@ -15,7 +15,7 @@ enum Metric {
     HANDOFF_P99_MS("handoffP99Ms"),
     TRADE_P99_MS("tradeP99Ms"),
     VOICE_P99_MS("voiceP99Ms"),
-BOT_LAG_P99_MS("botLagP99Ms"),
+    BOT_LAG_P99_MS("botLagP99Ms"),
     MAX_INPUT_DELAY_MS("maxInputDelayMs"),
     MAX_RECOVERY_MS("maxRecoveryMs"),
     STALE_FRACTION("staleFraction"),

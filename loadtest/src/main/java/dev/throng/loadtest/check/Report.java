@@ -62,7 +62,8 @@ public record Report(
             double crossBorderP99,
             double handoffP99,
             double tradeP99,
-            double voiceP99, double worstWindowBotLagP99) {}
+            double voiceP99,
+            double worstWindowBotLagP99) {}
 
     /** A distribution of times, in milliseconds. */
     public record Distribution(double p50, double p99, double max) {}
@@ -106,7 +107,11 @@ public record Report(
                 maxInputDelayMs));
         lines.add(String.format(
                 Locale.ROOT,
-                "load        %d avatars at peak, %d refused groups, %.0f kbit/s per client; the bots' own lag has a p99 of %.0f ms", peakAvatars, refusedGroups, bytesPerClientPerSecond * 8 / 1000, latencyMs.worstWindowBotLagP99));
+                "load        %d avatars at peak, %d refused groups, %.0f kbit/s per client; the bots' own lag has a p99 of %.0f ms",
+                peakAvatars,
+                refusedGroups,
+                bytesPerClientPerSecond * 8 / 1000,
+                latencyMs.worstWindowBotLagP99));
         lines.add("partition   %d splits, %d merges, %d handoffs; %d regions at peak, %d at the end"
                 .formatted(splits, merges, handoffs, peakRegions, finalRegions));
         lines.add(String.format(

@@ -46,8 +46,9 @@ public final class BotRecorder implements ClientListener {
         activity = new ActivityLog(session);
         inputs = new InputAudit(session, activity);
         actions = new ActionAudit(session, relations);
-        latency = new LatencySampler(session, relations, random);
-        view = new ViewAudit(session, new ChatAudit(session, relations), latency);
+        var table = new ObservationTable();
+        latency = new LatencySampler(session, table, relations, random);
+        view = new ViewAudit(session, table, new ChatAudit(session, relations), latency);
         viewSampler = new ViewSampler(session, relations, view, random);
         voice = new VoiceAudit(session, relations);
         arrivals = new ArrivalSampler(session, view, loginDueUs);
@@ -73,11 +74,11 @@ public final class BotRecorder implements ClientListener {
             }
         }
         if (!session.wasAbsentSince(nowUs)) {
-            activity.countObservations(view.getFirstTier().size(), view.getMarkedCount());
+            activity.countObservations(view.getFirstTierCount(), view.getMarkedCount());
             relations.checkDeliveries(nowUs);
         }
         view.poll(nowUs);
-        latency.poll(view.getFirstTier(), regionId, nowUs);
+        latency.poll(regionId, nowUs);
         viewSampler.poll(nowUs);
         voice.poll(nowUs);
     }

@@ -189,7 +189,9 @@ public sealed interface HistoryRecord {
             long observerId,
             long subjectId,
             long dueUs,
-            long latencyUs, int sendLagMs, int weight,
+            long latencyUs,
+            int sendLagMs,
+            int weight,
             boolean related,
             boolean crossBorder)
             implements HistoryRecord {}

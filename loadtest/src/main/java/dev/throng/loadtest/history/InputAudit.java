@@ -77,7 +77,7 @@ final class InputAudit {
         var probes = new ArrayList<LatencyProbe>();
         for (LatencyProbe probe; (probe = session.latencyProbes.poll()) != null; ) {
             probe.sendLagUs = Math.max(0, session.history.getTimeUs() - dueUs);
-probe.dueUs = dueUs;
+            probe.dueUs = dueUs;
             probes.add(probe);
         }
         return probes;

@@ -16,7 +16,7 @@ final class LatencyProbe {
     final LongArrayList arrivals = new LongArrayList();
 
     volatile long sendLagUs;
-volatile long dueUs = UNKNOWN;
+    volatile long dueUs = UNKNOWN;
     volatile long effectVersion = UNKNOWN;
 
     /** When the subject left the observer's first tier. */

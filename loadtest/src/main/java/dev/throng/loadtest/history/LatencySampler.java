@@ -3,6 +3,7 @@ package dev.throng.loadtest.history;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Samples input-to-visible latency between this bot and first-tier avatars whose bots share its clock. A probe starts
@@ -15,12 +16,14 @@ final class LatencySampler {
     private static final long MIN_UNFINISHED_US = 100_000;
 
     private final Session session;
+    private final ObservationTable table;
     private final Relations relations;
     private final SplittableRandom random;
     private final List<LatencyProbe> probes = new ArrayList<>();
     private long nextProbeUs = Long.MIN_VALUE;
 
-    LatencySampler(Session session, Relations relations, SplittableRandom random) {
+    LatencySampler(Session session, ObservationTable table, Relations relations, SplittableRandom random) {
+        this.table = table;
         this.session = session;
         this.relations = relations;
         this.random = random;
@@ -44,7 +47,7 @@ final class LatencySampler {
         }
     }
 
-    void poll(List<Observation> firstTier, int ownRegionId, long nowUs) {
+    void poll(int ownRegionId, long nowUs) {
         for (int index = probes.size() - 1; index >= 0; index--) {
             if (tryFinish(probes.get(index), ownRegionId, nowUs)) {
                 probes.remove(index).observation.addProbes(-1);
@@ -52,7 +55,7 @@ final class LatencySampler {
         }
         if (nowUs >= nextProbeUs) {
             if (nextProbeUs != Long.MIN_VALUE && !session.slowReader) {
-                startProbe(firstTier, nowUs);
+                startProbe(nowUs);
             }
             nextProbeUs = nowUs + random.nextLong(2 * session.history.sampling.latencyIntervalUs());
         }
@@ -62,25 +65,20 @@ final class LatencySampler {
      * Picks a subject uniformly. A group always shares a process, while a stranger does so with probability 1 /
      * shardCount; the weight undoes that, so that every pair of the run counts equally.
      */
-    private void startProbe(List<Observation> firstTier, long nowUs) {
-        int localCount = 0;
-        for (int index = 0; index < firstTier.size(); index++) {
-            localCount += firstTier.get(index).entity.session != null ? 1 : 0;
+    private void startProbe(long nowUs) {
+        IntArrayList indexes = table.listLocalAvatars();
+        if (indexes.isEmpty()) {
+            return;
         }
-        int remaining = localCount == 0 ? -1 : random.nextInt(localCount);
-        for (int index = 0; index < firstTier.size() && remaining >= 0; index++) {
-            Observation observation = firstTier.get(index);
-            Session subject = observation.entity.session;
-            if (subject != null && remaining-- == 0 && subject.online && !subject.slowReader) {
-                boolean member =
-                        subject == session || session.roster.memberIds().contains(subject.avatarId);
-                int weight = member ? localCount : localCount * session.history.plan.shardCount();
-                var probe =
-                        new LatencyProbe(observation, subject, nowUs, weight, relations.isRelated(subject.avatarId));
-                observation.addProbes(1);
-                probes.add(probe);
-                subject.latencyProbes.add(probe);
-            }
+        Observation observation = table.get(indexes.getInt(random.nextInt(indexes.size())));
+        Session subject = observation.entity.session;
+        if (subject != null && subject.online && !subject.slowReader) {
+            boolean member = subject == session || session.roster.memberIds().contains(subject.avatarId);
+            int weight = indexes.size() * (member ? 1 : session.history.plan.shardCount());
+            var probe = new LatencyProbe(observation, subject, nowUs, weight, relations.isRelated(subject.avatarId));
+            observation.addProbes(1);
+            probes.add(probe);
+            subject.latencyProbes.add(probe);
         }
     }
 
@@ -113,7 +111,10 @@ final class LatencySampler {
                 session.avatarId,
                 probe.subject.avatarId,
                 dueUs,
-                latencyUs, (int) (probe.sendLagUs / 1000), probe.weight, probe.related && relations.isRelated(probe.subject.avatarId),
+                latencyUs,
+                (int) (probe.sendLagUs / 1000),
+                probe.weight,
+                probe.related && relations.isRelated(probe.subject.avatarId),
                 probe.subjectRegionId != 0 && probe.subjectRegionId != ownRegionId));
         return true;
     }

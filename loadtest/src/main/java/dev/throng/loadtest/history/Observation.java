@@ -10,9 +10,6 @@ final class Observation {
     /** Whether {@link #index} has been given up. */
     boolean removed;
 
-    /** The index in the list of first-tier avatars, or -1. */
-    int firstTierIndex = -1;
-
     /** The version whose missed deadline was already recorded, or -1. */
     long reportedVersion = -1;
 

@@ -2,6 +2,7 @@ package dev.throng.loadtest.history;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +18,16 @@ final class ObservationTable {
     static final int FIRST_TIER = 1;
 
     static final int FIRST_TIER_AVATAR = 2;
-    static final int MARKED_STALE = 8;
+    static final int MARKED_STALE = 4;
 
     /** The entity has an unfinished {@link LatencyProbe}. */
-    static final int PROBED = 4;
+    static final int PROBED = 8;
+
+    /** The entity is known to be the avatar of a bot in this process. */
+    private static final int LOCAL = 16;
+
+    /** The bits above the flags hold the low bits of the entity's identifier. */
+    private static final int ID_SHIFT = Long.SIZE - Byte.SIZE;
 
     private static final Slot[] SHARED_SLOTS =
             IntStream.range(0, 2_048).mapToObj(Slot::new).toArray(Slot[]::new);
@@ -37,6 +44,9 @@ final class ObservationTable {
     private long[] fields = new long[observations.length * FIELD_COUNT];
     private int endIndex;
 
+    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+    private long prefetchChecksum;
+
     /** Returns the index after the last one that was ever used. An unused index has no flag. */
     int getEndIndex() {
         return endIndex;
@@ -51,6 +61,7 @@ final class ObservationTable {
         }
         observations[index] = new Observation(this, index, entity);
         recentVersions[index] = entity.recentVersions;
+        fields[index * FIELD_COUNT + FINGERPRINT_AND_FLAGS] = entity.id << ID_SHIFT;
         setFlag(index, FIRST_TIER, firstTier);
         return index < SHARED_SLOTS.length ? SHARED_SLOTS[index] : new Slot(index);
     }
@@ -64,6 +75,45 @@ final class ObservationTable {
 
     Observation get(int index) {
         return Objects.requireNonNull(observations[index]);
+    }
+
+    void forEachFirstTierAvatar(Consumer<Observation> consumer) {
+        for (int index = 0; index < endIndex; index++) {
+            if (hasFlag(index, FIRST_TIER_AVATAR)) {
+                consumer.accept(get(index));
+            }
+        }
+    }
+
+    /** Returns the indexes of the first-tier avatars whose bots run in this process. */
+    IntArrayList listLocalAvatars() {
+        var indexes = new IntArrayList(endIndex, IntArrayList.DEFAULT_NULL_VALUE);
+        for (int index = 0; index < endIndex; index++) {
+            if (hasFlag(index, FIRST_TIER_AVATAR) && (hasFlag(index, LOCAL) || get(index).entity.session != null)) {
+                setFlag(index, LOCAL, true);
+                indexes.addInt(index);
+            }
+        }
+        return indexes;
+    }
+
+    /** Loads what the first tier's next versions will be compared with, so that the cache misses overlap. */
+    void prefetchComparisons(Sampling sampling) {
+        long checksum = 0;
+        for (int fromIndex = 0; fromIndex < endIndex; fromIndex += Long.SIZE) {
+            // The selection has no branch: a mispredicted one would wait for each load in turn.
+            long selectedMask = 0;
+            for (int index = fromIndex; index < Math.min(endIndex, fromIndex + Long.SIZE); index++) {
+                long word = fields[index * FIELD_COUNT + FINGERPRINT_AND_FLAGS];
+                long offset = sampling.getComparisonOffset(word >>> ID_SHIFT, getVersion(index) + 1);
+                selectedMask |= ((offset - 1) >>> (Long.SIZE - 1) & word >>> FLAG_SHIFT & FIRST_TIER) << index;
+            }
+            for (; selectedMask != 0; selectedMask &= selectedMask - 1) {
+                int index = fromIndex + Long.numberOfTrailingZeros(selectedMask);
+                checksum += SharedEntity.getRecentVersion(recentVersions[index], getVersion(index) + 1);
+            }
+        }
+        prefetchChecksum = checksum;
     }
 
     /** Returns {@link SharedEntity#recentVersions} without loading the observation and the entity. */

@@ -46,7 +46,12 @@ record Sampling(
     }
 
     boolean isCompared(long entityId, long version) {
-        return ((entityId + version) & compareMask) == 0;
+        return getComparisonOffset(entityId, version) == 0;
+    }
+
+    /** Returns how many versions ago the entity was last compared. Only the low byte of {@code entityId} matters. */
+    long getComparisonOffset(long entityId, long version) {
+        return (entityId + version) & compareMask;
     }
 
     boolean isPublished(long entityId, long version) {

@@ -33,11 +33,10 @@ final class SharedEntity {
 
     /** Returns 12 bits of owner, then a 32-bit digest of the value, which is never 0. */
     static long computeFingerprint(EntityView entity) {
-        long hash = entity.x();
-        hash = hash * 0x9E3779B97F4A7C15L + entity.y();
-        hash = hash * 0x9E3779B97F4A7C15L + ((long) entity.z() << 8 | entity.heading());
-        hash = hash * 0x9E3779B97F4A7C15L + entity.regionId();
-        hash = hash * 0x9E3779B97F4A7C15L + entity.groupId() + entity.itemId();
+        long hash = ((long) entity.x() << 32 | entity.y()) * 0x9E3779B97F4A7C15L
+                + ((long) entity.regionId() << 32 | entity.z() << 8 | entity.heading()) * 0xC2B2AE3D27D4EB4FL
+                + (entity.groupId() + entity.itemId()) * 0x165667B19E3779F9L;
+        hash ^= hash >>> 32;
         return (long) (entity.ownerNodeId() & OWNER_MASK) << 32 | (hash * 0x9E3779B97F4A7C15L) >>> 32 | 1;
     }
 
@@ -47,8 +46,11 @@ final class SharedEntity {
 
     /** Returns whether an equal observation was the first of its version, so that {@link #compareVersion} would pass. */
     static boolean isConfirmed(long[] recentVersions, long version, long fingerprint) {
-        return (long) ELEMENTS.getOpaque(recentVersions, (int) (version & (RETAINED_VERSIONS - 1)))
-                == (version << VERSION_SHIFT | fingerprint);
+        return getRecentVersion(recentVersions, version) == (version << VERSION_SHIFT | fingerprint);
+    }
+
+    static long getRecentVersion(long[] recentVersions, long version) {
+        return (long) ELEMENTS.getOpaque(recentVersions, (int) (version & (RETAINED_VERSIONS - 1)));
     }
 
     void recordObject(EntityView object) {

@@ -7,7 +7,6 @@ import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Position;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -33,17 +32,19 @@ final class ViewAudit {
     private final ChatAudit chat;
     private final LatencySampler latency;
     private final Long2ObjectHashMap<EntityView> entities = new Long2ObjectHashMap<>();
-    private final ObservationTable table = new ObservationTable();
-    private final List<Observation> firstTier = new ArrayList<>();
+    private final ObservationTable table;
+
     private final long[] departedIds = new long[RETAINED_DEPARTURES];
     private final long[] departedVersions = new long[RETAINED_DEPARTURES];
+    private int firstTierCount;
     private int markedCount;
     private long frameUs;
     private long scanUs;
     private long readingChangedUs = Long.MIN_VALUE;
     private boolean longReconnect;
 
-    ViewAudit(Session session, ChatAudit chat, LatencySampler latency) {
+    ViewAudit(Session session, ObservationTable table, ChatAudit chat, LatencySampler latency) {
+        this.table = table;
         this.session = session;
         this.chat = chat;
         this.latency = latency;
@@ -54,9 +55,9 @@ final class ViewAudit {
         return entities.values();
     }
 
-    /** Returns the avatars in the first tier. */
-    List<Observation> getFirstTier() {
-        return firstTier;
+    /** Returns the number of avatars in the first tier. */
+    int getFirstTierCount() {
+        return firstTierCount;
     }
 
     int getMarkedCount() {
@@ -183,10 +184,10 @@ final class ViewAudit {
     }
 
     /**
-     * Checks the first tier before a frame's updates, when it is oldest. The scan also brings the table into the cache.
-     */
+     * Checks the first tier before a frame's updates, when it is oldest. */
     void onFrameStart(long nowUs) {
         if (nowUs - scanUs >= Session.TICK_US / 2) {
+            table.prefetchComparisons(sampling);
             scanFirstTier(nowUs);
         }
     }
@@ -212,7 +213,7 @@ final class ViewAudit {
     }
 
     void finish() {
-        firstTier.forEach(chat::checkCompleteness);
+        table.forEachFirstTierAvatar(chat::checkCompleteness);
     }
 
     private void scanFirstTier(long nowUs) {
@@ -245,8 +246,7 @@ final class ViewAudit {
         if (!avatar) {
             observation.entity.recordObject(entity);
         } else if (first) {
-            observation.firstTierIndex = firstTier.size();
-            firstTier.add(observation);
+            firstTierCount++;
             table.setFlag(slot.index(), ObservationTable.FIRST_TIER_AVATAR, true);
             setMarked(slot.index(), entity.stale());
         }
@@ -261,9 +261,8 @@ final class ViewAudit {
 
     private void unfollow(EntityView entity, long nowUs) {
         if (entity.attachment() instanceof Slot(int index)) {
-            Observation observation = table.get(index);
-            if (observation.firstTierIndex >= 0) {
-                removeFromFirstTier(observation, nowUs);
+            if (table.hasFlag(index, ObservationTable.FIRST_TIER_AVATAR)) {
+                removeFromFirstTier(table.get(index), nowUs);
             }
             table.remove(index);
         }
@@ -276,11 +275,7 @@ final class ViewAudit {
         if (table.hasFlag(observation.index, ObservationTable.PROBED)) {
             latency.onExit(observation, nowUs);
         }
-        Observation last = firstTier.removeLast();
-        if (last != observation) {
-            last.firstTierIndex = observation.firstTierIndex;
-            firstTier.set(last.firstTierIndex, last);
-        }
+        firstTierCount--;
     }
 
     /** A fork ends in a change of owner, so the versions on both sides of each change are always compared. */

@@ -138,8 +138,8 @@ final class BotWorkers implements AutoCloseable {
                 // A collector pause would count as the cluster's latency.
                 "-XX:+UseZGC",
                 // A full view takes about 300 kB. Pages that a bot's thread touches first would stall it.
-"-Xms%dm".formatted(128 + botCount / 2),
-"-XX:+AlwaysPreTouch",
+                "-Xms%dm".formatted(128 + botCount / 2),
+                "-XX:+AlwaysPreTouch",
                 "-Xmx%dm".formatted(1024 + botCount),
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",

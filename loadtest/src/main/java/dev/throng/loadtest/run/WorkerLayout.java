@@ -24,8 +24,8 @@ record WorkerLayout(
     static final int RESERVED_DESCRIPTOR_COUNT = 400;
     private static final int MAX_BOTS_PER_PROCESS = 4_000;
 
-    /** Beside a cluster, bots get no more threads than they need. */
-    private static final int BOTS_PER_UNPINNED_THREAD = 500;
+    /** A bot in a moving crowd takes up to 0.3% of a core, and a thread that is over half busy delays its bots. */
+    private static final int BOTS_PER_UNPINNED_THREAD = 150;
 
     /** Plans all {@code avatarCount} bots on a machine that also runs the cluster. */
     static WorkerLayout planLocal(int avatarCount, @Nullable CpuList cpus, int coreCount, long descriptorLimit) {
@@ -34,9 +34,8 @@ record WorkerLayout(
                 Limits.MAX_GROUP_SIZE,
                 MAX_BOTS_PER_PROCESS);
         int minProcessCount = Math.ceilDiv(avatarCount, botsPerProcess);
-        int totalThreadCount = cpus != null
-                ? cpus.count()
-                : Math.min(Math.ceilDiv(avatarCount, BOTS_PER_UNPINNED_THREAD), coreCount * 2 / 3);
+        int totalThreadCount =
+                cpus != null ? cpus.count() : Math.min(Math.ceilDiv(avatarCount, BOTS_PER_UNPINNED_THREAD), coreCount);
         int threadCount = Math.max(1, totalThreadCount / minProcessCount);
         int processCount = Math.max(minProcessCount, totalThreadCount / threadCount);
         return new WorkerLayout(0, processCount, processCount, threadCount, cpus);

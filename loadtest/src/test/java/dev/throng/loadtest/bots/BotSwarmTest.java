@@ -49,6 +49,17 @@ class BotSwarmTest {
     }
 
     @Test
+    void finishesWithoutCatchingUpWhenTheRunIsLongOver() {
+        startBots("'count': 100");
+        world.runUntil(10);
+        world.stallUntil(1_000);
+        world.runUntil(1_001);
+
+        assertThat(finished).isTrue();
+        assertThat(getAvatars()).allSatisfy(avatar -> assertThat(avatar.inputs).hasSizeLessThan(210));
+    }
+
+    @Test
     void repeatsSameInputsForSameSeed() {
         List<List<List<Input>>> runs = new ArrayList<>();
         for (int runIndex = 0; runIndex < 2; runIndex++) {

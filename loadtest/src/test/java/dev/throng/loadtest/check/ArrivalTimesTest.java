@@ -31,7 +31,8 @@ class ArrivalTimesTest extends SyntheticRunTestBase {
         assertThat(assertPasses().teleportToViewMs().max()).isBetween(330.0, 331.0);
     }
 
-    @Test void timesReconnectFromTheEndOfItsDelay() {
+    @Test
+    void timesReconnectFromTheEndOfItsDelay() {
         run.schedule(5_000, 4, client -> client.recorder.onReconnect(100));
         run.schedule(5_200, 4, client -> client.recorder.onGatewayChange(2));
         assertThat(assertPasses().reconnectMs().max()).isBetween(120.0, 121.0);

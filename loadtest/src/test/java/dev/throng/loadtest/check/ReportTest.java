@@ -14,11 +14,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReportTest extends SyntheticRunTestBase {
-@Test
-void reportsHowLateTheBotsSentTheSampledInputs() {
-run.sendLagMsByAvatarAndTick = (_, _) -> 7;
-assertThat(assertPasses().latencyMs().worstWindowBotLagP99()).isBetween(7.0, 7.1);
-}
+    @Test
+    void reportsHowLateTheBotsSentTheSampledInputs() {
+        run.sendLagMsByAvatarAndTick = (_, _) -> 7;
+        assertThat(assertPasses().latencyMs().worstWindowBotLagP99()).isBetween(7.0, 7.1);
+    }
+
     @Test
     void reportsCleanRunWithContractFields() throws IOException {
         run.ownerByAvatarAndTick = (avatarId, tick) -> avatarId <= 2 && tick < 100 ? 1 : 2;

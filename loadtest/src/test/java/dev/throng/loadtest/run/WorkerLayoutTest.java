@@ -18,6 +18,12 @@ class WorkerLayoutTest {
     }
 
     @Test
+    void usesEveryCoreForMoreThan150BotsEach() {
+        assertThat(WorkerLayout.planLocal(1_250, null, 8, 20_000).threadCount()).isEqualTo(8);
+        assertThat(WorkerLayout.planLocal(300, null, 8, 20_000).threadCount()).isEqualTo(2);
+    }
+
+    @Test
     void startsMoreProcessesUnderLowDescriptorLimit() {
         WorkerLayout layout = WorkerLayout.planLocal(3_000, null, 2, 4_096);
 
