@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -14,21 +17,49 @@ record PortLayout(int basePort) {
     static final int PORTS_PER_NODE = 8;
     static final int ENSEMBLE_SIZE = 5;
 
-    /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped node. */
     private static final int MIN_PORT = 10_000;
+    private static final int PORT_LIMIT = 65_536;
+    private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
-    private static final int MAX_PORT = 32_000;
+    /** Covers the defaults of Linux, macOS and Windows. */
+    private static final String DEFAULT_EPHEMERAL_RANGE = "32768 65535";
+
     private static final int MAX_SEARCH_ATTEMPTS = 100;
 
+    /** The ports from {@code start} up to but excluding {@code end}. */
+    record Range(int start, int end) {
+        int getSize() {
+            return end - start;
+        }
+    }
+
+    /** Prefers ports outside the ephemeral range, so that no outgoing connection takes the port of a stopped node. */
+    static Range selectRange(String ephemeralRange, int portCount) {
+        int[] bounds = Pattern.compile("\\s+")
+                .splitAsStream(ephemeralRange.strip())
+                .mapToInt(Integer::parseInt)
+                .toArray();
+        var below = new Range(MIN_PORT, bounds[0]);
+        var above = new Range(bounds[1] + 1, PORT_LIMIT);
+        Range larger = below.getSize() >= above.getSize() ? below : above;
+        return larger.getSize() >= 2 * portCount ? larger : new Range(MIN_PORT, PORT_LIMIT);
+    }
+
     static PortLayout findFree(int nodeCount) throws IOException {
+        int portCount = nodeCount * PORTS_PER_NODE;
+        // Files.readString starts with a one-byte read of a file of size 0, after which this file reports its end.
+        Range range = selectRange(
+                Files.isReadable(EPHEMERAL_RANGE_FILE)
+                        ? Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst()
+                        : DEFAULT_EPHEMERAL_RANGE,
+                portCount);
         for (int attempt = 0; attempt < MAX_SEARCH_ATTEMPTS; attempt++) {
-            var layout = new PortLayout(
-                    ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT - nodeCount * PORTS_PER_NODE));
+            var layout = new PortLayout(ThreadLocalRandom.current().nextInt(range.start(), range.end() - portCount));
             if (layout.findUsedPort(nodeCount) == 0) {
                 return layout;
             }
         }
-        throw new IOException("found no %d consecutive free ports".formatted(nodeCount * PORTS_PER_NODE));
+        throw new IOException("found no %d consecutive free ports".formatted(portCount));
     }
 
     /** Returns a port of the layout that cannot be bound, or 0. */
