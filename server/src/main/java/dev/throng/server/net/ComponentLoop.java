@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -29,6 +29,15 @@ public final class ComponentLoop implements Executor, AutoCloseable {
     private static final long CYCLE_WINDOW_NS = TimeUnit.SECONDS.toNanos(10);
     private static final long MAX_LOCAL_QUEUE_BYTES = 256L << 20;
 
+    private enum State {
+        IDLE,
+        /** A task will run the next cycle. */
+        QUEUED,
+        RUNNING,
+        /** Another thread has requested a cycle during this one. A timer will run it, after the sockets are read. */
+        RUNNING_AND_REQUESTED
+    }
+
     private record LocalMessage(int senderNodeId, Service service, byte[] message) {}
 
     private final EventLoop eventLoop;
@@ -36,8 +45,8 @@ public final class ComponentLoop implements Executor, AutoCloseable {
     private final Consumer<Throwable> failureHandler;
     private final Queue<LocalMessage> localMessages = new ConcurrentLinkedQueue<>();
     private final AtomicLong localQueueBytes = new AtomicLong();
-    private final AtomicBoolean cycleRequested = new AtomicBoolean();
-    private final Runnable cycleTask = this::runCycle;
+    private final AtomicReference<State> state = new AtomicReference<>(State.IDLE);
+    private final Runnable cycleTask = this::onCycleTask;
     private final Runnable timerTask = this::onTimer;
     private @Nullable Component component;
     private Runnable flusher = () -> {};
@@ -138,7 +147,14 @@ public final class ComponentLoop implements Executor, AutoCloseable {
         if (eventLoop.inEventLoop() && inCycle) {
             return;
         }
-        if (!cycleRequested.get() && cycleRequested.compareAndSet(false, true)) {
+        if (state.get() == State.QUEUED) {
+            return;
+        }
+        State previous = state.getAndUpdate(current -> switch (current) {
+            case IDLE, QUEUED -> State.QUEUED;
+            case RUNNING, RUNNING_AND_REQUESTED -> State.RUNNING_AND_REQUESTED;
+        });
+        if (previous == State.IDLE) {
             eventLoop.execute(cycleTask);
         }
     }
@@ -153,17 +169,25 @@ public final class ComponentLoop implements Executor, AutoCloseable {
         failureHandler.accept(cause);
     }
 
+    private void onCycleTask() {
+        // Otherwise a timer has run the cycle meanwhile.
+        if (state.get() == State.QUEUED) {
+            runCycle();
+        }
+    }
+
     private void onTimer() {
         timer = null;
         runCycle();
     }
 
     private void runCycle() {
-        cycleRequested.set(false);
         Component current = component;
         if (current == null) {
+            state.set(State.IDLE);
             return;
         }
+        state.set(State.RUNNING);
         inCycle = true;
         try {
             long startNs = System.nanoTime();
@@ -177,6 +201,9 @@ public final class ComponentLoop implements Executor, AutoCloseable {
             scheduleTimer(deadlineNs, nowNs);
             sleep(Math.min(readDelayNs - cycleNs, deadlineNs - nowNs));
             readDelayNs = 0;
+            if (state.getAndSet(State.IDLE) == State.RUNNING_AND_REQUESTED) {
+                scheduleTimer(nowNs, nowNs);
+            }
         } catch (Throwable e) {
             fail(e);
         } finally {

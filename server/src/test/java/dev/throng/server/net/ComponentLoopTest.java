@@ -1,11 +1,18 @@
 package dev.throng.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Service;
+import dev.throng.server.security.TlsContexts;
+import io.netty.channel.Channel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
@@ -37,6 +44,33 @@ class ComponentLoopTest {
         loop.start(() -> new PollingComponent(() -> pollCount.incrementAndGet() + Long.MIN_VALUE), () -> {});
         await().until(() -> pollCount.get() > 1000);
         assertThat(loop.call(() -> "result").join()).isEqualTo("result");
+    }
+
+    @Test
+    void readsSocketsBetweenCyclesThatAnotherThreadRequests() throws Exception {
+        var pollCount = new AtomicInteger();
+        var acceptedAtPoll = new CompletableFuture<Integer>();
+        Channel listener = Sockets.bind(
+                new Sockets(null, null)
+                        .createServer(
+                                loop.getEventLoop(),
+                                TlsContexts::gateway,
+                                _ -> acceptedAtPoll.complete(pollCount.get())),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                "port");
+        try (var socket = new Socket()) {
+            loop.start(
+                    () -> new PollingComponent(() -> {
+                        CompletableFuture.runAsync(loop::requestCycle).join();
+                        if (pollCount.incrementAndGet() == 5) {
+                            assertThatCode(() -> socket.connect(listener.localAddress()))
+                                    .doesNotThrowAnyException();
+                        }
+                        return Long.MAX_VALUE;
+                    }),
+                    () -> {});
+            assertThat(acceptedAtPoll.join()).isLessThan(20);
+        }
     }
 
     @Test
