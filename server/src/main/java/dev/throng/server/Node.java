@@ -96,6 +96,9 @@ final class Node {
     /** Returns once the node serves peers and clients. Only a node with an empty data directory waits for ZooKeeper. */
     static Node start(NodeOptions options, Consumer<Throwable> failureHandler) throws IOException {
         var node = new Node(options, failureHandler);
+        Preloader.growDescriptorTable(options.maxConnectionCount + SPARE_SOCKET_COUNT);
+        Preloader.initializeClasses();
+        Preloader.verifyToken(node.tokens);
         NodeRegistry registry = node.coordination.registry();
         ClusterDefinition stored = registry.findDefinition();
         if (stored != null) {
@@ -106,6 +109,7 @@ final class Node {
         } else {
             node.coordination.start();
             node.startAdminServer();
+
             ClusterDefinition definition = registry.waitForDefinition();
             node.data.writeDefinition(definition);
             node.startComponents(definition);
