@@ -60,8 +60,10 @@ final class InputBatcher {
                 sendBatch(regionId, batch);
                 idleWriters.push(batch);
             });
+            // The driver may sleep until the returned time without reading, so a busy gateway always reports its next
+            // flush.
+            flushDueNs = batches.isEmpty() ? Long.MAX_VALUE : findNextFlushTime(nowNs + 1);
             batches.clear();
-            flushDueNs = Long.MAX_VALUE;
         }
         return flushDueNs;
     }
