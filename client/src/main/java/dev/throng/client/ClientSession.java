@@ -232,7 +232,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         for (int index = 0; index < events.size(); index++) {
             if (events.get(index) instanceof EntityEvent.SessionStarted started
                     && started.sessionEpoch() > sessionEpoch) {
-                end(CloseReason.FENCED, "another login has taken the avatar");
+                end(loggedOut ? CloseReason.LOGGED_OUT : CloseReason.FENCED, "another login has taken the avatar");
             }
         }
         if (!closed) {

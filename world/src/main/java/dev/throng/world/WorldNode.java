@@ -33,7 +33,9 @@ import dev.throng.world.shard.Outbox;
 import dev.throng.world.shard.ShardReplica;
 import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldMetrics;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -51,6 +53,7 @@ public final class WorldNode implements Component {
     private final Partitioner partitioner;
     private final ItemGrants itemGrants;
     private final Map<Integer, Leadership> leaderships = new TreeMap<>();
+    private final Set<ShardReplica> newShards = new LinkedHashSet<>();
     private final ShardHost host;
     private boolean started;
     private long lastTickNs;
@@ -115,7 +118,7 @@ public final class WorldNode implements Component {
             leaderships.values().forEach(Leadership::flushChannels);
         }
         long delayNs = tickNs + Limits.TICK_NS - nowNs;
-        boolean proposed = false;
+        boolean proposed = tickDue && newShards.removeIf(ShardReplica::tryEnterService);
         for (Leadership leadership : leaderships.values()) {
             leadership.getLeader().poll();
             proposed |= leadership.proposeIfDue(nowNs);
@@ -247,6 +250,11 @@ public final class WorldNode implements Component {
     }
 
     private final class LeadershipListener implements ShardReplica.Listener {
+        @Override
+        public void onNewShardLed(ShardReplica replica) {
+            newShards.add(replica);
+        }
+
         @Override
         public void onLeadershipStarted(Leadership leadership) {
             leaderships.put(leadership.getShardId(), leadership);

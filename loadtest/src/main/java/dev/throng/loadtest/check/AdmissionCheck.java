@@ -130,6 +130,8 @@ final class AdmissionCheck implements Check {
                     login.avatar.id,
                     ended.reason(),
                     ended.detail());
+        } else if (ended.reason() == CloseReason.FENCED) {
+            checkAnswerTime(request, timeUs);
         } else if (request != null
                 && timeUs - request.dueUs > MAX_FINAL_ANSWER_US + FaultSchedule.RECOVERY_US
                 && !run.faults.isOutage(timeUs, timeUs)) {

@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /** The nodes and networks of one run. It also stands in for the ZooKeeper node registry. */
@@ -33,6 +35,7 @@ public final class SimulatedCluster {
     private final SingleOwnership singleOwnership = new SingleOwnership();
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final Map<String, Long> stoppedProcessCounters = new TreeMap<>();
+    private final Set<Integer> advertisedShardIds = new TreeSet<>();
     private final ClusterDefinition definition;
 
     /** Starts the founding nodes, each at a random time within {@link #MAX_REGISTRY_DELAY_NS}. */
@@ -89,15 +92,11 @@ public final class SimulatedCluster {
         return statuses.size() == nodes.size() && statuses.stream().allMatch(WorldStatus::ready);
     }
 
-    /** Describes each advertised shard that has no leader or fewer than five healthy replicas. */
+    /** Describes each shard that has ever been advertised, and that has no leader or fewer than five healthy replicas. */
     public List<String> listDegradedShards() {
         Map<Integer, String> degradedShards = new TreeMap<>();
-        for (SimulatedProcess process : listProcesses()) {
-            process.getWorld()
-                    .getDirectory()
-                    .getShards()
-                    .forEach(shard -> degradedShards.put(shard.shardId(), "no leader"));
-        }
+        listProcesses().forEach(this::recordAdvertisedShards);
+        advertisedShardIds.forEach(shardId -> degradedShards.put(shardId, "no leader"));
         List<WorldStatus> statuses = listStatuses();
         statuses.forEach(status -> status.shards().forEach(shard -> degradedShards.remove(shard.shardId())));
         for (WorldStatus status : statuses) {
@@ -207,8 +206,13 @@ public final class SimulatedCluster {
         }
     }
 
-    void retainCounters(SimulatedProcess process) {
+    void onProcessStopped(SimulatedProcess process) {
         addCounters(process, stoppedProcessCounters);
+        recordAdvertisedShards(process);
+    }
+
+    private void recordAdvertisedShards(SimulatedProcess process) {
+        process.getWorld().getDirectory().getShards().forEach(shard -> advertisedShardIds.add(shard.shardId()));
     }
 
     private static void addCounters(SimulatedProcess process, Map<String, Long> totals) {

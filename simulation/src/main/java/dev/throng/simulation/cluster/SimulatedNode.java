@@ -76,7 +76,7 @@ public final class SimulatedNode {
         if (process == null) {
             return;
         }
-        cluster.retainCounters(process);
+        cluster.onProcessStopped(process);
         process.stop();
         process = null;
         clientPort.stopListening();

@@ -1,103 +1,185 @@
 package dev.throng.world.home;
 
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Seat;
 import dev.throng.world.shard.SeatClient;
 import dev.throng.world.shard.WorldMessage;
+import dev.throng.world.shard.WorldMessage.AdmissionRequest;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Admits or refuses a group's logins in one decision, which reserves seats for the whole roster. */
+/**
+ * Admits or refuses a group's logins in one decision, which reserves seats for the whole roster. Every answer follows
+ * from a committed verdict. A refusal covers one login of each member; a member's next login starts a new decision.
+ */
 final class GroupAdmissions {
     /** Shorter than the reservation, after which members are stragglers. */
     private static final long RESERVED_NS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final long DECISION_LIFETIME_NS = TimeUnit.SECONDS.toNanos(6);
+    private static final long VERDICT_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(Limits.LOGOUT_TIMEOUT_MS);
 
+    /** The requests of one group that await a search for seats, or the commit of a verdict. */
     private static final class Decision {
+        final Map<Long, AdmissionRequest> requestsByAvatarId = new LinkedHashMap<>();
+        final Set<Long> proposedSessionIds = new HashSet<>();
         final Roster roster;
-        final SeatSearch search;
-        final Map<Long, Integer> sourceShardByAvatarId = new LinkedHashMap<>();
-        boolean decided;
-        long decidedNs;
+        /** Null if the committed refusal still covers the requests. */
+        final @Nullable SeatSearch search;
 
-        Decision(Roster roster, SeatSearch search) {
+        boolean proposed;
+
+        Decision(Roster roster, @Nullable SeatSearch search) {
             this.roster = roster;
             this.search = search;
         }
     }
 
+    /** What this leader knows of a verdict: since when, and the region with the reservation, or 0. */
+    private record Age(long startNs, int regionId) {}
+
     private final NodeContext context;
     private final Groups groups;
+    private final GroupVerdicts verdicts;
     private final SeatClient seats;
     private final Consumer<Command> proposer;
     private final Map<Long, Decision> decisions = new LinkedHashMap<>();
 
-    GroupAdmissions(NodeContext context, Groups groups, SeatClient seats, Consumer<Command> proposer) {
+    /** Oldest first. */
+    private final LinkedHashMap<Long, Age> agesByGroupId = new LinkedHashMap<>();
+
+    GroupAdmissions(
+            NodeContext context, Groups groups, GroupVerdicts verdicts, SeatClient seats, Consumer<Command> proposer) {
         this.context = context;
         this.groups = groups;
+        this.verdicts = verdicts;
         this.seats = seats;
         this.proposer = proposer;
+        verdicts.getGroupIds().forEach(groupId -> agesByGroupId.put(groupId, new Age(context.nanoTime(), 0)));
     }
 
-    void onRequest(WorldMessage.AdmissionRequest request) {
+    void onRequest(AdmissionRequest request) {
         long groupId = request.group().groupId();
-        Roster known = groups.findRoster(groupId);
-        Decision decision = decisions.get(groupId);
-        boolean outsider = known != null && !known.memberIds().contains(request.avatarId());
-        if (known != null && (outsider || (decision == null && groups.hasOnlineMember(groupId)))) {
-            context.sendToShard(
-                    new WorldMessage.AdmissionReply(request.sourceShardId(), request.avatarId(), true, known, 0));
+        if (tryAnswer(request)) {
             return;
         }
-        if (decision == null) {
-            Roster roster = known == null ? request.group() : known;
-            decision = new Decision(
-                    roster,
-                    new SeatSearch(
-                            context,
-                            seats,
-                            Seat.getGroupKey(groupId),
-                            request.spawn(),
-                            roster.memberIds().size(),
-                            Seat.Kind.ENTRY));
-            decisions.put(groupId, decision);
+        Decision decision = decisions.computeIfAbsent(groupId, _ -> createDecision(request));
+        // A retry that meets the extension of a refusal is repeated, and then starts a decision of its own.
+        if (decision.search != null || isCoveredByRefusal(request)) {
+            decision.requestsByAvatarId.put(request.avatarId(), request);
+            advance(decision);
         }
-        decision.sourceShardByAvatarId.put(request.avatarId(), request.sourceShardId());
-        advance(decision);
     }
 
     void advanceAll() {
-        long nowNs = context.nanoTime();
-        decisions.values().removeIf(decision -> decision.decided && nowNs - decision.decidedNs >= DECISION_LIFETIME_NS);
+        decisions.values().removeIf(decision -> {
+            decision.requestsByAvatarId.values().removeIf(this::tryAnswer);
+            return decision.requestsByAvatarId.isEmpty();
+        });
         decisions.values().forEach(this::advance);
     }
 
-    private void advance(Decision decision) {
-        if (decision.decided && decision.sourceShardByAvatarId.isEmpty()) {
-            return;
+    void forgetOldVerdicts() {
+        while (!agesByGroupId.isEmpty()
+                && context.nanoTime() - agesByGroupId.firstEntry().getValue().startNs >= VERDICT_LIFETIME_NS) {
+            long groupId = agesByGroupId.firstEntry().getKey();
+            if (decisions.containsKey(groupId)) {
+                return;
+            }
+            agesByGroupId.remove(groupId);
+            proposer.accept(new Command.ForgetVerdict(groupId));
         }
-        decision.search.advance();
-        boolean admitted = decision.search.getGrantedRegionId() != 0;
-        Roster committed = groups.findRoster(decision.roster.groupId());
-        if (!decision.decided && (admitted || decision.search.isRefused())) {
-            decision.decided = true;
-            decision.decidedNs = context.nanoTime();
-            if (admitted && committed == null) {
-                proposer.accept(new Command.CreateParty(decision.roster));
+    }
+
+    private Decision createDecision(AdmissionRequest request) {
+        long groupId = request.group().groupId();
+        Roster roster = Objects.requireNonNullElse(groups.findRoster(groupId), request.group());
+        return new Decision(
+                roster,
+                isCoveredByRefusal(request)
+                        ? null
+                        : new SeatSearch(
+                                context,
+                                seats,
+                                Seat.getGroupKey(groupId),
+                                request.spawn(),
+                                roster.memberIds().size(),
+                                Seat.Kind.ENTRY,
+                                true));
+    }
+
+    private boolean isCoveredByRefusal(AdmissionRequest request) {
+        GroupVerdicts.Verdict verdict = verdicts.find(request.group().groupId());
+        return verdict != null && !verdict.isAdmission() && verdict.findRefusedSessionId(request.avatarId()) == 0;
+    }
+
+    /** Answers if the committed state decides the request, and returns whether it did. */
+    private boolean tryAnswer(AdmissionRequest request) {
+        long groupId = request.group().groupId();
+        Roster roster = groups.findRoster(groupId);
+        GroupVerdicts.Verdict verdict = verdicts.find(groupId);
+        if (verdict != null && verdict.isAdmission()) {
+            Age age = agesByGroupId.get(groupId);
+            boolean member = roster != null && roster.memberIds().contains(request.avatarId());
+            boolean reserved = member && age != null && context.nanoTime() - age.startNs < RESERVED_NS;
+            sendReply(request, true, roster, age != null && reserved ? age.regionId : 0, member);
+        } else if (roster != null
+                && (!roster.memberIds().contains(request.avatarId()) || groups.hasOnlineMember(groupId))) {
+            sendReply(request, true, roster, 0, false);
+        } else if (verdict != null && verdict.findRefusedSessionId(request.avatarId()) == request.sessionId()) {
+            sendReply(request, false, roster, 0, false);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private void advance(Decision decision) {
+        long groupId = decision.roster.groupId();
+        SeatSearch search = decision.search;
+        if (search != null) {
+            search.advance();
+            if (search.getGrantedRegionId() == 0 && !search.isRefused()) {
+                return;
             }
         }
-        if (!decision.decided || (admitted && committed == null)) {
+        int regionId = search == null ? 0 : search.getGrantedRegionId();
+        boolean first = !decision.proposed;
+        decision.proposed = true;
+        if (first && (search != null || !agesByGroupId.containsKey(groupId))) {
+            agesByGroupId.putLast(groupId, new Age(context.nanoTime(), regionId));
+        }
+        if (regionId != 0) {
+            if (first) {
+                proposer.accept(new Command.AdmitGroup(decision.roster));
+            }
             return;
         }
-        Roster roster = committed == null ? Roster.NONE : committed;
-        int regionId = context.nanoTime() - decision.decidedNs < RESERVED_NS ? decision.search.getGrantedRegionId() : 0;
-        decision.sourceShardByAvatarId.forEach((avatarId, sourceShardId) -> context.sendToShard(
-                new WorldMessage.AdmissionReply(sourceShardId, avatarId, admitted, roster, regionId)));
-        decision.sourceShardByAvatarId.clear();
+        for (AdmissionRequest request : decision.requestsByAvatarId.values()) {
+            if (decision.proposedSessionIds.add(request.sessionId())) {
+                boolean newDecision = search != null && decision.proposedSessionIds.size() == 1;
+                proposer.accept(new Command.RefuseGroup(groupId, request.avatarId(), request.sessionId(), newDecision));
+            }
+        }
+    }
+
+    private void sendReply(
+            AdmissionRequest request, boolean admitted, @Nullable Roster roster, int regionId, boolean counted) {
+        context.sendToShard(new WorldMessage.AdmissionReply(
+                request.sourceShardId(),
+                request.avatarId(),
+                request.sessionId(),
+                admitted,
+                Objects.requireNonNullElse(roster, Roster.NONE),
+                regionId,
+                counted));
     }
 }

@@ -39,7 +39,8 @@ public final class HomeLeader implements ShardLeader {
         this.state = state;
         this.seats = new SeatClient(context, state.getShardId());
         this.logins = new Logins(context, state, seats, pendingCommands::add);
-        this.admissions = new GroupAdmissions(context, state.getGroups(), seats, pendingCommands::add);
+        this.admissions =
+                new GroupAdmissions(context, state.getGroups(), state.getVerdicts(), seats, pendingCommands::add);
     }
 
     @Override
@@ -102,6 +103,7 @@ public final class HomeLeader implements ShardLeader {
     @Override
     public void onTick() {
         seats.removeExpired();
+        admissions.forgetOldVerdicts();
         advanceLogins();
     }
 

@@ -43,6 +43,7 @@ public final class HomeState implements ShardState {
     private final WorldMetrics metrics;
     private final Interactions interactions;
     private final Groups groups;
+    private final GroupVerdicts verdicts = new GroupVerdicts();
     private final Long2ObjectHashMap<Avatar> offlineAvatars = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Location> locations = new Long2ObjectHashMap<>();
     private final Long2LongHashMap granteeByItemId = new Long2LongHashMap(0);
@@ -86,7 +87,12 @@ public final class HomeState implements ShardState {
         for (Command command : entry.commands()) {
             switch ((Command.ForHome) command) {
                 case Command.LogIn login -> logIn(login);
-                case Command.CreateParty create -> groups.createParty(create.party());
+                case Command.AdmitGroup admit -> {
+                    groups.createParty(admit.roster());
+                    verdicts.admit(admit.roster().groupId());
+                }
+                case Command.RefuseGroup refuse -> verdicts.refuse(refuse);
+                case Command.ForgetVerdict forget -> verdicts.forget(forget.groupId());
                 case Command.GrantItem grant -> grantItem(grant);
                 case Command.DefineShard define ->
                     definitionByNodeId.merge(
@@ -116,6 +122,7 @@ public final class HomeState implements ShardState {
         writer.writeVarint(definitionByNodeId.size());
         definitionByNodeId.values().forEach(definition -> DEFINITION_CODEC.write(writer, definition));
         groups.write(writer);
+        verdicts.write(writer);
         return List.of();
     }
 
@@ -141,10 +148,15 @@ public final class HomeState implements ShardState {
             definitionByNodeId.put(ShardIds.getPreferredNodeId(definition.shardId()), definition);
         }
         groups.read(reader);
+        verdicts.read(reader);
     }
 
     int getShardId() {
         return outbox.getShardId();
+    }
+
+    GroupVerdicts getVerdicts() {
+        return verdicts;
     }
 
     Groups getGroups() {

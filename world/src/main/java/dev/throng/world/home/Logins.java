@@ -80,7 +80,7 @@ final class Logins {
             login.roster = party.groupId() != 0 ? party : state.getStoredRoster(avatarId);
             login.admissionRequestNs = context.nanoTime() - ADMISSION_REPEAT_NS;
             if (login.roster.groupId() == 0) {
-                startSearch(login, Seat.Kind.ENTRY);
+                startSearch(login, Seat.Kind.ENTRY, true);
             }
             logins.put(avatarId, login);
         }
@@ -91,7 +91,7 @@ final class Logins {
 
     void onAdmission(WorldMessage.AdmissionReply reply) {
         Login login = logins.get(reply.avatarId());
-        if (login == null || login.proposed || login.search != null) {
+        if (login == null || login.request.sessionId() != reply.sessionId() || login.proposed || login.search != null) {
             return;
         }
         login.roster = reply.roster();
@@ -102,7 +102,8 @@ final class Logins {
         } else {
             startSearch(
                     login,
-                    reply.roster().memberIds().contains(reply.avatarId()) ? Seat.Kind.STRAGGLER : Seat.Kind.ENTRY);
+                    reply.roster().memberIds().contains(reply.avatarId()) ? Seat.Kind.STRAGGLER : Seat.Kind.ENTRY,
+                    !reply.counted());
         }
     }
 
@@ -138,6 +139,7 @@ final class Logins {
                     context.getCluster().findHomeShardId(login.roster.groupId()),
                     state.getShardId(),
                     login.getAvatarId(),
+                    login.request.sessionId(),
                     login.roster,
                     login.request.spawn()));
         }
@@ -158,8 +160,8 @@ final class Logins {
         return !login.proposed && context.nanoTime() - login.requestNs >= ABANDON_TIMEOUT_NS;
     }
 
-    private void startSearch(Login login, Seat.Kind kind) {
-        login.search = new SeatSearch(context, seats, login.getAvatarId(), login.request.spawn(), 1, kind);
+    private void startSearch(Login login, Seat.Kind kind, boolean refusable) {
+        login.search = new SeatSearch(context, seats, login.getAvatarId(), login.request.spawn(), 1, kind, refusable);
     }
 
     private void propose(Login login, int regionId, long seatKey) {

@@ -20,6 +20,7 @@ final class SeatSearch {
     private final NodeContext context;
     private final SeatClient seats;
     private final Seat seat;
+    private final boolean refusable;
     private final long deadlineNs;
     private long fallbackNs;
     private int fallbackRegionId;
@@ -28,7 +29,16 @@ final class SeatSearch {
     private boolean refused;
     private boolean askedWhileFull;
 
-    SeatSearch(NodeContext context, SeatClient seats, long key, Position spawn, int count, Seat.Kind kind) {
+    /** Unless {@code refusable}, a search that finds no room ends at the spawn point's owner, as a failover's avatars do. */
+    SeatSearch(
+            NodeContext context,
+            SeatClient seats,
+            long key,
+            Position spawn,
+            int count,
+            Seat.Kind kind,
+            boolean refusable) {
+        this.refusable = refusable;
         this.context = context;
         this.seats = seats;
         this.seat = new Seat(key, spawn.x(), spawn.y(), count, kind, false);
@@ -71,8 +81,17 @@ final class SeatSearch {
         if (target != null) {
             grantedRegionId = target.shardId();
         } else if (request.isRefused() || (nowNs - deadlineNs >= 0 && noNodeHasRoom)) {
+            endWithoutRoom();
+        }
+    }
+
+    private void endWithoutRoom() {
+        if (refusable) {
             refused = true;
             context.getMetrics().recordRefusal(seat.count());
+        } else {
+            grantedRegionId = context.getDirectory().findRegionId(seat.x(), seat.y());
+            context.getMetrics().increment("loginsWithoutSeat");
         }
     }
 

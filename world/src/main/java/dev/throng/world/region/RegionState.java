@@ -4,6 +4,7 @@ import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.node.FrameReference;
@@ -169,7 +170,10 @@ public final class RegionState implements ShardState {
         entity.markArrived(new FrameReference(sourceShardId, handoff.frameNumber()));
         entity.arrivalMs = nowMs;
         hints.remove(entity.id());
-        if (entity instanceof Avatar && !ShardIds.isHome(sourceShardId)) {
+        if (entity instanceof Avatar avatar && ShardIds.isHome(sourceShardId)) {
+            // A view of the previous session that is catching up must end before this version.
+            avatar.emit(new EntityEvent.SessionStarted(avatar.getSessionEpoch()));
+        } else if (entity instanceof Avatar) {
             outbox.send(
                     outbox.findHomeShardId(entity.id()),
                     new ChannelMessage.Installed(entity.id(), entity.ownershipEpoch()));

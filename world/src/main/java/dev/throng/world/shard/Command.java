@@ -44,11 +44,18 @@ public sealed interface Command {
             implements ForHome {}
 
     @Tag(8)
-    record CreateParty(Roster party) implements ForHome {}
+    record AdmitGroup(Roster roster) implements ForHome {}
 
     @Tag(9)
     record GrantItem(long avatarId, long itemId) implements ForHome {}
 
     @Tag(10)
     record DefineShard(ShardDefinition definition) implements ForHome {}
+
+    /** Refuses one member's login. {@code newDecision} replaces the group's earlier refusal instead of extending it. */
+    @Tag(11)
+    record RefuseGroup(long groupId, long avatarId, long sessionId, boolean newDecision) implements ForHome {}
+
+    @Tag(12)
+    record ForgetVerdict(long groupId) implements ForHome {}
 }

@@ -5,18 +5,27 @@ import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.Replica;
 import dev.throng.replication.StateMachine;
 import dev.throng.replication.channel.Channels;
+import dev.throng.world.cluster.ReplicaPlacement;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One replica of a region or home shard: applies entries, and holds a {@link Leadership} while it leads. */
+/**
+ * One replica of a region or home shard: applies entries, and holds a {@link Leadership} while it leads.
+ *
+ * <p>A new shard enters service with its first entry, which is proposed only when all five replicas exist. A missing
+ * replica looks like a wiped one, so a shard that had only three could not recover from the loss of one more.
+ */
 public final class ShardReplica implements StateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
 
     /** The node's set of led shards. */
     public interface Listener {
+        /** Asks for a call to {@link ShardReplica#tryEnterService} on each tick, until it returns true. */
+        void onNewShardLed(ShardReplica replica);
+
         void onLeadershipStarted(Leadership leadership);
 
         void onLeadershipEnded(Leadership leadership);
@@ -30,6 +39,8 @@ public final class ShardReplica implements StateMachine {
     private final Listener listener;
     private @Nullable Leadership leadership;
     private long lastApplyNs;
+    private long leaderTerm;
+    private boolean inService;
     private boolean diverged;
 
     public ShardReplica(
@@ -62,30 +73,53 @@ public final class ShardReplica implements StateMachine {
                     batch, payload -> state.applyMessage(batch.sourceShardId(), ChannelMessage.CODEC.decode(payload)));
         }
         state.finishEntry(entry);
+        inService = true;
         if (leadership != null) {
             leadership.onCommitted(lastApplyNs);
+        } else if (leaderTerm != 0) {
+            startLeadership();
         }
     }
 
     @Override
     public List<byte[]> takeSnapshot() {
-        return Snapshots.write(channels, state);
+        return inService ? Snapshots.write(channels, state) : List.of();
     }
 
     @Override
     public void restoreSnapshot(List<byte[]> chunks) {
-        Snapshots.read(chunks, channels, state);
+        inService = !chunks.isEmpty();
+        if (inService) {
+            Snapshots.read(chunks, channels, state);
+        }
     }
 
     @Override
     public void onLeadershipAcquired(long term) {
         context.getMetrics().increment("leadershipsAcquired");
-        leadership = new Leadership(context, replica, term, channels, state, leaderFactory.get(), lastApplyNs);
-        listener.onLeadershipStarted(leadership);
+        leaderTerm = term;
+        if (inService) {
+            startLeadership();
+        } else {
+            listener.onNewShardLed(this);
+        }
+    }
+
+    /** Proposes the first entry if all replicas exist. Returns false while this leader has yet to propose it. */
+    public boolean tryEnterService() {
+        if (leaderTerm == 0) {
+            return true;
+        }
+        var first =
+                new Entry(Entry.FORMAT_VERSION, context.getNodeId(), 0, 0, List.of(), List.of(), List.of(), List.of());
+        return inService
+                || (replica.getHealthyNodeIds().size() >= ReplicaPlacement.REPLICA_COUNT
+                        && replica.propose(Entry.CODEC.encode(first)));
     }
 
     @Override
     public void onLeadershipLost() {
+        leaderTerm = 0;
         if (leadership != null) {
             leadership.getLeader().close();
             listener.onLeadershipEnded(leadership);
@@ -96,6 +130,11 @@ public final class ShardReplica implements StateMachine {
     @Override
     public void onClosed() {
         state.close();
+    }
+
+    private void startLeadership() {
+        leadership = new Leadership(context, replica, leaderTerm, channels, state, leaderFactory.get(), lastApplyNs);
+        listener.onLeadershipStarted(leadership);
     }
 
     private void reportDivergence(Entry entry) {

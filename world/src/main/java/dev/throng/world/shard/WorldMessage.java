@@ -62,12 +62,18 @@ public sealed interface WorldMessage {
 
     /** Asks a group's home shard whether a member may log in. {@code group} is the roster that the asker knows. */
     @Tag(6)
-    record AdmissionRequest(int shardId, int sourceShardId, long avatarId, Roster group, Position spawn)
+    record AdmissionRequest(int shardId, int sourceShardId, long avatarId, long sessionId, Roster group, Position spawn)
             implements ForShard {}
 
-    /** {@code regionId} holds the group's reservation; it is 0 for a straggler, who needs a seat of its own. */
+    /**
+     * The answer to the request of {@code sessionId}.
+     *
+     * @param regionId holds the group's reservation; it is 0 for a straggler, who needs a seat of its own
+     * @param counted whether a recent admission of the group counted this member, who must therefore not be refused
+     */
     @Tag(7)
-    record AdmissionReply(int shardId, long avatarId, boolean admitted, Roster roster, int regionId)
+    record AdmissionReply(
+            int shardId, long avatarId, long sessionId, boolean admitted, Roster roster, int regionId, boolean counted)
             implements ForShard {}
 
     /** Asks a node for a spare region, provided that its load is at most {@code maxLoad}. */

@@ -5,6 +5,7 @@ import static dev.throng.world.shard.TestWorld.REGION_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
@@ -69,6 +70,20 @@ class LoginTest {
         world.attachSession(AVATAR_ID, oldSessionId);
 
         assertThat(world.getAvatar(AVATAR_ID).getSessionId()).isEqualTo(newSessionId);
+    }
+
+    @Test
+    void endsPreviousSessionsViewInFirstVersionAfterLogin() {
+        world.logIn(AVATAR_ID, REGION_A);
+        int oldEpoch = world.getAvatar(AVATAR_ID).getSessionEpoch();
+        world.runAction(AVATAR_ID, new Action.Logout());
+        world.startLogin(AVATAR_ID, REGION_B, Roster.NONE);
+        world.settle();
+
+        assertThat(world.listEvents(AVATAR_ID, EntityEvent.SessionStarted.class)
+                        .getLast()
+                        .sessionEpoch())
+                .isGreaterThan(oldEpoch);
     }
 
     @Test

@@ -49,7 +49,7 @@ class RandomInterleavingTest {
     @MethodSource("listSeeds")
     void conservesItemsAndResolvesEveryActionOnce(long seed) {
         random = new SplittableRandom(seed);
-        world.commitCommand(world.findHomeShardId(PARTY_ID), new Command.CreateParty(PARTY));
+        world.commitCommand(world.findHomeShardId(PARTY_ID), new Command.AdmitGroup(PARTY));
         avatarIds.forEach(
                 avatarId -> world.startLogin(avatarId, drawElement(REGION_IDS), avatarId <= 3 ? PARTY : Roster.NONE));
         for (int step = 0; step < STEP_COUNT; step++) {

@@ -176,6 +176,9 @@ final class TestShard {
         public void close() {}
 
         @Override
+        public void onNewShardLed(ShardReplica replica) {}
+
+        @Override
         public void onLeadershipStarted(Leadership leadership) {}
 
         @Override
