@@ -73,6 +73,9 @@ final class ActionAudit {
     }
 
     void onSent(long sequence, Action action, long dueUs) {
+        if (action instanceof Action.LeaveGroup) {
+            session.leavingGroupId = session.roster.groupId();
+        }
         unresolvedActions.put(sequence, new UnresolvedAction(action, dueUs));
         logoutRequested |= action instanceof Action.Logout;
         if (isComparedAcrossClients(action)) {
@@ -163,7 +166,9 @@ final class ActionAudit {
                     chat.sequence(),
                     version);
         }
-        ChatAudit.publishChat(session, new ChatAudit.SpokenMessage(new ChatAudit.Message(version, chat), nowUs));
+        ChatAudit.publishChat(
+                session,
+                new ChatAudit.SpokenMessage(new ChatAudit.Message(version, chat), sent == null ? nowUs : sent.dueUs));
     }
 
     private void addItem(long itemId, long version) {

@@ -11,8 +11,8 @@ final class ChatAudit {
     /** A chat in {@code version} of its speaker. */
     record Message(long version, EntityEvent.Chatted chat) {}
 
-    /** A chat that the speaker's own client got at {@code timeUs}. */
-    record SpokenMessage(Message message, long timeUs) {}
+    /** A chat that the speaker's own client got, and the time at which its input was due. */
+    record SpokenMessage(Message message, long dueUs) {}
 
     private final Session session;
     private final Relations relations;
@@ -95,11 +95,13 @@ final class ChatAudit {
         }
     }
 
-    /** A group chat is required only if this client was a member well before the speaker's client got the chat. */
+    /** A group chat is required if this client knew that it was a member before the chat was sent, and has not asked to leave since: its avatar may have left before the client learns of that. */
     private boolean isAddressee(SpokenMessage spoken) {
         long groupId = spoken.message.chat.groupId();
         return groupId == 0
-                || (groupId == session.roster.groupId() && session.rosterChangedUs < spoken.timeUs - 1_000_000);
+                || (groupId == session.roster.groupId()
+                        && groupId != session.leavingGroupId
+                        && session.rosterChangedUs < spoken.dueUs);
     }
 
     private static <T> List<T> append(List<T> messages, T message) {

@@ -107,6 +107,9 @@ final class Relations {
         if (!roster.equals(session.roster)) {
             formerMemberLeftUs.values().removeIf(leftUs -> leftUs < nowUs - 4 * ROSTER_LAG_US);
             session.roster.memberIds().forEach(memberId -> formerMemberLeftUs.put(memberId, nowUs));
+            if (roster.groupId() != session.leavingGroupId) {
+                session.leavingGroupId = 0;
+            }
             session.rosterChangedUs = nowUs;
             session.roster = roster;
         }

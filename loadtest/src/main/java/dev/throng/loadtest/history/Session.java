@@ -41,6 +41,9 @@ final class Session {
     /** The own avatar's latest version. */
     volatile long version;
 
+    /** The current group, once the bot has asked to leave it, and otherwise 0. */
+    long leavingGroupId;
+
     private volatile long absentUntilUs = Long.MIN_VALUE;
     private final long[] versionTimesUs = new long[RETAINED_VERSIONS];
     private long lastDueUs;

@@ -10,6 +10,7 @@ import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.EntityEvent.Chatted;
 import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
 import java.util.List;
 import java.util.function.Function;
@@ -183,6 +184,16 @@ class ViewTest extends SyntheticRunTestBase {
         run.send(1, 100, new Action.Chat(true, "hi"), ActionStatus.OK, new Chatted(100, 7, "hi"));
         doctorOnce(2, 1, 100, version -> version.withEvents(List.of()));
         assertViolates(Promise.P3, "did not get chat 100");
+    }
+
+    @Test
+    void requiresNoGroupChatAfterLeaveWasSent() {
+        run.send(2, 99, new Action.LeaveGroup());
+        run.emit(2, 102, new EntityEvent.GroupChanged(Roster.NONE), new EntityEvent.ActionResult(99, ActionStatus.OK));
+        run.send(1, 100, new Action.Chat(true, "hi"), ActionStatus.OK, new Chatted(100, 7, "hi"));
+        doctorOnce(2, 1, 100, version -> version.withEvents(List.of()));
+        run.schedule(5_040, 2, client -> client.receive(client.entities.get(1L).value, null));
+        assertThat(run.check().findings()).noneMatch(finding -> finding.contains("did not get chat"));
     }
 
     @Test
