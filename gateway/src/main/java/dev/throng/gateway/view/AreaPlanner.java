@@ -105,8 +105,10 @@ final class AreaPlanner {
     private void planSubscriptions(long nowMs) {
         var viewTiles = new Int2ObjectHashMap<Rectangle>();
         var subscribedTiles = new Int2ObjectHashMap<Rectangle>();
-        scheduler.forEachView(
-                view -> mergeArea(view.getArea(), view.isMigrationExpected(nowMs) ? viewTiles : subscribedTiles));
+        scheduler.forEachView(view -> {
+            TierSelection selection = view.getSelection();
+            mergeArea(selection.getArea(), selection.isMigrationExpected(nowMs) ? viewTiles : subscribedTiles);
+        });
         subscribedTiles.values().forEach(area -> mergeArea(area, viewTiles));
         List<Rectangle> viewAreas = listAreas(viewTiles);
         List<Rectangle> subscribedAreas = listAreas(subscribedTiles);

@@ -8,7 +8,6 @@ import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.GatewayRequest;
-import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,18 +17,6 @@ final class ClientView implements Views.View {
     /** Frames come a tick apart, so a task that is due within half a tick runs in the current frame. */
     static final long HALF_TICK_MS = Limits.TICK_MS / 2;
 
-    /** The promised second, less the age of the spatial index and the latency goal. */
-    private static final long SELECTION_INTERVAL_MS = 750;
-
-    /** A move that causes an early selection, so that the subscriptions' margin stays ahead of a fast avatar. */
-    private static final int SELECTION_DISTANCE = 300;
-    /** A selection is repeated after this long when it may have caused a subscription. */
-    private static final long FOLLOW_UP_DELAY_MS = 150;
-    /** How long a session has to migrate before its gateway subscribes to the crowd of another node's region. */
-    private static final long MIGRATION_GRACE_MS = 300;
-    /** How long a new area may take to fill, even on a busy gateway that had no subscription. */
-    private static final long FILL_DURATION_MS = 600;
-
     /** When a resume normally ends. The client shows entities without updates until then, which must fit their 500 ms. */
     private static final long RESUME_DURATION_MS = 250;
 
@@ -37,10 +24,6 @@ final class ClientView implements Views.View {
     private static final long SUMMARY_INTERVAL_MS = 800;
 
     private static final long GATHER_INTERVAL_MS = 200;
-    /** A move that no walk covers between two selections. */
-    private static final int TELEPORT_DISTANCE = 3_000;
-
-    private static final int INITIAL_RADIUS = 2_400;
 
     private final ViewContext context;
     private final ByteWriter writer;
@@ -52,6 +35,7 @@ final class ClientView implements Views.View {
     private final ViewLists lists;
     private final FirstTierSender firstTier;
     private final SecondTierSchedule secondTier;
+    private final TierSelection selection;
     private final int schedulerIndex;
     private final long openedMs;
     private final boolean resumed;
@@ -61,17 +45,6 @@ final class ClientView implements Views.View {
     private boolean resumeSelected;
     private boolean logoutReported;
     private boolean closed;
-    private int selectedX;
-    private int selectedY;
-    private int radius = INITIAL_RADIUS;
-
-    private long arrivedMs;
-    private long areaStartMs;
-
-    /** When the spatial index of the latest selection was built. */
-    private long indexTimeMs = Source.NEVER_MS;
-
-    private long nextSelectionMs;
 
     private long nextSummaryMs;
     private long nextGatherMs;
@@ -105,9 +78,8 @@ final class ClientView implements Views.View {
         }
         mirror.suggestRegion(own, attached.regionId(), state.version());
         interests.applyChanges(nowMs);
-        selectedX = state.position().x();
-        selectedY = state.position().y();
-        startArea(resumed || isLedLocally(attached.regionId()), nowMs);
+        selection = new TierSelection(context, lists, interests);
+        startArea(state.position().x(), state.position().y(), resumed || isLedLocally(attached.regionId()), nowMs);
         secondTier = new SecondTierSchedule(nowMs);
         schedulerIndex = context.scheduler().addView(this, nowMs);
         own.ownViews = Stream.concat(own.ownViews.stream(), Stream.of(this)).toList();
@@ -127,7 +99,7 @@ final class ClientView implements Views.View {
     public void prepareMigration() {
         long nowMs = context.nowMs().getAsLong();
         // After a teleport the second tier is replaced anyway.
-        if (!isMigrationExpected(nowMs)) {
+        if (!selection.isMigrationExpected(nowMs)) {
             secondTier.prepareMigration(nowMs);
             sendFrame(nowMs);
         }
@@ -144,13 +116,8 @@ final class ClientView implements Views.View {
         }
     }
 
-    /** Returns the square that contains the second tier. */
-    Rectangle getArea() {
-        return new Rectangle(selectedX, selectedY, selectedX, selectedY).expand(radius);
-    }
-
-    boolean isMigrationExpected(long nowMs) {
-        return nowMs < areaStartMs;
+    TierSelection getSelection() {
+        return selection;
     }
 
     /** Receives each record that becomes the own avatar's latest version. */
@@ -173,6 +140,7 @@ final class ClientView implements Views.View {
                 + (interests.isChanged() ? 1 : 0)
                 + firstTier.getNeededMask()
                 + nextGatherMs
+                + selection.getArrivedMs()
                 + lists.first.slots.length
                 + lists.first.sentVersions.length
                 + lists.getList(secondTier.getNextListIndex()).slots.length
@@ -183,7 +151,7 @@ final class ClientView implements Views.View {
     long prefetchLists(long nowMs) {
         long checksum = (long) lists.first.prefetchEntries()
                 + lists.getList(secondTier.getNextListIndex()).prefetchEntries();
-        if (nowMs + HALF_TICK_MS >= nextSelectionMs) {
+        if (selection.isPeriodOver(nowMs)) {
             for (int listIndex = 1; listIndex <= ViewFormat.SECOND_TIER_LIST_COUNT; listIndex++) {
                 checksum += lists.getList(listIndex).prefetchEntries();
             }
@@ -253,13 +221,12 @@ final class ClientView implements Views.View {
         firstTier.writeUpdate(nowMs);
         secondTier.writeDueLists(lists, nowMs);
         if (hasCurrentOwnState()) {
-            if (!Position.isWithin(own.head.x - selectedX, own.head.y - selectedY, TELEPORT_DISTANCE)) {
-                radius = INITIAL_RADIUS;
-                startArea(isLedLocally(own.shardId), nowMs);
+            if (selection.isTeleport(own.head.x, own.head.y)) {
+                startArea(own.head.x, own.head.y, isLedLocally(own.shardId), nowMs);
             }
             boolean endsResume = resuming && !resumeSelected && isResumeOver(nowMs);
-            if (endsResume || (isSelectionDue(nowMs) && !firstTier.isInResumeGrace(nowMs))) {
-                selectEntities(nowMs);
+            if (endsResume || (selection.isDue(own.head.x, own.head.y, nowMs) && !firstTier.isInResumeGrace(nowMs))) {
+                selection.selectEntities(own.head.x, own.head.y, nowMs);
                 resumeSelected |= endsResume;
             }
             lists.writeWaitingEntries(nowMs);
@@ -267,7 +234,7 @@ final class ClientView implements Views.View {
                 resuming = false;
                 writer.writeByte(ViewFormat.END_RESUME);
             }
-            if (nowMs + HALF_TICK_MS >= nextSummaryMs && context.crowd().hasCounts(arrivedMs, nowMs)) {
+            if (nowMs + HALF_TICK_MS >= nextSummaryMs && context.crowd().hasCounts(selection.getArrivedMs(), nowMs)) {
                 nextSummaryMs = nowMs + SUMMARY_INTERVAL_MS;
                 context.crowd().writeSummary(writer, own.head.x, own.head.y);
             }
@@ -278,51 +245,15 @@ final class ClientView implements Views.View {
     }
 
     private boolean isResumeOver(long nowMs) {
-        return nowMs - openedMs >= FILL_DURATION_MS
+        return nowMs - openedMs >= TierSelection.FILL_DURATION_MS
                 || (nowMs - openedMs >= RESUME_DURATION_MS
                         && !lists.hasWaitingEntries()
                         && context.planner().areSubscriptionsOpen());
     }
 
-    /** A new area fills as the answers to its subscriptions arrive, so those cause selections, at doubling intervals. */
-    private boolean isSelectionDue(long nowMs) {
-        return nowMs + HALF_TICK_MS >= nextSelectionMs
-                || interests.isChanged()
-                || !Position.isWithin(own.head.x - selectedX, own.head.y - selectedY, SELECTION_DISTANCE)
-                || (nowMs - areaStartMs < FILL_DURATION_MS
-                        && nowMs + HALF_TICK_MS - indexTimeMs >= indexTimeMs - areaStartMs
-                        && !lists.hasWaitingEntries()
-                        && context.index().hasKeyframesSince(indexTimeMs));
-    }
-
-    private void selectEntities(long nowMs) {
-        context.counters().selections++;
-        selectedX = own.head.x;
-        selectedY = own.head.y;
-        context.index().refresh(nowMs);
-        indexTimeMs = context.index().getBuiltMs();
-        interests.setPerformerIds(context.planner().findPerformerIds(selectedX, selectedY, nowMs));
-        boolean interestsChanged = interests.isChanged();
-        interests.applyChanges(nowMs);
-        radius = context.selector().rankEntities(selectedX, selectedY, radius);
-        boolean complete = lists.applySelection(context.selector(), interests.getEntities(), nowMs);
-        long areaAgeMs = nowMs - areaStartMs;
-        if (interestsChanged || !complete) {
-            nextSelectionMs = nowMs + FOLLOW_UP_DELAY_MS;
-        } else if (areaAgeMs < FILL_DURATION_MS) {
-            // A random phase spreads the selections of views that were opened together.
-            nextSelectionMs = nowMs + context.environment().random().nextLong(Limits.TICK_MS, SELECTION_INTERVAL_MS);
-        } else {
-            nextSelectionMs = nowMs + SELECTION_INTERVAL_MS;
-        }
-    }
-
-    private void startArea(boolean immediately, long nowMs) {
-        areaStartMs = immediately ? nowMs : nowMs + MIGRATION_GRACE_MS;
-        nextSelectionMs = nowMs;
+    private void startArea(int x, int y, boolean immediately, long nowMs) {
+        selection.startArea(x, y, immediately, nowMs);
         nextSummaryMs = nowMs;
-        arrivedMs = nowMs;
-        context.planner().expedite(areaStartMs);
     }
 
     private void requestGather() {
