@@ -95,7 +95,7 @@ final class SeatSearch {
         }
     }
 
-    /** Returns the busiest region of a random node with room, or 0. */
+    /** Returns the busiest region of a random node with room, or 0. Other waiting entries are no reason to refuse this one. */
     private int chooseFallbackRegionId() {
         return context.getClusterLoad()
                 .chooseRegionId(
@@ -103,7 +103,7 @@ final class SeatSearch {
                         node -> seat.kind() == Seat.Kind.STRAGGLER
                                 ? Capacity.countFreeSeats(node, 1) >= seat.count()
                                 : Capacity.admitsEntry(
-                                        node.load(),
+                                        node.avatarCount(),
                                         seat.count(),
                                         node.descriptor().capacity(),
                                         Capacity.ENTRY));

@@ -46,6 +46,17 @@ final class LeafDivider {
         this.weights = new CutPlanner.CrossingWeights(Math.sqrt(ratio), 1 / Math.sqrt(ratio));
     }
 
+    /** Divides an artificial crowd. Loading this code takes most of a tick, which a node's first split cannot spare. */
+    static void loadClasses() {
+        var sample = new DemandSample(1_000, 3);
+        for (int index = 0; index < 1_000; index++) {
+            sample.add(1_000_000 + 100 * (index % 37), 1_000_000 + 100 * (index / 37), 1);
+        }
+        var shares = List.of(new CutPlanner.Share(2, 300), new CutPlanner.Share(3, 300));
+        var _ = new LeafDivider(new Leaf(Rectangle.WORLD, 1), shares, 50, 0, 0)
+                .divide(sample.listWithin(Rectangle.WORLD));
+    }
+
     /** Returns a partition of the leaf, for the demand {@code points} within it. */
     List<Leaf> divide(List<CutPlanner.Point> points) {
         List<Leaf> parts = cut(leaf.bounds(), points);

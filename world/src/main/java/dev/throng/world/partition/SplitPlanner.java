@@ -53,6 +53,10 @@ public final class SplitPlanner {
     /** After a split that could not help, the next waits this long, unless the demand grows. */
     private static final long FUTILE_RETRY_NS = TimeUnit.SECONDS.toNanos(5);
 
+    static {
+        LeafDivider.loadClasses();
+    }
+
     private record Candidate(Advertisement.Node node, int load, double order) {}
 
     /** A node's share of the present demand, and the most with which it stays below the overloaded node. */
