@@ -86,8 +86,8 @@ final class RunCommand implements Callable<Integer> {
                 scenario.durationSeconds(),
                 scenario.seed());
         long startNs = System.nanoTime();
-LocalCluster cluster = LocalCluster.start(options);
-System.out.printf("The cluster accepts logins after %.1f s.%n", (System.nanoTime() - startNs) / 1e9);
+        LocalCluster cluster = LocalCluster.start(options);
+        System.out.printf("The cluster accepts logins after %.1f s.%n", (System.nanoTime() - startNs) / 1e9);
         printAddresses(cluster);
         return cluster;
     }
