@@ -63,3 +63,22 @@ With everyone walking at 1.4 m/s the frames are 161 kbit/s.
   has two owners for one version after a failover.
 
 Three planted bugs were each caught: group chat sent to every group, an ignored sequence gap, and a 400 ms staleness timeout.
+
+[view-speed.md](view-speed.md) continues the measurements.
+
+## What the whole cluster found
+
+| Where | Finding | Cause and fix |
+| --- | --- | --- |
+| Seeds 1 and 2, no faults | An entity entered at an older version than it had left with | Another gateway's copy was behind. The client remembers departed versions and hides such an entry until it has caught up |
+| Seed 1, no faults | A lost chat | Checker error: it compared a version after the first of its two chats |
+| `field.json` | An entity a second old entered the first tier unmarked | The mark followed later in the frame. A stale entity no longer enters |
+| `market-faults.json`, a slow reader | Unmarked for 3.3 s | A promotion was reported before its mark. The trace also showed that an allowance of 1/64 for clock drift made frames 156 ms fresher after a 10 s pause, and a backlog behind `START` would have counted as fresh |
+| Every scenario with teleports | No summary for 1.3 s | A teleport and then the migration each postponed it by 300 ms. It is now sent when the regions have answered |
+| `flash-mob.json` | No second-tier update for 600 to 800 ms | An entry could be 450 ms old when its client migrated, and entries that the new gateway did not select stayed for 600 ms. The old gateway now sends every list before a redirect, and a resume ends after 250 ms |
+| Real clusters only | A reset 50 to 600 ms after login | The client changed gateways between `Attached` and its first frame, and had no cursor. They are now sent together |
+| The independent audit | A cell of the summary went 77, 33, 64, 77 | Avatars in handoff were in no region, and regions counted at different times |
+| Seeds 113012 and 116151 at 43471c8 | A lost group chat | Checker error: the observer's own leave was committed, but had not reached its client. The first guess, a late speaker, was wrong |
+
+The staleness oracle's 202 ms at each timer call allowed 252 ms between calls. The client now runs its timer at the
+deadline, and the oracle requires 250 ms before and after every timer call and before every frame.

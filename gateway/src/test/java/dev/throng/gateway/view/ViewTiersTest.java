@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.gateway.view.fixture.CheckedClient;
 import dev.throng.gateway.view.fixture.FakeEntity;
+import dev.throng.gateway.view.fixture.FakeNode;
 import dev.throng.gateway.view.fixture.FakeRegion;
 import dev.throng.gateway.view.fixture.FakeWorld;
 import dev.throng.protocol.client.CrowdSummary;
@@ -17,6 +18,7 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.Rectangle;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -116,6 +118,34 @@ class ViewTiersTest {
             world.runFor(1_500);
             assertThat(client.maxSecondTierGapMs).isLessThanOrEqualTo(500);
         }
+    }
+
+    @Test
+    void servesEstablishedViewBeforeWaveOfNewOnes() {
+        List<FakeEntity> crowd = world.addCrowd(200, new Rectangle(1_000, Y, 3_000, Y + 2_000));
+        List<CheckedClient> wave = crowd.stream()
+                .skip(1)
+                .map(avatar -> world.connectClient(avatar, 1))
+                .toList();
+        CheckedClient established = world.connectClient(crowd.getFirst(), 1);
+        world.runFor(1_000);
+        FakeNode node = world.getNode(1);
+        // The wave arrives while the gateway applies the frame that makes the established view due.
+        established.ownVersionListener = () -> {
+            established.ownVersionListener = () -> {};
+            for (CheckedClient client : wave) {
+                client.disconnect();
+                client.frameCount = 0;
+                client.view =
+                        node.views.openView(world.attachAvatar(client.avatar), client.decoder.exportCursor(), client);
+            }
+        };
+        List<Long> servedCounts = new ArrayList<>();
+        established.frameListener = () -> servedCounts.add(
+                wave.stream().filter(client -> client.frameCount > 0).count());
+        world.runFor(60);
+        assertThat(servedCounts.getFirst()).as("new views served first").isZero();
+        assertThat(wave).allMatch(client -> client.frameCount > 0);
     }
 
     @Test
