@@ -1,0 +1,35 @@
+# Admission, and landing a rush
+
+## Problem
+
+Groups must be admitted or refused whole, within 5 s, and only when no server could help. Nobody inside may suffer, and a full hotspot must leave
+room for the rest of the world. BigWorld, for comparison, stops logins at 85% mean load or 90% on one server.
+
+## Seats
+
+A central counter would be in the path of every login. Instead each region's leader grants seats on its own node, one thread decides for the node,
+and every reservation expires. A request that must wait counts as demand, so the split happens before the crowd lands.
+
+## When to refuse
+
+| Rule | Result on `sold-out.json` (12 nodes, scale 0.1, capacity 500) |
+| --- | --- |
+| Refuse when no node has room below 85% | 91% filled. Walkers pushed some nodes to 95%, and logins refilled the ones that they had left, which used up the reserve for the rest of the world |
+| **Refuse when the cluster's avatars exceed 85%** | 86% filled |
+
+The first rule also counted reservations. A teleporting avatar is then counted at both ends, so a large teleport could be refused in a cluster that
+was 60% full. Letting the last group pass a node's limit seemed harmless, and filled a cluster to 89% in a burst; now only a node below 70% may.
+
+## A rush
+
+`flash-mob.json` at full scale on 24 nodes; a second hop is a further handoff within 5 s of the teleport, which costs the client a second reconnect.
+
+| Policy | Second hops of 30,000 | Teleport time, mean and worst |
+| --- | --- | --- |
+| Split on present demand | 12,753 | 247 ms; 2,073 ms |
+| Pause entries for up to 1.4 s at 25% of capacity per half second, then split for a forecast | 5,605 | 708 ms; 2,623 ms |
+| **The same from 12%** | 1,663 | 1,134 ms; 2,623 ms |
+
+Without the pause each node fills, splits in two and fills again, and half of its arrivals move each time. The pause spends a second of the 5 s that a
+pending teleport may take, during which the avatars play on. The cost is servers: candidates still carry the avatars that are about to leave them,
+so they get small parts, and the mob spreads over 19 to 22 nodes where 10 to 14 would do.

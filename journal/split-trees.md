@@ -1,0 +1,60 @@
+# Split trees: where to cut, and when to stop
+
+## Problem
+
+A crowd arrives anywhere, without notice, and the partition must follow it. But every change moves avatars and their sessions, and P7
+allows a drifting crowd 5% of such moves a minute. An emptied venue must also give its servers back within 120 s.
+
+## What others do
+
+From the design's survey, which read BigWorld's, Sirikata's, Folia's and CockroachDB's sources or documents:
+
+| System | Policy | Why not here |
+| --- | --- | --- |
+| BigWorld | A manager slides the lines of a binary tree each second, with damping | A sliding line sweeps over everyone who stands still, and the manager is central |
+| Sirikata | Cuts at the midpoint | About 16 cuts, each using a server, before a 300 m field in a 64 km world is divided at all |
+| Folia | Cuts only where there is a gap | A full field has no gap |
+| CockroachDB | Splits after 10 s of load; merges on five-minute peaks | The merge rule fits. The wait does not: a surge fills a node in 4 s |
+
+So cuts fall on load quantiles, a gap is only a preference, splits are immediate, merges go by peaks, and cuts stay still.
+
+## The instrument
+
+The whole simulator plays about one virtual second per real second and 1,000 avatars, nearly all of it views and bots. `simulation/crowd-run`
+runs only the world components, with real replication, and feeds them inputs from the scenario's paths. All figures below are from it.
+
+## Policies compared
+
+`drift.json`, 20 nodes, scale 0.1, capacity 600, 280 s, seeds 14 and 2, at commit 8a1335c. The limit is 200 moves a minute. Rates are for the
+last two minutes. The losers are patches in `experiments/partition-policies/`.
+
+| Policy | Handoffs a minute | Repartition moves a minute | Moves in all | Regions | Mean nodes in use |
+| --- | --- | --- | --- | --- | --- |
+| **Still cuts, rising threshold, cuts along the flow** | 58,088; 64,417 | 0; 0 | 6,803; 8,456 | 53; 67 | 18.6; 18.7 |
+| Cuts that follow the crowd (merge after 3 s) | 58,322; 61,982 | 9,104; 9,810 | 43,163; 42,037 | 37; 40 | 18.5; 18.7 |
+| Fixed threshold of 70% | 58,638; 65,505 | 98; 475 | 7,000; 9,406 | 55; 72 | 18.6; 18.7 |
+| Cuts that ignore the flow | 67,698; 68,874 | 0; 0 | 7,755; 8,196 | 62; 63 | 18.6; 18.7 |
+| Lowest threshold of 80% for load on foot | 57,901; 60,305 | 0; 0 | 7,383; 8,206 | 59; 59 | 18.6; 18.7 |
+
+Following the crowd saves a third of the regions but no handoffs and no servers, and misses P7 forty-fold. The design's model had predicted that it
+would at least lower the sum. Cutting along the flow saves 6 to 14% of the handoffs; it would save more if the first cuts were not made before the
+crowd starts to move. The 80% threshold is within the spread of the seeds, so the slack was kept.
+
+## What went wrong on the way
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| Drift: 430 moves in the minute from 320 s, following 220 s without any | Some node's peak always lies just under any fixed threshold, and one group of 50 tips it | The threshold rises 15 points above peaks older than a minute |
+| The first fix reset that history at each split, and gave 76 regions and late splits | Each split put two more nodes back at 70%, in a cluster whose peaks sum to more than that | History is never reset; it is not recorded while entries arrive |
+| Field: 9 of 12 nodes still served the venue after 120 s | Children's rectangles reached for kilometres, and towns refilled them | Children of a divided crowd get only a box around it |
+| Still 4 of 11 nodes after 115 s | Children merged as their peaks decayed, and the parent kept each peak for another window | An emptied child waits for its peak to expire |
+| A node with 263 of 300 avatars did not split | Avatars within the 2 m border margin were nobody's demand | They count at their owner, and displaced avatars leave without a margin |
+| 90 regions for 300 avatars in groups of 25 to 50, at capacity 70 | Cuts through a group move nobody | Groups count at their anchor, and a part that cannot help is kept. Still 62 regions: such a capacity is too small for such groups |
+| Real cluster: logins stopped at one node's capacity | Claims timed out after 100 ms on starved CPUs | The first grant may take 490 ms, and a silent node is skipped |
+
+A wrong guess: that drift's many regions came from splits that left the parent a sliver. Removing slivers changed 69 regions to 67. The crowd
+sweeps 2.4 times its own width, and still cuts must cover all of it.
+
+## Known conflict
+
+A sway that leaves an area wholly empty for more than 95 s cannot both keep its cuts and give the servers back. The servers go back.
