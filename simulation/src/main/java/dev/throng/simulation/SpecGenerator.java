@@ -26,6 +26,7 @@ public final class SpecGenerator {
     private static final double JOIN_SECONDS = 3;
     private static final double WARMUP_SECONDS = 8;
     private static final int TIMED_FAULT_COUNT = 6;
+    private static final int TIMED_FAULTS_PER_LONG_ONE = 8;
     private static final List<Fault.Target> TIMED_FAULT_TARGETS =
             List.of(Fault.Target.BUSIEST, Fault.Target.BUSIEST_AND_REPLICA, Fault.Target.RANDOM, Fault.Target.GATEWAY);
 
@@ -83,7 +84,9 @@ public final class SpecGenerator {
                     drawElement(List.of(Fault.Kind.values())),
                     drawElement(TIMED_FAULT_TARGETS),
                     random.nextInt(1, RandomFaults.TOLERATED_FAILURE_COUNT + 1),
-                    0.1 * Math.pow(80, random.nextDouble()));
+                    random.nextInt(TIMED_FAULTS_PER_LONG_ONE) == 0
+                            ? random.nextDouble(20, 26)
+                            : 0.1 * Math.pow(80, random.nextDouble()));
             faults.add(fault);
             at = fault.atSeconds()
                     + switch (fault.action()) {

@@ -157,8 +157,33 @@ public final class RandomFaults {
                 claimNode(drawNode(), type, nodes);
             }
             if (!nodes.isEmpty()) {
-                injector.injectFault(type, nodes, durationNs, trigger, () -> releaseNodes(nodes, type.isDataLost()));
+                injector.injectFault(type, nodes, durationNs, trigger, () -> {
+                    releaseNodes(nodes, type.isDataLost());
+                    considerDataLoss(nodes);
+                });
             }
+        }
+    }
+
+    /** Just after a fault its nodes lag, so a brief loss of two other disks leaves an entry on its last copy. */
+    private void considerDataLoss(List<SimulatedNode> laggingNodes) {
+        List<FaultType> types =
+                profile.types().stream().filter(FaultType::isDataLost).toList();
+        if (types.isEmpty()
+                || clusterPowerCut
+                || loop.nanoTime() >= endNs
+                || random.nextDouble() >= profile.aimProbability() / 2) {
+            return;
+        }
+        FaultType type = types.get(random.nextInt(types.size()));
+        List<SimulatedNode> candidates = new ArrayList<>(cluster.getNodes());
+        candidates.removeAll(laggingNodes);
+        Collections.shuffle(candidates, random);
+        List<SimulatedNode> nodes = new ArrayList<>();
+        candidates.forEach(node -> claimNode(node, type, nodes));
+        if (!nodes.isEmpty()) {
+            injector.injectFault(
+                    type, nodes, random.nextLong(MAX_AIM_DELAY_NS), "lag", () -> releaseNodes(nodes, true));
         }
     }
 
