@@ -11,6 +11,49 @@ where it was found.
 | Found by | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
 | `restart.pml`, then reproduced in `RestartRuleTest` | **A shard forked** | A paused leader held the acknowledgement of a replica that was then rolled back and joined a recovery election. Protocol time omits stalls, so the leader resumed and committed with one more copy. It takes a pause, a rollback, a cut link and two restarts, which is beyond the contract's bound | A leader resigns after 4 s of its own stalls. A first limit of 1 s caused elections after a stall of the whole machine |
+| Review, then planted again (`accept-delayed-login`) | A session could be fenced by an older one that had already ended | A copy of a login that a partition or pause had held back was applied like a new login. At the home shard it also brought a logged-out avatar back | An avatar remembers its last 8 ended sessions, and their logins are answered `LoginSuperseded` |
+| Review | A group counted a logged-out member as online, so its next logins were admitted one by one | The member logged out between its join and the reply, when it had no group to tell | The reply reports the absence |
+| Review, after `TELEPORT` seed 3 | A live session could end as `EXPIRED` | The gateway believed a home leader's "offline" after 300 ms, which a deposed leader outlasts with `failure-timeout-ms` 500 | The home shard answers after its next commit, which needs no timer |
+| The audit client, on real processes | A pickup of an existing object was `NOT_FOUND` | Just after a resume the gateway had no region hint, and a home shard knows no objects. The checker had no rule for it | The identifier names the creating region, and an object's forwarding hints last until its pickup. `PickupCheck` is the new rule |
+| `CROSSING` seed 9, by that rule | The same, after a power cut of the cluster | The restarted gateway did not know the creating region yet. It cannot trust the identifier, since a forged one would fill a channel to a shard that does not exist | For its first 30 s, a gateway holds such an input |
+| `RECOVERY` seeds 20 and 21 | Clients stalled for 1.9 s after a 143 ms partition, and for 1.3 s after a one-way partition had healed | A node that had missed the one flood of a new leader waited for the 3 s refresh. A healed node took its regions back while its overlay was empty | Gossip counts its floods and repairs a gap at once, and keeps its peers when it is itself cut off |
+| `RECOVERY` seeds 11, 75 and 119 | A failover took 570 to 650 ms | The client's congestion backoff counted a suspicion at its start. The longer timeout ended that suspicion, which then began and counted again | Only a suspicion that proves false counts, and stalls 2 s apart are separate |
+| `OVERLOAD` seeds 112154, 112182, 108074 and three more of 1,900 | **A group's logins were admitted in part** | The decision lived in one leader's memory for 6 s, so a member that a fault had delayed got a new one. And a member of an admitted group was refused when failures had taken its reserved seat | Verdicts are committed before any answer, and last 60 s. A refusal covers one login of each member, so a retry is decided afresh. A counted member is placed even without a free seat (`GroupVerdictTest`) |
+| Seeds 111028, 112066, 112166, 115019, 115119 and 118054 | **A shard stopped for ever**, though all nodes were healthy again | Two members of a new shard were down or cut off at its creation, so it ran on three replicas, and then one more disk was lost. A replica that never existed cannot be told from a wiped one, so no election was safe. Traced in four of the seeds | A shard's first entry is proposed only when five replicas are healthy, and it is advertised only after that (`NewShardTest`). A shard that is stuck before then holds nothing, and another is defined |
+| `SURGE` seed 109124 | A client's avatar jumped without an event | Its view was catching up after a partition, and ran on through the logout into the version of the next login | That version carries `SessionStarted`, at which clients stop |
+
+## Errors of the checker
+
+Avatars that log in twice or teleport without waiting exposed these. None hid a bug of the product.
+
+| Seed | False finding | Cause | New rule |
+| --- | --- | --- | --- |
+| `CROSSING` 5 | The parties disagree on a trade | A fenced session's acceptance was matched with the answer to the next session's action under the same number | An answer repeats its action. Reused numbers, which were skipped before, are now judged too |
+| `OVERLOAD` 6 | A teleport of under 100 m was refused | An earlier teleport landed between the sending and the applying | The exemption needs that no other teleport moved the avatar |
+| `TELEPORT` 3 | The server ended a session as `EXPIRED` | Another session had taken the avatar and logged out while the client was cut off | `EXPIRED` is accepted where `FENCED` would be, if that other login succeeded |
+| `OVERLOAD` 330 | An accepted push had no effect | A fenced session was credited with its successor's activity | Only the newest session counts as up to date |
+| `CROSSING` 113033 | A login had no final answer | It ended as `FENCED` after a partition, which is an answer | It is judged by the deadline for answers |
+
+## Coverage
+
+The first 20 seeds with faults added no learner, parked no message and had one home shard. Faults of 20 to 26 s, clusters
+of 16 nodes and up to five failures at once were added for that. Messages that outlive a forwarding hint are still rare
+in a whole cluster, so `RandomInterleavingTest` runs the world's state machines alone under such delays.
+
+## Speed
+
+The profile is flat: applying entries on five replicas takes 19%, the record codec 22% (partly within that), the
+gateways 20%, the clients and their recorders 14%, the checker 3%. A `TELEPORT` seed gives 850 handoffs per CPU second
+(18 seeds, 6 threads, a loaded machine). Two seeds on one CPU, compilation included, one run each:
+
+| Collector | CPU seconds | Resident |
+| --- | --- | --- |
+| ZGC, as for the bots | 126 | 3.1 GB |
+| G1, huge pages | 121 | 1.3 GB |
+| Parallel | 114 | 0.9 GB |
+| Parallel, huge pages (chosen) | 111 | 0.9 GB |
+| The same with compact object headers | 120 | 0.9 GB |
+| The same with a 16 MB young generation, to stay in the cache | 123 | 1.1 GB |
 
 ## Wrong guesses
 

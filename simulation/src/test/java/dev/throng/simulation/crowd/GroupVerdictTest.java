@@ -1,0 +1,89 @@
+package dev.throng.simulation.crowd;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.loadtest.scenario.Plan;
+import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.protocol.node.WorldNotice;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.simulation.runtime.EventLoop;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A party fits or not by the size that a login's token gives it, which stands for seats that come and go. */
+class GroupVerdictTest {
+    private static final int CAPACITY = 20;
+    private static final int TOO_LARGE = Limits.MAX_GROUP_SIZE;
+    private static final int SMALL = 2;
+
+    private final EventLoop loop = new EventLoop();
+    private final Set<Long> refusedAvatarIds = new HashSet<>();
+    private final WorldCluster cluster = new WorldCluster(
+            loop,
+            5,
+            CAPACITY,
+            1,
+            new SyntheticCrowd(loop, Plan.create(CrowdRun.loadScenario("field", 0.001, 1))),
+            notice -> {
+                if (notice instanceof WorldNotice.LoginRefused refused) {
+                    refusedAvatarIds.add(refused.avatarId());
+                }
+            });
+
+    @Test
+    void refusalReachesDelayedMemberAfterFailoverButNotRetry() {
+        loop.runFor(TimeUnit.SECONDS.toNanos(4));
+        assertThat(tryLogIn(1, 11, TOO_LARGE)).isFalse();
+        int homeId = cluster.definition.getHomeShardId(0);
+        cluster.getNode(cluster.getNode(1).getWorld().getDirectory().findLeaderNodeId(homeId))
+                .kill();
+        loop.runFor(TimeUnit.SECONDS.toNanos(10));
+
+        assertThat(tryLogIn(2, 21, SMALL)).isFalse();
+        assertThat(tryLogIn(1, 12, SMALL)).isTrue();
+        assertThat(tryLogIn(2, 22, SMALL)).isTrue();
+    }
+
+    @Test
+    void refusalExpires() {
+        loop.runFor(TimeUnit.SECONDS.toNanos(4));
+        assertThat(tryLogIn(1, 11, TOO_LARGE)).isFalse();
+        loop.runFor(TimeUnit.SECONDS.toNanos(61));
+
+        assertThat(tryLogIn(2, 21, SMALL)).isTrue();
+    }
+
+    private boolean tryLogIn(long avatarId, long sessionId, int partySize) {
+        var party =
+                new Roster(1, 1, LongStream.rangeClosed(1, partySize).boxed().toList());
+        var login = new GatewayRequest.Login(
+                cluster.definition.getHomeShardId(0),
+                new Identity(avatarId, false, party),
+                sessionId,
+                new Position(1_000, 1_000, 0));
+        int avatarCount = countAvatars();
+        refusedAvatarIds.clear();
+        for (int attempt = 0; attempt < 20 && refusedAvatarIds.isEmpty() && countAvatars() == avatarCount; attempt++) {
+            cluster.getNode(1).sendRequest(login);
+            loop.runFor(TimeUnit.MILLISECONDS.toNanos(250));
+        }
+        assertThat(countAvatars() - avatarCount + refusedAvatarIds.size())
+                .as("answers")
+                .isOne();
+        return refusedAvatarIds.isEmpty();
+    }
+
+    private int countAvatars() {
+        return cluster.listStatuses().stream()
+                .flatMap(status -> status.shards().stream())
+                .mapToInt(WorldStatus.ShardStatus::avatarCount)
+                .sum();
+    }
+}
