@@ -20,7 +20,9 @@ import picocli.CommandLine.Option;
 
 /** The options of {@code throng node}. */
 public final class NodeOptions {
-    public static final int DEFAULT_CAPACITY = 3000;
+    /** One gateway thread meets the latency goal with this many dense sessions. See journal/throughput.md. */
+    public static final int DEFAULT_CAPACITY = 1200;
+
     private static final int MAX_CAPACITY = 100_000;
     private static final int MAX_PORT = 65_535;
     private static final int MAX_NAME_LENGTH = 255;

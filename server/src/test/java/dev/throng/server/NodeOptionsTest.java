@@ -29,7 +29,7 @@ class NodeOptionsTest {
         var environment = Map.of("THRONG_NODE_ID", "2", "THRONG_ADMIN_PORT", "2002");
         NodeOptions options = parse("--node-id=3 --config=" + file, environment);
         assertThat(List.of(options.nodeId, options.adminPort, options.clientPort, options.capacity))
-                .containsExactly(3, 2002, 1001, 3000);
+                .containsExactly(3, 2002, 1001, 1200);
         assertThat(options.tls).isTrue();
         assertThat(parse("--node-id=3", Map.of("THRONG_CONFIG", file.toString())).adminPort)
                 .isEqualTo(1002);

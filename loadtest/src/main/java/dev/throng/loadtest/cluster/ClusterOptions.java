@@ -28,6 +28,7 @@ public record ClusterOptions(
     public static final int MIN_NODE_COUNT = 5;
     public static final int MAX_NODE_COUNT = 1000;
     public static final int DEFAULT_NODE_CAPACITY = NodeOptions.DEFAULT_CAPACITY;
+    private static final int LARGE_NODE_CAPACITY = 1000;
 
     public ClusterOptions {
         stateDirectory = stateDirectory.toAbsolutePath().normalize();
@@ -44,12 +45,15 @@ public record ClusterOptions(
         }
     }
 
-    /** Returns whether each node has a CPU to itself. Without {@code cpuList}, half of the CPUs count as the clients'. */
-    boolean hasCpuPerNode() {
+    /**
+     * Returns whether C2's code repays its compilation: with a CPU per node, or with half of one and large nodes. Without
+     * {@code cpuList}, half of the CPUs count as the clients'.
+     */
+    boolean benefitsFromC2() {
         int cpuCount = cpuList == null
                 ? Runtime.getRuntime().availableProcessors() / 2
                 : CpuList.parse("--server-cpus", cpuList).count();
-        return cpuCount >= nodeCount;
+        return cpuCount * (nodeCapacity >= LARGE_NODE_CAPACITY ? 2 : 1) >= nodeCount;
     }
 
     /** Returns the options of a load test: free ports, all CPUs, plaintext, no rules jar, and fault injection. */

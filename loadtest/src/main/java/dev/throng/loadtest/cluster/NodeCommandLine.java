@@ -22,7 +22,7 @@ final class NodeCommandLine {
             command.addAll(List.of("taskset", "-c", options.cpuList()));
         }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        if (!options.hasCpuPerNode()) {
+        if (!options.benefitsFromC2()) {
             // Every node compiles the same code, which costs more CPU than C2's code saves. See journal/jvm-options.md.
             command.add("-XX:TieredStopAtLevel=1");
         }
