@@ -21,8 +21,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Pays one-time costs before a node serves, since each would otherwise stall a tick. See journal/jvm-options.md. */
-final class Preloader {
+/** Pays one-time costs before a node serves or bots start, since each would stall a tick. See journal/jvm-options.md. */
+public final class Preloader {
     private static final List<Class<?>> MODULE_MEMBERS =
             List.of(Identity.class, ShardHost.class, WorldNode.class, Gateway.class);
     private static final String CLASS_SUFFIX = ".class";
@@ -33,8 +33,13 @@ final class Preloader {
 
     /** Initializes the classes that run on the world and gateway threads, which generates their codecs. */
     static void initializeClasses() throws IOException {
+        initializeModules(MODULE_MEMBERS);
+    }
+
+    /** Initializes every class of the modules that contain {@code members}. */
+    public static void initializeModules(List<Class<?>> members) throws IOException {
         try {
-            for (Class<?> member : MODULE_MEMBERS) {
+            for (Class<?> member : members) {
                 Path location = Path.of(member.getProtectionDomain()
                         .getCodeSource()
                         .getLocation()
@@ -66,7 +71,7 @@ final class Preloader {
      * period of about 30 ms. The table never shrinks, so one descriptor with a high number prevents that.
      */
     @SuppressWarnings("restricted") // The JDK cannot choose the number of a descriptor.
-    static void growDescriptorTable(int descriptorCount) {
+    public static void growDescriptorTable(int descriptorCount) {
         if (!System.getProperty("os.name").equals("Linux")) {
             return;
         }

@@ -2,7 +2,7 @@ package dev.throng.loadtest.check;
 
 import dev.throng.loadtest.history.HistoryRecord;
 import dev.throng.loadtest.history.HistoryRecord.ViewFilled;
-import java.util.OptionalInt;
+import java.util.Arrays;
 import org.HdrHistogram.Histogram;
 
 /** Measures reconnects, and the time from a login or a teleport to a complete view. It judges nothing. */
@@ -43,18 +43,20 @@ final class ArrivalTimes implements Check {
 
     private void onViewFilled(Entry entry, ViewFilled filled) {
         Avatar avatar = run.avatars.get(filled.avatarId());
-        // Only avatars that stayed count: the crowd may grow or shrink while the view fills.
-        long arrivedUs = entry.toRunTimeUs(filled.arrivedUs());
-        OptionalInt neighbourCount = run.positions.getSnapshots(arrivedUs, entry.timeUs()).stream()
-                .skip(1)
-                .filter(snapshot -> snapshot.isCurrent(avatar))
-                .mapToInt(snapshot -> snapshot.countNeighbours(avatar, ViewCheck.VIEW_RADIUS))
-                .min();
-        if (neighbourCount.isEmpty()) {
+        Snapshot last = run.positions.getSnapshot(Snapshot.toSlot(entry.timeUs()));
+        if (!last.isCurrent(avatar)) {
             return;
         }
-        int requiredCount =
-                (int) (COMPLETE_FRACTION * Math.min(ViewCheck.SECOND_TIER_COUNT, neighbourCount.getAsInt()));
+        // Only avatars that were there first and stayed count: the crowd may grow or shrink while the view fills.
+        Snapshot first = run.positions.getSnapshot(Math.max(1, Snapshot.toSlot(entry.toRunTimeUs(filled.arrivedUs()))));
+        long neighbourCount = Arrays.stream(last.findWithin(avatar, ViewCheck.VIEW_RADIUS))
+                .mapToObj(run.avatars.getAll()::get)
+                .filter(other -> other != avatar
+                        && first.isCurrent(other)
+                        && first.getDistance(other, last.getX(avatar), last.getY(avatar)) <= ViewCheck.VIEW_RADIUS)
+                .limit(ViewCheck.SECOND_TIER_COUNT)
+                .count();
+        int requiredCount = (int) (COMPLETE_FRACTION * neighbourCount);
         long elapsedUs = filled.steps().stream()
                 .filter(step -> step.avatarCount() >= requiredCount)
                 .mapToLong(ViewFilled.Step::elapsedUs)

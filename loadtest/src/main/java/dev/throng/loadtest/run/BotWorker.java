@@ -20,6 +20,7 @@ import dev.throng.loadtest.scenario.PlannedGroup;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Roster;
+import dev.throng.server.Preloader;
 import dev.throng.server.UsageException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -81,11 +82,12 @@ public final class BotWorker {
         Scenario scenario = settings.source().load();
         Plan plan = Plan.create(scenario);
         List<PlannedGroup> groups = plan.getShard(assignment.shardIndex(), assignment.shardCount());
-        requireDescriptors(groups.stream().mapToInt(PlannedGroup::size).sum());
+        reserveDescriptors(groups.stream().mapToInt(PlannedGroup::size).sum());
         var tokens = new JwtTokens(settings.credentials().readTokenKey(), InstantSource.system());
         Duration tokenLifetime = TOKEN_LIFETIME_MARGIN.plusSeconds((long) scenario.durationSeconds());
         // The first token loads the cryptography classes, which would stall a loop.
         tokens.issueToken(new Identity(1, false, Roster.NONE), tokenLifetime);
+        Preloader.initializeModules(List.of(Identity.class, ClientLoop.class, BotWorker.class));
         RunPlan runPlan = RunPlans.create(
                 scenario, assignment.shardIndex(), assignment.shardCount(), settings.clientRoundTripMs(), true);
         var clients = new NettyClientGroup(
@@ -130,7 +132,7 @@ public final class BotWorker {
         return Objects.requireNonNull(line);
     }
 
-    private static void requireDescriptors(int botCount) {
+    private static void reserveDescriptors(int botCount) {
         long requiredCount =
                 (long) botCount * WorkerLayout.DESCRIPTORS_PER_BOT + WorkerLayout.RESERVED_DESCRIPTOR_COUNT;
         long limit = WorkerLayout.getDescriptorLimit();
@@ -139,5 +141,6 @@ public final class BotWorker {
                     "botCount=%d needs %d file descriptors, but the limit is %d; raise 'ulimit -n' or use more shards"
                             .formatted(botCount, requiredCount, limit));
         }
+        Preloader.growDescriptorTable((int) requiredCount);
     }
 }
