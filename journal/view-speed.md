@@ -43,7 +43,7 @@ The wrong guess was that the shared tables miss the cache. If they did, spatial 
 
 Opening a view still costs about 150 µs: its cursor, its histories, the replayed versions and the first selection. 2,400 at
 once take 350 to 800 ms, which no encoding fixes. Migrations arrive at 800 a second at most, but a failover is not paced,
-so the scheduler serves views younger than 500 ms only when no other view is due.
+so in a wave the scheduler serves views younger than 500 ms only when no other view is due.
 
 ## Sharing selection and encoding per tile
 
@@ -59,3 +59,9 @@ so the scheduler serves views younger than 500 ms only when no other view is due
 A 4 m tile reaches the gateway's goal, but every size breaks the 200 kbit/s budget, because a tile's body must hold what
 any of its points needs. It would save under 4 µs of the 42 that a real gateway spent per client-tick on the same machine.
 Rejected. It becomes the better design if the budget rises to about 260 kbit/s.
+
+## Delay after a repair
+
+A view that waited for a replay sent 15 ms after the answer, like one that waits for a late region. A migration usually
+needs a replay, so that delayed a teleporter's acknowledgements. With 2 ms, p99 in a handoff fell from 76 to 62 ms in a
+simulated flash mob of 500 avatars (one seed).

@@ -1,5 +1,6 @@
 package dev.throng.gateway.view;
 
+import dev.throng.protocol.game.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,9 @@ final class SendScheduler {
 
     private static final int REGION_BIT_COUNT = 63;
     private static final long REGION_DEADLINE_MS = 15;
+    /** Collects the answers of several regions into one frame. A resumed client's acknowledgements wait this long. */
+    private static final long REPAIR_DELAY_MS = 2;
+
     private static final long LIVENESS_TIMEOUT_MS = 90;
     private static final long HEARTBEAT_INTERVAL_MS = 70;
     /** One call sends about 1.5 ms worth of frames, so that the event loop keeps reading inputs. */
@@ -30,10 +34,13 @@ final class SendScheduler {
     private static final int BATCH_SIZE = 16;
 
     /**
-     * A new view's frames cost ten times as much, so for this long they are sent only when no other is due. A mass resume
+     * A new view's frames cost ten times as much, so in a wave of them they are sent, for this long, only when no other is due. A mass resume
      * then does not delay the gateway's other clients.
      */
     private static final long OPENING_DURATION_MS = 500;
+
+    /** This many new views in {@link #OPENING_DURATION_MS} are no wave: two whole groups take their turn like any view. */
+    private static final int MAX_PROMPT_VIEW_COUNT = 2 * Limits.MAX_GROUP_SIZE;
 
     private final Int2IntHashMap bitIndexesByRegionId = new Int2IntHashMap(-1);
     private final int[] regionCountsByBit = new int[REGION_BIT_COUNT];
@@ -47,6 +54,9 @@ final class SendScheduler {
     private long[] dueTimesMs = new long[0];
     private long[] establishedTimesMs = new long[0];
     private int indexCount;
+
+    private long windowEndMs;
+    private int windowViewCount;
 
     /** When the newest view becomes established. */
     private long allEstablishedMs;
@@ -102,8 +112,12 @@ final class SendScheduler {
             dueTimesMs = Arrays.copyOf(dueTimesMs, capacity);
             establishedTimesMs = Arrays.copyOf(establishedTimesMs, capacity);
         }
-        allEstablishedMs = nowMs + OPENING_DURATION_MS;
-        establishedTimesMs[index] = allEstablishedMs;
+        if (nowMs >= windowEndMs) {
+            windowEndMs = nowMs + OPENING_DURATION_MS;
+            windowViewCount = 0;
+        }
+        establishedTimesMs[index] = ++windowViewCount > MAX_PROMPT_VIEW_COUNT ? nowMs + OPENING_DURATION_MS : nowMs;
+        allEstablishedMs = Math.max(allEstablishedMs, establishedTimesMs[index]);
         views[index] = view;
         dueTimesMs[index] = 0;
         nextDueMs = 0;
@@ -156,7 +170,7 @@ final class SendScheduler {
             repaired = false;
             for (int index = 0; index < indexCount; index++) {
                 if ((neededMasks[index] & REPAIR_BIT) != 0) {
-                    advanceDueTime(index, nowMs + REGION_DEADLINE_MS);
+                    advanceDueTime(index, nowMs + REPAIR_DELAY_MS);
                 }
             }
         }
