@@ -171,6 +171,7 @@ async function runCommand(): Promise<number> {
 // An explicit exit runs the handler that kills a local cluster.
 for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
 runCommand().then(process.exit, (error) => {
+  if (error.code === "EPIPE") process.exit(0);
   const isUsage = error instanceof UsageError || /^(ERR_PARSE_ARGS|ENOENT)/.test(error.code);
   console.error(isUsage ? error.message : error);
   process.exit(isUsage ? 2 : 1);

@@ -155,9 +155,10 @@ function checkAcceptance(
   }
 }
 
-/** P6: the actor lands at the destination, with every member that stood beside it. */
-function checkTeleport({ history, logs, findings }: Context, outcome: ActionOutcome, effects: Effect[]): void {
-  const { action, avatarId, input } = outcome;
+/** P6: the actor lands at the destination, with every member that stood together with it. */
+function checkTeleport(context: Context, outcome: ActionOutcome, effects: Effect[]): void {
+  const { history, findings } = context;
+  const { action, avatarId } = outcome;
   const landing = effects.find((effect) => effect.avatarId === avatarId);
   if (action.type !== "Teleport" || !landing) return;
   const { versions } = history.getEntity(avatarId);
@@ -172,33 +173,40 @@ function checkTeleport({ history, logs, findings }: Context, outcome: ActionOutc
       `${describeOutcome(outcome)} landed at x=${after.x} y=${after.y}`,
     );
   }
-  const [startMs, endMs] = [input.dueMs - 3000, landing.timeMs + 1000];
-  const groupId = history.getSteadyGroupId(avatarId, startMs, endMs);
-  if (!action.withGroup || !groupId) return;
-  const departureMs = landing.timeMs - 1;
-  const actorVersions = history.getEntity(avatarId).getVersionsBetween(startMs, departureMs);
-  for (const memberId of logs.keys()) {
-    if (
-      memberId === avatarId ||
-      !history.isOnline(memberId, startMs, endMs) ||
-      history.getSteadyGroupId(memberId, startMs, endMs) !== groupId
-    )
-      continue;
-    if (effects.some((effect) => effect.avatarId === memberId)) {
-      findings.addEvidence("teleportedMembers");
-      continue;
-    }
-    const memberVersions = history.getEntity(memberId).getVersionsBetween(startMs, endMs);
-    if (
-      wasFullyObserved(history, memberId, outcome) &&
-      memberVersions.every((member) => actorVersions.every((actor) => getDistance(member, actor) < 2900))
-    ) {
-      const regions = `regions=${actorVersions.at(-1)?.regionId},${history.getEntity(memberId).findVersionAt(departureMs)?.regionId}`;
+  if (action.withGroup) checkGroupTeleport(context, outcome, effects, landing.timeMs);
+}
+
+/** Members stand together when they are within 30 m of the lowest-id online member. */
+function checkGroupTeleport(
+  { history, logs, findings }: Context,
+  outcome: ActionOutcome,
+  effects: Effect[],
+  landingMs: number,
+): void {
+  const [startMs, endMs] = [outcome.input.dueMs - 3000, landingMs + 1000];
+  const groupId = history.getSteadyGroupId(outcome.avatarId, startMs, endMs);
+  const getVersions = (id: number, untilMs: number) => history.getEntity(id).getVersionsBetween(startMs, untilMs);
+  const memberIds = [...logs.keys()].filter(
+    (id) => groupId && getVersions(id, endMs).some((version) => version.groupId === groupId),
+  );
+  const leaderId = Math.min(...memberIds.filter((id) => history.isOnline(id, landingMs, landingMs)));
+  if (leaderId === Infinity) return;
+  const findDepartureMs = (id: number) => (effects.find((effect) => effect.avatarId === id)?.timeMs ?? endMs) - 1;
+  const leaderVersions = getVersions(leaderId, findDepartureMs(leaderId));
+  const standsTogether = (id: number) =>
+    history.isOnline(id, startMs, endMs) &&
+    history.getSteadyGroupId(id, startMs, endMs) === groupId &&
+    getVersions(id, findDepartureMs(id)).every((member) =>
+      leaderVersions.every((leader) => getDistance(member, leader) < 2900),
+    );
+  for (const memberId of memberIds.filter((id) => id !== outcome.avatarId)) {
+    if (effects.some((effect) => effect.avatarId === memberId)) findings.addEvidence("teleportedMembers");
+    else if ([outcome.avatarId, memberId].every(standsTogether) && wasFullyObserved(history, memberId, outcome)) {
       findings.reportSafety(
         "P6",
         "member-left-behind",
-        landing.timeMs,
-        `${describeOutcome(outcome)} did not move member=${memberId}; ${regions}`,
+        landingMs,
+        `${describeOutcome(outcome)} did not move member=${memberId}`,
       );
     }
   }

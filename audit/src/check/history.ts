@@ -3,6 +3,9 @@ import { type AvatarState, type EntityEvent, type Input } from "../protocol/mess
 import type { EntityState } from "../protocol/view-decoder";
 import type { Note } from "../record/notes";
 
+/** The documented 60 s, less the time for which the last inputs can have been in flight. */
+const EXPIRY_MS = 59_500;
+
 export interface Interval {
   startMs: number;
   endMs: number;
@@ -91,12 +94,13 @@ export class History {
     return this.notes.filter((note): note is Extract<Note, { type: T }> & { timeMs: number } => note.type === type);
   }
 
-  /** True if the avatar had a session from `startMs`, and sent no `Logout` and lost no session until `endMs`. */
+  /** True if the avatar had one session throughout the interval, which cannot have logged out or expired. */
   isOnline(avatarId: number, startMs: number, endMs: number): boolean {
     const sessions = this.sessionsByAvatar.get(avatarId) ?? [];
     return (
-      sessions.some((session) => session.attachedMs <= startMs && session.endedMs > endMs) &&
-      !sessions.some((session) => session.logoutMs <= endMs && session.endedMs >= startMs)
+      sessions.some(
+        (session) => session.attachedMs <= startMs && session.endedMs > endMs && !mayHaveExpired(session, endMs),
+      ) && !sessions.some((session) => session.logoutMs <= endMs && session.endedMs >= startMs)
     );
   }
 
@@ -106,6 +110,11 @@ export class History {
     const groupId = versions[0]?.groupId ?? 0;
     return versions.every((version) => version.groupId === groupId) ? groupId : 0;
   }
+}
+
+/** True if the oldest input that was unacknowledged at `timeMs` had waited as long as a session lasts without inputs. */
+export function mayHaveExpired({ inputs }: SessionHistory, timeMs: number): boolean {
+  return timeMs - inputs[countLeading(inputs, ({ acknowledgedMs }) => acknowledgedMs < timeMs)]?.dueMs >= EXPIRY_MS;
 }
 
 /** True if the session was attached, and present for at least 1 s, throughout the interval. */

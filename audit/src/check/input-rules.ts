@@ -98,7 +98,7 @@ function checkTransition(
 
 function checkInputDelays(context: Context): void {
   const { history, faults, findings, roundTripMs } = context;
-  const recoveries = new Map<Fault, Map<number, number>>();
+  const recoveries = new Map<Fault, Map<number, { input: SentInput; delayMs: number }>>();
   for (const session of history.sessions.values()) {
     let reportedUntilMs = 0;
     for (const input of session.inputs) {
@@ -113,7 +113,8 @@ function checkInputDelays(context: Context): void {
       if (failure) {
         const first = faults.failures.find((other) => failure.startMs - other.startMs <= RECOVERY_MS)!;
         const delays = getOrCreate(recoveries, first, () => new Map());
-        delays.set(session.avatarId, Math.max(delays.get(session.avatarId) ?? 0, delayMs));
+        if (delayMs > (delays.get(session.avatarId)?.delayMs ?? -Infinity))
+          delays.set(session.avatarId, { input, delayMs });
       }
       findings.recordMaximum(failure ? "maxRecoveryMs" : "maxInputDelayMs", delayMs);
       if (delayMs <= (failure ? RECOVERY_MS : MAX_INPUT_DELAY_MS) || dueMs < reportedUntilMs) continue;
@@ -123,15 +124,25 @@ function checkInputDelays(context: Context): void {
     }
   }
   for (const [{ startMs, action, nodeIds }, delays] of recoveries) {
-    const p99Ms = getPercentile([...delays.values()], 0.99);
+    const waits = [...delays.values()].sort((a, b) => a.delayMs - b.delayMs);
+    const [p50Ms, p99Ms] = [0.5, 0.99].map((fraction) =>
+      Math.round(
+        getPercentile(
+          waits.map(({ delayMs }) => delayMs),
+          fraction,
+        ),
+      ),
+    );
     findings.addEvidence("hitAvatars", delays.size);
-    if (p99Ms > MAX_INPUT_DELAY_MS)
-      findings.reportDeadline(
-        "P5",
-        "recovery-p99",
-        startMs,
-        `${action} of nodes=${nodeIds} hit ${delays.size} avatars, p99=${Math.round(p99Ms)} ms`,
-      );
+    if (p99Ms <= MAX_INPUT_DELAY_MS) continue;
+    const { session, dueMs } = waits.at(-1)!.input;
+    const worst = `worst: ${describeSession(session)} from ${Math.round(dueMs)} ms`;
+    findings.reportDeadline(
+      "P5",
+      "recovery-p99",
+      startMs,
+      `${action} of nodes=${nodeIds} hit ${delays.size} avatars, p50=${p50Ms} ms, p99=${p99Ms} ms; ${worst}`,
+    );
   }
 }
 

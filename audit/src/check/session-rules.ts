@@ -3,9 +3,8 @@ import { CloseCode, MAX_GROUP_SIZE, type Roster } from "../protocol/messages";
 import { describeOutcome, getEvents } from "./avatar-log";
 import type { Context } from "./context";
 import { RECOVERY_MS } from "./fault-timeline";
-import { describeSession, getOrCreate, isAbsent, type SessionHistory } from "./history";
+import { describeSession, getOrCreate, isAbsent, mayHaveExpired, type SessionHistory } from "./history";
 
-const EXPIRY_MS = 60_000;
 const FENCING_TIMEOUT_MS = 5000;
 const MIN_FILL_AT_REFUSAL = 0.7;
 
@@ -25,7 +24,8 @@ export function checkSessions(context: Context): void {
     findings.addEvidence("gatewaySwitches", Math.max(0, session.gateways.length - 1));
   }
   for (const [avatarId, sessions] of history.sessionsByAvatar) {
-    if (logs.get(avatarId)?.finalState || history.getNotes("end").length === 0) continue;
+    const wasRefused = sessions.some(({ isFinal, closeCode }) => isFinal && closeCode === CloseCode.REFUSED);
+    if (wasRefused || logs.get(avatarId)?.finalState || history.getNotes("end").length === 0) continue;
     findings.reportSafety(
       "P2",
       "final-login-failed",
@@ -54,7 +54,7 @@ function checkSessionEnd(context: Context, session: SessionHistory): void {
       (other) =>
         other !== session && other.openedMs <= endedMs && (other.endedMs >= openedMs || other.epoch > session.epoch),
     );
-  const lastProgressMs = session.inputs[session.acknowledgedCount - 1]?.acknowledgedMs ?? openedMs;
+
   if (closeCode === CloseCode.REFUSED) {
     checkRefusal(context, endedMs, detail);
     const admitted = [...history.sessions.values()].find(
@@ -79,9 +79,7 @@ function checkSessionEnd(context: Context, session: SessionHistory): void {
     (closeCode === CloseCode.LOGGED_OUT && logoutMs < Infinity) ||
     (closeCode === CloseCode.FENCED && rivals.length > 0) ||
     (closeCode === CloseCode.EXPIRED &&
-      (logoutMs < Infinity ||
-        rivals.some((rival) => rival.logoutMs <= endedMs) ||
-        endedMs - lastProgressMs >= EXPIRY_MS));
+      (logoutMs < Infinity || rivals.some((rival) => rival.logoutMs <= endedMs) || mayHaveExpired(session, endedMs)));
   if (!isExplained) findings.reportSafety("P6", "session-ended-without-cause", endedMs, detail);
   if (closeCode) findings.addEvidence(`closeCode.${closeCode}`);
 }

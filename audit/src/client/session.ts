@@ -35,6 +35,7 @@ export class Session {
   /** Null until the first `Attached`. */
   state: AvatarState | null = null;
   hasEnded = false;
+  wasRefused = false;
   readonly view: ViewDecoder;
   readonly pinnedIds = new Set<number>();
   /** The sequences of actions without a final result. */
@@ -153,6 +154,7 @@ export class Session {
   }
 
   private endSession(code: number, reason: string): void {
+    this.wasRefused = code === CloseCode.REFUSED;
     this.environment.recorder.writeNote({ type: "sessionEnded", code, reason }, this.index);
     this.close();
   }

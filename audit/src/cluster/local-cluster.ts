@@ -23,7 +23,10 @@ const REPLICA_COUNT = 5;
 
 export class LocalNode {
   private process: ChildProcess | null = null;
-  onUnexpectedExit: (detail: string) => void = console.error;
+  /** Until the run starts, an exit ends the audit. */
+  onUnexpectedExit: (detail: string) => void = (detail) => {
+    throw new Error(detail);
+  };
 
   constructor(
     readonly nodeId: number,
@@ -43,7 +46,9 @@ export class LocalNode {
     child.on("exit", (status, signal) => {
       if (this.process !== child) return;
       this.process = null;
-      this.onUnexpectedExit(`node=${this.nodeId} exited by itself with status=${status ?? signal}`);
+      this.onUnexpectedExit(
+        `node=${this.nodeId} exited by itself with status=${status ?? signal}; see ${this.dataDirectory}.log`,
+      );
     });
   }
 
@@ -131,7 +136,7 @@ async function findFreePorts(count: number): Promise<number> {
       server.listen(port, HOST, () => server.close(() => resolve(true)));
     });
   for (;;) {
-    const basePort = randomInt(10_000, 19_000);
+    const basePort = randomInt(10_000, 15_000);
     if ((await Promise.all(Array.from({ length: count }, (_, index) => isFree(basePort + index)))).every(Boolean))
       return basePort;
   }

@@ -32,6 +32,7 @@ export class Player {
   private nextTeleportMs = 0;
   private speakingUntilMs = 0;
   private isFinal = false;
+  private wasRefused = false;
 
   constructor(
     private readonly world: World,
@@ -57,6 +58,7 @@ export class Player {
 
   isSettled(): boolean {
     const session = this.getSession();
+    if (this.wasRefused && !session?.state) return true;
     return (
       this.sessions.length === 1 &&
       !!session?.canSendInput() &&
@@ -85,6 +87,8 @@ export class Player {
 
   runDueTicks(nowMs: number): void {
     for (; this.nextTickMs <= nowMs; this.nextTickMs += TICK_MS) {
+      this.wasRefused =
+        this.sessions.some((session) => session.wasRefused) || (this.wasRefused && !this.getSession()?.state);
       this.sessions = this.sessions.filter((session) => !session.hasEnded);
       if (this.sessions.length > 0)
         this.nextLoginMs = Math.max(this.nextLoginMs, nowMs + this.random.nextInteger(0, 1500));
@@ -178,6 +182,9 @@ export class Player {
     }
     if (this.occursEvery(100)) session.startAbsence("disconnect", random.nextInteger(0, 3500));
     if (this.occursEvery(1000)) session.startAbsence("disconnect", random.nextInteger(6000, 15_000));
+    // Long enough for the session to expire, and early enough to end before a short run does.
+    if (nowMs < SURGE_END_MS / 2 && this.occursEvery(800))
+      session.startAbsence("disconnect", random.nextInteger(58_000, 66_000));
     if (this.profile.isSlowReader && this.occursEvery(8))
       session.startAbsence("stopReading", random.nextInteger(1000, 15_000));
     if (this.sessions.length === 1 && this.occursEvery(150)) {

@@ -12,7 +12,7 @@ import { createProbes, runProbe } from "./probes";
 export const WARMUP_MS = 15_000;
 const POLL_INTERVAL_MS = 10;
 const STALL_THRESHOLD_MS = 50;
-const SETTLE_TIMEOUT_MS = 45_000;
+const SETTLE_TIMEOUT_MS = 60_000;
 const FIRST_GRANTED_ITEM_ID = 2 ** 44;
 
 export class Workload {
@@ -142,7 +142,9 @@ export class Workload {
     const lastObjects = new Map([...this.objects.values()].map((object) => [object.itemId, object]));
     const objects = [...lastObjects.values()].filter(({ itemId }) => !heldItemIds.has(itemId));
     while (objects.length > 0) {
-      const visits = objects.splice(0, players.length).map((object, index) => ({ object, player: players[index] }));
+      const online = players.filter((player) => player.getSession()?.canSendInput());
+      if (online.length === 0) break;
+      const visits = objects.splice(0, online.length).map((object, index) => ({ object, player: online[index] }));
       for (const {
         object: { x, y, z },
         player,
