@@ -48,11 +48,13 @@ The thread allocated under 1 byte per client-tick. `strace` showed only `sendto`
 C probe; the reason was not found. Bypassing Netty could gain at most about 4 µs. At 22 µs, one gateway thread is saturated by about 2,250 clients
 before any view is built.
 
-## JVM options
+## Later changes
 
-Nodes use ZGC with one concurrent thread and a soft heap maximum of 288 MiB. No other collector was measured. With 4,000 dancing avatars on five nodes
-(up to 2,139 owned and about 800 sessions per node, two runs of 35 s on an early version of the world), nodes were 383 to 415 MiB resident, with no allocation
-stall and under 1 s of young-collection CPU on each of the two nodes sampled. A node with 3,000 sessions was not measured.
+The handshake is now our own too, the sleep is 2 ms and ends on a local message, and plaintext frames bypass Netty's queue.
+[throughput.md](throughput.md) has the gains, and [jvm-options.md](jvm-options.md) the compiler and the collector.
 
-The surprise was the compiler: C2 used 14 to 15 s of CPU per node in that run, twice as much as the world thread. That matters when many nodes start on
-few cores. A restarted node served peers and clients after 1.2 to 1.5 s, or 1.9 s with TLS, so a class data archive was not built.
+Two bugs came from the design above:
+
+- A cycle that another thread requested was a task, so a stream of notices from the world could chain cycles for up to a second without a read. A request
+  during a cycle now sets a timer. This was found by reading Netty's loop; how often it happened was not measured.
+- After a flush of inputs the gateway reported no deadline, so it could sleep through the tick's last flush, and those inputs missed the tick.

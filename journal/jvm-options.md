@@ -1,0 +1,82 @@
+# A node's JVM: compiler, collector and cold start
+
+## Problem
+
+A steady cluster had a p99 of 65 ms, but 100 to 500 ms during logins and splits, and seconds where nodes shared CPUs. Per-thread CPU time
+(`/proc/PID/task/*/schedstat`) showed C2 as the largest consumer: 40% of six CPUs for the whole run, while every node compiled the same code.
+
+All figures are single runs on a 32-core EPYC virtual machine that other builds kept at a load average of 20 to 50, unless they say otherwise.
+On it, a random read costs 360 ns with 4 KiB pages and 200 ns with huge pages, and the first write to 2 MiB of memory costs up to 8 ms.
+
+## Compiler
+
+The surge of `demo.json`: 8 nodes on 6 CPUs, 1,504 avatars.
+
+| Options | p99 during logins | p99 after 30 s | C2 time per node |
+| --- | --- | --- | --- |
+| Default tiers, ZGC | 0.7 to 6 s | 7 to 10 s, never recovered | 18 s, unfinished |
+| Less inlining, G1 | 0.5 to 1.6 s | 74 to 100 ms | 8 s |
+| C1 only, G1 | 78 to 122 ms | 70 to 99 ms | none |
+
+The inlining limits were chosen on one simulator seed, pinned to one CPU:
+
+| Options | Process CPU time |
+| --- | --- |
+| Default | 64.5 s |
+| No uncommon traps (`PerMethodTrapLimit=0`) | 59.9 s |
+| Less inlining, no unrolling, no escape analysis | 39.1 s |
+| The same without uncommon traps | 42.1 s |
+| Still less inlining, and no loop optimizations | 42.3 s |
+| C1 only | 37.1 s |
+
+Limiting C2 to the packages that run per avatar and tick halved its time again, to 3 or 4 s per node. `CompileCommand` cannot exclude a method from
+C2 alone, and a directives file needs a path in both launchers. A `MaxNodeLimit` of 1 has the same effect: C2 gives up, and C1 compiles without profiling.
+
+C1 alone is no default. With 1,200 dense sessions, the gateway thread took 70% of a CPU with C2 and p99 was 91 ms; with C1 it was saturated, and p99 was 289 ms.
+A local cluster uses C1 alone where CPUs are scarce (`ClusterOptions.benefitsFromC2`). The threshold lies between these two measured cases, and was not itself measured.
+
+Running the compilers at nice 8 or 10 shortened run-queue waits by a quarter but left the p99 spikes (three runs), so it was dropped. It also risks
+a starved compiler thread holding up a safepoint.
+
+## Collector
+
+`steady-field.json`: 5 nodes on 5 CPUs, 2,400 avatars.
+
+| Collector | Resident | Result |
+| --- | --- | --- |
+| ZGC (only in the surge above) | 422 MB | No compressed references, and no huge pages since its heap is shared memory |
+| Generational Shenandoah | 796 MB | C2 time doubled, its control threads took 3% of a CPU, and p99 was 3 s during logins |
+| G1 | 402 to 465 MB | Young pauses of 5 to 13 ms, one to three a second on a busy node |
+
+Serial and Parallel were not tried: frames live for 10 s, so they are promoted, and a full collection would stop the node. G1's pauses are its price.
+On an idle machine the longest tick rose from 12–19 ms with ZGC to 25–36 ms.
+
+G1's defaults caused three stalls:
+
+| Stall | Cause | Fix |
+| --- | --- | --- |
+| 227 ms, and up to 915 MB resident | It grew the heap to save collector time, and touched the new pages inside the pause | `GCTimeRatio=1`, and steps of 1% |
+| 40 to 70 ms | `GCTimeRatio=0` means "default" to G1, so the first fix did nothing | 1 instead of 0 |
+| 33 ms remark | Class and code unloading | `-ClassUnloadingWithConcurrentMark` |
+
+A stall of 150 ms makes clients fail over, and each resume opens a view, so one pause became seconds of overload.
+
+## Cold start
+
+A temporary watchdog printed the stack of any thread that went 70 ms without a cycle. `Preloader` now pays for what it found before the node serves.
+
+| Stall | Cause |
+| --- | --- |
+| 70 to 90 ms of CPU on the gateway | The first token check loads the JSON parser and every security provider |
+| 170 to 260 ms of CPU on the world thread | Class initialization and codec generation at first use |
+| 15 to 38 ms in `accept`, at 256, 512, 1,024... descriptors | Linux waits for an RCU grace period when it doubles the descriptor table (measured with `dup` in a C probe) |
+
+The descriptor table was a wrong guess for the spike that appears whenever a crowd passes about 700 avatars; the spike remained. Its likely cause is that
+every view, in gateways and bots, outgrows its arrays at the same moment. That was not confirmed.
+
+An AOT cache is in [demo-and-cold-starts.md](demo-and-cold-starts.md). A warm-up workload was not built: it would add seconds of CPU to every start.
+
+## What remains
+
+With one CPU per node, a rush of 120 logins a second into a dense field still gives a p99 of 0.4 to 2 s for the seconds around each split. The CPUs are 85 to 100% busy
+then, a third of it compilation. Runs recover within about 5 s of the last split.
