@@ -17,6 +17,11 @@ All figures are single runs on shared, loaded hardware. The demo's changes were 
 | None | 184 | 786 ms | void |
 | Teleports and pauses in the warm-up; the killed node stays down; no C2 in the bots and the CLI; capacity 50 | 104 | 97 ms | one P3 violation, a reset after login |
 | The same with capacity 100 | 124 | 78 ms | pass |
+| The same with the pauses further apart | 124 | 86 ms | pass |
+
+The second and third rows are too favourable. Their three warm-up pauses came within 3 s, which the checker counts as an
+outage, so it judged no latency from 25 to 40 s: most of the surge. The time series showed it, and `DemoScenarioTest` now
+requires samples in every second.
 
 The wrong guess was that smaller nodes are cheaper. Capacity 50 gave 16 regions instead of 6, and each active region costs
 20 replicated entries a second however few avatars it has.

@@ -141,6 +141,13 @@ public record Report(
                     recoveryMs.max,
                     faults.size()));
         }
+        faults.stream()
+                .filter(Fault::outage)
+                .findFirst()
+                .ifPresent(fault -> lines.add(String.format(
+                        Locale.ROOT,
+                        "outage      more than two nodes had failed at %.1f s, so deadlines were suspended for a time",
+                        fault.atSeconds())));
         findings.forEach(finding -> lines.add("  " + finding));
         return String.join("\n", lines);
     }
