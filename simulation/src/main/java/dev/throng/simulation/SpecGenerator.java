@@ -34,6 +34,7 @@ public final class SpecGenerator {
     private static final int LARGE_NODE_COUNT = 16;
 
     private static final int SEEDS_PER_LARGE_CLUSTER = 8;
+    private static final int SEEDS_PER_LAST_COPY_PROFILE = 8;
 
     private final long seed;
     private final Random random;
@@ -123,6 +124,16 @@ public final class SpecGenerator {
 
     /** Enables a random subset of the fault types, since a few frequent types reach states that a full mix does not. */
     private RandomFaults.Profile drawFaults() {
+        if (random.nextInt(SEEDS_PER_LAST_COPY_PROFILE) == 0) {
+            // Partitions, each followed by a loss of other disks, test the restart rule.
+            FaultType dataLoss = random.nextBoolean() ? FaultType.WIPE : FaultType.ROLLBACK;
+            return new RandomFaults.Profile(
+                    List.of(FaultType.PARTITION, FaultType.PARTITION, FaultType.ISOLATION, dataLoss),
+                    Scenario.toNanos(0.5),
+                    1,
+                    0,
+                    RandomFaults.TOLERATED_FAILURE_COUNT);
+        }
         List<FaultType> types = new ArrayList<>(List.of(FaultType.values()));
         Collections.shuffle(types, random);
         boolean beyondTolerance = random.nextInt(3) == 0;

@@ -172,7 +172,7 @@ public final class RandomFaults {
         if (types.isEmpty()
                 || clusterPowerCut
                 || loop.nanoTime() >= endNs
-                || random.nextDouble() >= profile.aimProbability() / 2) {
+                || random.nextDouble() >= profile.aimProbability()) {
             return;
         }
         FaultType type = types.get(random.nextInt(types.size()));
