@@ -257,6 +257,15 @@ test("does not excuse a delay by the failure of a node that the avatar does not 
   assertRejected(record, "late-input");
 });
 
+test("deducts only the audit's own stall from a delay", () => {
+  const record = createRecord();
+  record.stallSession(700);
+  record.add(4100, 0, { type: "stall", durationMs: 100 });
+  assertRejected(record, "late-input");
+  record.add(4300, 0, { type: "stall", durationMs: 100 });
+  assert.ok(!findViolatedRules(record).includes("late-input"));
+});
+
 test("suspends deadlines, but not safety, when three nodes have failed", () => {
   const record = createRecord((script) => script.finalItemIds.set(3, [103]));
   record.stallSession(2200);

@@ -17,6 +17,14 @@ class IntervalSet {
     }
   }
 
+  getOverlapMs(startMs: number, endMs: number): number {
+    const firstIndex = countLeading(this.intervals, (interval) => interval.endMs < startMs);
+    const endIndex = countLeading(this.intervals, (interval) => interval.startMs <= endMs);
+    return this.intervals
+      .slice(firstIndex, endIndex)
+      .reduce((sum, interval) => sum + Math.min(endMs, interval.endMs) - Math.max(startMs, interval.startMs), 0);
+  }
+
   overlaps(startMs: number, endMs: number): boolean {
     return this.intervals[countLeading(this.intervals, (interval) => interval.endMs < startMs)]?.startMs <= endMs;
   }
@@ -63,6 +71,10 @@ export class FaultTimeline {
   /** True if the audit process itself was blocked during the interval. */
   isStalled(startMs: number, endMs: number): boolean {
     return this.stalls.overlaps(startMs, endMs);
+  }
+
+  getStalledMs(startMs: number, endMs: number): number {
+    return this.stalls.getOverlapMs(startMs, endMs);
   }
 
   /** True outside the warm-up and outages. */

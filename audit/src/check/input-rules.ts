@@ -106,8 +106,7 @@ function checkInputDelays(context: Context): void {
       const endMs = Math.min(input.acknowledgedMs, session.endedMs, history.durationMs);
       if (!faults.isInService(dueMs, endMs) || isAbsent(session, dueMs, endMs) || isCutShort(context, input, endMs))
         continue;
-      const delayMs = endMs - dueMs - roundTripMs;
-      if (delayMs < RECOVERY_MS && faults.isStalled(dueMs, endMs)) continue;
+      const delayMs = endMs - dueMs - roundTripMs - faults.getStalledMs(dueMs, endMs);
       const nodeIds = findServingNodes(context, input, endMs);
       const failure = faults.findFailure(nodeIds, dueMs, endMs);
       if (failure) {
