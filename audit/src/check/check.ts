@@ -28,6 +28,7 @@ export function checkRun(
   const findings = new Findings();
   const builder = new HistoryBuilder(findings);
   replay((timeMs, session, observation) => builder.observe(timeMs, session, observation));
+  builder.extendLongAbsences();
   findings.addEvidence("comparedUpdates", builder.comparisonCount);
 
   const { history } = builder;

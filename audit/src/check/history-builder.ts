@@ -74,6 +74,17 @@ export class HistoryBuilder {
     }
   }
 
+  /** The speed limit lets a client catch up on 10 s at once. A longer absence lasts until its backlog has been applied. */
+  extendLongAbsences(): void {
+    for (const { absences, inputs } of this.history.sessions.values()) {
+      for (const absence of absences.filter(({ startMs, endMs }) => endMs - startMs > 10_000)) {
+        absence.endMs =
+          inputs.find(({ dueMs, acknowledgedMs }) => dueMs >= absence.endMs && acknowledgedMs - dueMs < 500)?.dueMs ??
+          absence.endMs;
+      }
+    }
+  }
+
   private addSession(
     openedMs: number,
     index: number,
