@@ -50,3 +50,35 @@ shared 32-core AMD EPYC virtual machine. Each figure is a single run.
 
 The guess of a few nanoseconds per update was wrong. The arithmetic is that cheap, but 7 million observer and entity pairs
 fit in no cache. That is why large runs follow only 1 second-tier pair in 8.
+
+## Histories of 70,000 avatars
+
+By record sizes, the first format needed about 155 bytes per bot-second with 18 processes, or 4.5 GB for `field.json`. Over
+half was the comparison of versions between processes, since about 12 processes see each avatar.
+
+| Evidence | Before, bytes (calculated) | Now, bytes (1,265 real bots in 3 processes) | At 70,000 for 420 s (extrapolated) |
+| --- | --- | --- | --- |
+| One second of one bot | 43 | 8.8, of which positions 5.4; 5.3 in a run without overload | 160 to 260 MB |
+| One sampled version in one process | 17 | 1.7 | 190 MB |
+| One version at a change of owner | 17 | 9.6 | 115 MB |
+| Actions, per bot-second | 5 | 3.1 | 90 MB |
+| One voice sample | 20 | 3.5 | 35 MB |
+| Latency samples, views, objects and routes | | | 70 MB |
+
+That is 650 to 750 MB, against a goal of a few hundred. The rest would need weaker sampling.
+
+- Positions are stored by column as differences from the previous second. Their noise is which version a client had at the
+  sampling instant. Rounding them was rejected, because the view rules would need a wider margin.
+- Sampled versions keep the exact owner and 8 bits of digest. Another 1 version in 4,096 is written in full, which aligns
+  the clocks and more than makes up for the 1 collision in 256.
+- A checksum over 16 sightings, verified against the avatars' own clients, would save about 90 MB more. It was not built: a
+  version that its own client missed in a reset would leave its whole group unverified.
+
+`./throng check` on histories from `LargeHistoryGenerator`, on 6 cores, one run each under a profiler:
+
+| Run | Time | Live heap | Resident | For 420 s (extrapolated) |
+| --- | --- | --- | --- | --- |
+| 70,000 avatars, 140 s | 45 s | 1.2 GB | 4.3 GB | 2 minutes |
+| 460,000 avatars, 30 s | 91 s | 3.4 GB | 5.4 GB | 21 minutes; 8 GB once two minutes of actions are held |
+
+The generated histories have no handoffs, trades, crowd summaries or faults, so real ones will take somewhat longer.

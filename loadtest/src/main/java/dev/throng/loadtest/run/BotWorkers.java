@@ -140,6 +140,8 @@ final class BotWorkers implements AutoCloseable {
                 // A full view takes about 300 kB. Pages that a bot's thread touches first would stall it.
                 "-Xms%dm".formatted(128 + botCount / 2),
                 "-XX:+AlwaysPreTouch",
+                // A cycle takes seconds. Without this limit the first one starts so late that allocation stalls.
+                "-XX:SoftMaxHeapSize=%dm".formatted((1024 + botCount) * 6 / 10),
                 "-Xmx%dm".formatted(1024 + botCount),
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",

@@ -143,11 +143,12 @@ final class HtmlReport {
         }
     }
 
-    /** A duration of 0 stands for a second without samples, so it becomes a gap. */
+    /** A wait of 0 stands for a second without samples, so it becomes a gap. Only the bots' lag can really be 0. */
     private static double[] getColumn(JsonNode rows, String fieldName) {
         return rows.valueStream()
                 .mapToDouble(row -> row.path(fieldName).asDouble(Double.NaN))
-                .map(value -> value == 0 && fieldName.endsWith("Ms") ? Double.NaN : value)
+                .map(value ->
+                        value == 0 && fieldName.endsWith("Ms") && !fieldName.equals("botLagP99Ms") ? Double.NaN : value)
                 .toArray();
     }
 

@@ -1,0 +1,84 @@
+# What a bot costs
+
+## Problem
+
+The first real runs were void: 3,600 dancing bots saturated 4 cores and fell seconds behind, and never recovered. The goal
+was 25 µs per bot-tick, so that 24,000 bots fit 22 cores.
+
+All figures are from a 32-core AMD EPYC virtual machine that other work kept busy. A dependent load from DRAM took 190 to
+330 ns there. The workload is `steady-field.json` at 1,200 to 1,500 bots in one process, against 7 real nodes on other cores.
+CPU time is that of the whole bot process over 8 s of dancing.
+
+## Roofline
+
+A bot is touched three times per tick: for its input, its frame and its timer. A thread's bots hold hundreds of megabytes,
+so each touch starts with cold caches, and the cost is the number of misses, not of instructions.
+
+| Part | Share of the profile | Why |
+| --- | --- | --- |
+| Kernel | 26 to 33%, about 20 µs | On loopback the sender also runs the gateway's receive path and wakes it. A send alone is 12 to 13 µs |
+| 190 entity updates, decoder and recorder | 30 to 40% | About 40 ns per cache line even when the misses overlap |
+| Everything else | 30 to 35% | A flat profile: about a hundred first loads from Netty's, the client's and the recorder's objects |
+
+The kernel alone nearly uses up the goal. **The goal is missed: a bot costs about 70 µs**, or 700 bots per saturated core. Plan
+300 to 400, and read `worstWindowBotLagP99` in the report.
+
+## Changes
+
+Three alternating runs of three successive commits, in µs per bot-tick. The machine's load moved all three by more than
+the changes did, so compare within a column.
+
+| Commit | Change | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- | --- |
+| e95e620 | Before | 89.4 | 96.4 | 87.4 |
+| b1d00c8 | Direct writes to plain sockets; timers shared per millisecond, which halved the wake-ups (0.11 to 0.17 per bot-tick, then 0.08) | 81.7 | 90.7 | 86.4 |
+| c5a1550 | The recorder's hot fields in one array; records encoded on the writer's thread | 74.6 | 90.6 | 84.9 |
+
+The flat view decoder ([views.md](views.md)) and prefetching the compared versions followed. They were not timed
+separately; single runs of both together gave 70.3, 70.4 and 72.6.
+
+## Overload fed itself
+
+A thread that fell behind did more work, so it stayed behind. Each cause was the top entry of a profile in turn.
+
+- A client whose frame lay unread for 100 ms pinged three gateways, and then failed over. Pings were 11% of the profile.
+  A client now subtracts its loop's read backlog from the silence.
+- The recorder checked each silent or marked entity against its owner's session, four dependent misses each, 13% of the
+  profile. The bot's own stall already excused those findings, so the check now starts from the excused time.
+- A late swarm sent all missed inputs before it read any socket, and a loop read all sockets before it sent any input. They
+  now alternate, 32 inputs and 24 sockets at a time. One wheel slot per turn was tried first and starved the inputs: with few
+  bots per thread a slot holds only three, and the lag grew to 20 s.
+- Late bots had to play every tick before they ended, so a void run gave a timeout and no report. They end by the clock.
+- 500 bots per thread was too many for crowds that move. It is 150, up to the core count.
+
+## Collectors
+
+The wrong guess was that huge pages and compressed pointers would matter, which ZGC's heap does not get here.
+
+| Collector, one run each | µs per bot-tick | Note |
+| --- | --- | --- |
+| ZGC | 81.6, later 70.4 | Kept. With spare cores the bots' lag had a p99 of 4 ms through its cycles |
+| Generational Shenandoah with huge pages | 78.3, later 78.8 and 79.5 | The same lag of 4 ms, and 50% more memory |
+| G1 with huge pages | 80.3 | Pauses of 25 to 90 ms |
+| Parallel with huge pages | saturated | Pauses of 55 to 95 ms |
+
+With no spare core, a ZGC cycle coincided with 100 to 180 ms of lag. That looked like the collector's fault until the run
+was repeated without a build on the same cores.
+
+At 3,500 bots per process on an otherwise idle machine, the bots stalled once in each of six runs, when the first minor cycle
+began with 4.2 of 4.5 GB used. More threads absorbed the cycle, but one run still had three allocation stalls. A soft limit
+of 60% of the heap now starts it sooner; that change has not been measured at this size.
+
+## Warm-up
+
+The compilers use a whole core for the first 15 to 20 s of a bot process. The heap is touched, the descriptor table grown
+and the project's classes initialized before the start; these three were not timed separately.
+
+With 5 cores for 1,685 bots of a compressed `field.json`, the bots' lag then had a p99 of at most 9 ms in every second, the
+logins included. Disabling uncommon traps (`-XX:PerMethodTrapLimit=0`), against deoptimization when the crowd changes its
+behaviour, gave the same lag and cost 72 µs against 63, in one run each. It is not used.
+
+## Not tried
+
+- Reading plain sockets without Netty's pipeline, at most 7% of the profile. Runs between machines use TLS and would not gain.
+- Prefetching across the bots of a wheel slot.
