@@ -27,7 +27,7 @@ final class Subscription {
 
     // The current attempt.
     long subscriptionId;
-    int leaderNodeId;
+    long term;
     long nextSequence;
     Source source = new Source(0, Source.NEVER_MS, false);
     /** A lower bound of the gateway's clock minus the leader's. */
@@ -38,9 +38,9 @@ final class Subscription {
         this.usedMs = nowMs;
     }
 
-    void startAttempt(long newSubscriptionId, int newLeaderNodeId, long regionBit) {
+    void startAttempt(long newSubscriptionId, long newTerm, long regionBit) {
         subscriptionId = newSubscriptionId;
-        leaderNodeId = newLeaderNodeId;
+        term = newTerm;
         nextSequence = 0;
         nextRequestMs = 0;
         source = new Source(regionBit, Source.NEVER_MS, false);

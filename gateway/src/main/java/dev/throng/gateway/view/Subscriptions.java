@@ -4,6 +4,7 @@ import dev.throng.gateway.stream.EntityRecord;
 import dev.throng.gateway.stream.StreamReply;
 import dev.throng.gateway.stream.StreamRequest;
 import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Rectangle;
@@ -93,7 +94,7 @@ final class Subscriptions {
 
     void onAdvertisement(int shardId, long nowMs) {
         Subscription subscription = byRegionId.get(shardId);
-        if (subscription != null && subscription.leaderNodeId != directory.findLeaderNodeId(shardId)) {
+        if (subscription != null && subscription.term != findTerm(shardId)) {
             counters.leaderChanges++;
             restartSubscription(subscription, nowMs);
         }
@@ -242,9 +243,15 @@ final class Subscriptions {
     private void startAttempt(Subscription subscription) {
         subscription.startAttempt(
                 environment.random().nextLong(),
-                directory.findLeaderNodeId(subscription.regionId),
+                findTerm(subscription.regionId),
                 scheduler.getRegionBit(subscription.regionId));
         scheduleRequest(subscription);
+    }
+
+    /** A leader that is elected again has dropped its subscribers too, so the term counts and not the node. */
+    private long findTerm(int regionId) {
+        Advertisement.Shard shard = directory.findShard(regionId);
+        return shard == null ? 0 : shard.term();
     }
 
     private void untrackEntities(Subscription subscription, long nowMs) {
