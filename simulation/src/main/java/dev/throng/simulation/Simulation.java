@@ -34,6 +34,9 @@ public final class Simulation {
     private static final long STEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long STATUS_PERIOD_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long PROGRESS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(60);
+    /** Covers the longest backlog of inputs that a client can hold. */
+    private static final long BACKLOG_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(5);
+
     /** Random faults end this long before the scenario, since the checker excuses a stall for 20 s after an outage. */
     private static final long FAULT_FREE_END_NS = TimeUnit.SECONDS.toNanos(20);
 
@@ -85,7 +88,7 @@ public final class Simulation {
             loop.schedulePeriodically(STATUS_PERIOD_NS, () -> recordStatuses(recorder));
             startBots(recorder);
             loop.runFor(durationNs);
-            if (!runUntil(this::areBotsFinished)) {
+            if (!runUntil(this::areBotsFinished, BACKLOG_TIMEOUT_NS)) {
                 failures.add("the bots did not finish");
             }
             requireRecovery(injector);
@@ -107,7 +110,11 @@ public final class Simulation {
         List<PlannedGroup> swarmGroups = plan.getGroups().stream()
                 .filter(group -> group.populationIndex() != spec.churnPopulationIndex())
                 .toList();
-        new BotSwarm(environment, plan, swarmGroups).start(() -> swarmFinished = true);
+        var swarm = new BotSwarm(environment, plan, swarmGroups);
+        if (!spec.timingChecked()) {
+            swarm.waitForBacklog();
+        }
+        swarm.start(() -> swarmFinished = true);
         List<Long> churnIds =
                 churnGroups.stream().map(PlannedGroup::firstAvatarId).toList();
         long endNs = loop.nanoTime() + Scenario.toNanos(spec.scenario().durationSeconds());
@@ -150,7 +157,11 @@ public final class Simulation {
 
     /** Returns whether {@code condition} held within {@link #PROGRESS_TIMEOUT_NS}. */
     private boolean runUntil(Supplier<Boolean> condition) {
-        long deadlineNs = loop.nanoTime() + PROGRESS_TIMEOUT_NS;
+        return runUntil(condition, PROGRESS_TIMEOUT_NS);
+    }
+
+    private boolean runUntil(Supplier<Boolean> condition, long timeoutNs) {
+        long deadlineNs = loop.nanoTime() + timeoutNs;
         while (!condition.get()) {
             if (loop.nanoTime() >= deadlineNs) {
                 return false;

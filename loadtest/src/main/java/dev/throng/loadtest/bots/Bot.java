@@ -86,6 +86,11 @@ final class Bot implements ClientListener {
         return steering.isSeparated();
     }
 
+    /** Returns the unacknowledged inputs beyond those of a client that is up to date. */
+    long countBacklog() {
+        return isPlaying() ? Math.max(0, steering.getUnacknowledgedCount() - MAX_FRESH_INPUT_COUNT) : 0;
+    }
+
     boolean isSettled() {
         return session == null || state == State.CLOSED || session.getRecorder().isSettled();
     }

@@ -35,6 +35,9 @@ public final class BotSwarm {
     private Runnable onFinished = () -> {};
     private long tick;
     private int slotIndex;
+    private boolean waitingForBacklog;
+    private long previousBacklog;
+    private long postponedTicks;
 
     public BotSwarm(BotEnvironment environment, Plan plan, List<PlannedGroup> groups) {
         this.environment = environment;
@@ -100,10 +103,30 @@ public final class BotSwarm {
         }
     }
 
+    /**
+     * Makes the settling time start only when the bots' backlog of inputs has stopped shrinking. After a long outage
+     * the speed limit paces that backlog, and no deadline applies to it.
+     */
+    public void waitForBacklog() {
+        waitingForBacklog = true;
+    }
+
+    private void postponeSettling() {
+        long backlog = bots.stream().mapToLong(Bot::countBacklog).sum();
+        if (backlog < previousBacklog) {
+            postponedTicks = Math.max(0, tick - endTick);
+        }
+        previousBacklog = backlog;
+    }
+
     /** The limit is on the clock, so that bots which are far behind still end with their history. */
     private boolean isFinished(long nowNs) {
+        if (waitingForBacklog && tick % Ticks.PER_SECOND == 0) {
+            postponeSettling();
+        }
         long settleTicks = tick - endTick;
-        return (nowNs - environment.startNs()) / Limits.TICK_NS - endTick >= MAX_SETTLE_SECONDS * Ticks.PER_SECOND
+        return (nowNs - environment.startNs()) / Limits.TICK_NS - endTick - postponedTicks
+                        >= MAX_SETTLE_SECONDS * Ticks.PER_SECOND
                 || (settleTicks >= MIN_SETTLE_TICKS && bots.stream().allMatch(Bot::isSettled));
     }
 

@@ -25,7 +25,7 @@ final class OwnershipCheck implements Check {
     private long comparisonCount;
 
     /** By avatar: the end of the previous session, and the state of the latest login. */
-    private final Map<Long, HistoryRecord.SessionEnded> lastEnds = new HashMap<>();
+    private final Map<Long, LoginState> lastEnds = new HashMap<>();
 
     private final Map<Long, LoginState> lastLogins = new HashMap<>();
 
@@ -96,10 +96,11 @@ final class OwnershipCheck implements Check {
 
     private void onLoggedIn(Login login, AvatarState state) {
         lastLogins.put(login.avatar.id, new LoginState(login, state.version(), state.lastInputSequence()));
-        HistoryRecord.SessionEnded previous = lastEnds.get(login.avatar.id);
+        LoginState previous = lastEnds.get(login.avatar.id);
+        // Of two logins that overlap in time, either may have been applied first.
         if (previous != null
-                && (state.version() < previous.version()
-                        || state.lastInputSequence() < previous.acknowledgedSequence())) {
+                && previous.login.loggedInUs <= login.dueUs
+                && (state.version() < previous.version() || state.lastInputSequence() < previous.lastInputSequence())) {
             run.findings.reportSafety(
                     Promise.P2,
                     login.loggedInUs,
@@ -108,7 +109,7 @@ final class OwnershipCheck implements Check {
                     state.version(),
                     state.lastInputSequence(),
                     previous.version(),
-                    previous.acknowledgedSequence());
+                    previous.lastInputSequence());
         }
     }
 
@@ -116,7 +117,7 @@ final class OwnershipCheck implements Check {
         if (login.loggedInUs == Avatar.NEVER) {
             return;
         }
-        lastEnds.put(login.avatar.id, ended);
+        lastEnds.put(login.avatar.id, new LoginState(login, ended.version(), ended.acknowledgedSequence()));
         LoginState newer = lastLogins.get(login.avatar.id);
         if (newer != null
                 && newer.login.dueUs > login.loggedInUs
