@@ -33,9 +33,9 @@ Limiting C2 to the packages that run per avatar and tick halved its time again, 
 C2 alone, and a directives file needs a path in both launchers. A `MaxNodeLimit` of 1 has the same effect: C2 gives up, and C1 compiles without profiling.
 
 C1 alone is no default. With 1,200 dense sessions, the gateway thread took 70% of a CPU with C2 and p99 was 91 ms; with C1 it was saturated, and p99 was 289 ms.
-A local cluster uses C1 alone where CPUs are scarce (`ClusterOptions.benefitsFromC2`). The threshold lies between these two measured cases, and was not itself measured.
+A local cluster uses C1 alone where CPUs are scarce (`ClusterOptions.benefitsFromC2`). That threshold is a judgement, and was not measured.
 
-Running the compilers at nice 8 or 10 shortened run-queue waits by a quarter but left the p99 spikes (three runs), so it was dropped. It also risks
+Running the compilers at nice 8 or 10 left the p99 spikes (three runs), so it was dropped. It also risks
 a starved compiler thread holding up a safepoint.
 
 ## Collector
@@ -76,7 +76,20 @@ every view, in gateways and bots, outgrows its arrays at the same moment. That w
 
 An AOT cache is in [demo-and-cold-starts.md](demo-and-cold-starts.md). A warm-up workload was not built: it would add seconds of CPU to every start.
 
+## Idle cost and start
+
+Five nodes on two CPUs accepted logins 11.5 s after `cluster up`. Twenty seconds later each used 4.5% of a CPU, three quarters of it on the world thread, and was 366 MB resident.
+
 ## What remains
 
-With one CPU per node, a rush of 120 logins a second into a dense field still gives a p99 of 0.4 to 2 s for the seconds around each split. The CPUs are 85 to 100% busy
-then, a third of it compilation. Runs recover within about 5 s of the last split.
+With one CPU per node, a rush of 120 logins a second into a dense field can still give a p99 of 0.4 to 2 s for the seconds around each split. A third of the busy time is then compilation.
+The table gives the worst 2 s of that rush, on 5 nodes with 2,400 avatars.
+
+| Options | Worst p99, per run |
+| --- | --- |
+| As shipped | 2,294 and 1,270 ms |
+| C1 only | 217 ms |
+| No uncommon traps, and `Tier3DelayOn=1` | 237 ms, and over 745 ms |
+| The same, with C2 only for views and streams | 440 ms; half the C2 time, and 10% more CPU when steady |
+
+The bad runs had twice the run-queue wait at similar CPU use, so the machine's other load may explain more than the options do. Neither of the last two was adopted; they need an idle machine.
