@@ -1,0 +1,74 @@
+# Benchmark history
+
+Each comparison ran two commits alternately, old first, three times each, on a fresh and quiet 32-core virtual machine
+(AMD EPYC). Nodes and bots shared it over loopback, without TLS. Every run is listed, in order. The host has other
+tenants: the same commit's CPU time varied by up to 20%. Each comparison spans many commits, so none gives one
+change's own gain; `git log OLD..NEW` lists them all.
+
+The scenarios in `benchmarks/` are shortened copies of those in `scenarios/`. The script prints the report's main
+figures and the CPU time of each kind of thread.
+
+```sh
+# Field: 7,005 avatars, the surge in 70 s instead of 180 s, and no return home
+benchmarks/summarize_run.py benchmarks/short-field.json --report field.json --nodes 16 --scale 0.1 --node-capacity 1000
+# Steady field: 6,000 avatars on 10 cores, judged for 30 s
+benchmarks/summarize_run.py benchmarks/short-steady-field.json --report steady.json --nodes 10 --scale 0.1 \
+  --node-capacity 750 --server-cpus 0-9 --bot-cpus 10-31
+# Market: 6,000 avatars and three double failures
+benchmarks/summarize_run.py benchmarks/short-market-faults.json --report market.json --nodes 16 --scale 0.1 --node-capacity 1000
+```
+
+"p99" is `latencyMs.worstWindowP99`, and "CPU" is `serverCpuSeconds`. Only the p99 of a pass is quotable.
+
+## Field, a2d0519 to 927837e
+
+Changes: G1 and a cheaper C2, change-only gossip, a cheaper Netty client and recorder, and the view deadlines.
+
+| Commit | Verdicts | Violations | p99, ms | Median | CPU, s | Median |
+| --- | --- | --- | --- | --- | --- | --- |
+| a2d0519 | fail, void, fail | 9,038, 8,934, 8,097 | 130.3, 185.6, 127.7 | 130.3 | 1,601, 1,578, 1,518 | 1,578 |
+| 927837e | fail, fail, fail | 592, 753, 654 | 124.2, 97.8, 110.4 | 110.4 | 1,294, 1,263, 1,289 | 1,289 |
+
+C2 fell from 347 to 146 CPU seconds, and the longest tick rose from 16–22 ms to 34–36 ms. The remaining violations were
+second-tier updates over 600 ms apart. The bots stalled at 92–96 s in most runs of both commits.
+
+## Steady field, 927837e to df1c67a
+
+Changes: the flat view decoder, generated codecs, voice sent with the view frame, a shorter socket path, and C2 limited
+to the per-tick packages.
+
+| Commit | Verdicts | Violations | p99, ms | Median | CPU, s | Median |
+| --- | --- | --- | --- | --- | --- | --- |
+| 927837e | fail, fail, fail | 210, 509, 86,193 | 83.5, 106.2, 691.7 | 106.2 | 750, 782, 799 | 782 |
+| df1c67a | pass, pass, fail | 0, 0, 12 | 78.2, 79.0, 85.9 | 79.0 | 569, 583, 671 | 583 |
+
+The first run of 927837e had 69 refusals and carried only 5,562 avatars. In the passes, the settled crowd cost 6 cores,
+or 50 µs per avatar and tick. The gateway threads took 60% of the nodes' CPU time, over half of it in the kernel. The
+join, on cold JVMs, took 8 to 10 cores. No scale above 0.1 was run; scale 0.4 would need about 20 µs (extrapolated).
+
+## Field, 927837e to 065cdd6
+
+Changes: those of the previous comparison, the second tier's rate through a migration, and more bot threads.
+
+| Commit | Verdicts | Violations | p99, ms | Median | CPU, s | Median |
+| --- | --- | --- | --- | --- | --- | --- |
+| 927837e | void, void, fail | 593, 1,064, 486 | 245.8, 209.9, 88.0 | 209.9 | 1,340, 1,319, 1,195 | 1,319 |
+| 065cdd6 | pass, fail, pass | 0, 841, 0 | 80.1, 161.4, 80.9 | 80.9 | 1,043, 1,099, 1,089 | 1,089 |
+
+GC logs showed that the stall at 92–96 s coincides with the bots' first minor ZGC cycle, which starts at 4.2 of 4.5 GB
+and lasts 2 to 3 s. With more bot threads it makes no input late, so part of the latency gain is the load generator's.
+In the failed run of 065cdd6, bots and nodes were slow together at 72–73 s, outside any bot collection. The cause is unknown.
+
+## Market, 065cdd6 to a5dde07
+
+Changes: committed group verdicts, one-time costs paid before a node serves, and the gateway's socket reads and flushes.
+
+| Commit | Verdicts | Recovery p99, ms | Median | p99, ms | Median | CPU, s | Median |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 065cdd6 | void, void, void | 2,648, 2,042, 1,539 | 2,042 | 1,237, 737, 570 | 737 | 952, 938, 803 | 938 |
+| a5dde07 | void, void, void | 2,505, 2,433, 1,832 | 2,433 | 1,339, 1,114, 822 | 1,114 | 924, 878, 785 | 878 |
+
+The commits' ranges overlap. Killing the two busiest nodes, 12 s after the last login, hit about 1,300 avatars. Their
+recovery missed the 500 ms of P5 in every run, and other clients were late too. P1 and P2 held, and no tick exceeded
+54 ms. The bots sent 2 to 9% of their inputs late in the worst window, so their share of the delay is unknown. The pause and the
+wipe produced no latency or recovery samples, probably because they follow too closely and count as an outage.
