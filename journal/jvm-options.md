@@ -89,7 +89,7 @@ The table gives the worst 2 s of that rush, on 5 nodes with 2,400 avatars.
 | --- | --- |
 | As shipped | 2,294 and 1,270 ms |
 | C1 only | 217 ms |
-| No uncommon traps, and `Tier3DelayOn=1` | 237 ms, and over 745 ms |
+| No uncommon traps, and `Tier3DelayOn=1` | 237 and 848 ms |
 | The same, with C2 only for views and streams | 440 ms; half the C2 time, and 10% more CPU when steady |
 
 The bad runs had twice the run-queue wait at similar CPU use, so the machine's other load may explain more than the options do. Neither of the last two was adopted; they need an idle machine.
