@@ -160,9 +160,9 @@ final class AvatarRegistry {
             long currentUs = entry.toRunTimeUs(activity.second() * Run.SECOND_US + lastSlot * Activity.SLOT_US);
             // A fenced session that has not learnt of it yet is open too, but only the newest one can be up to date.
             get(activity.avatarId()).logins.stream()
-                    .filter(login -> login.loggedInUs != Avatar.NEVER && login.endedUs == Avatar.NEVER)
+                    .filter(login -> login.loggedInUs != Avatar.NEVER)
                     .max(Comparator.comparingLong(login -> login.firstVersion))
-                    .filter(login -> login.loggedInUs <= currentUs)
+                    .filter(login -> login.loggedInUs <= currentUs && login.endedUs == Avatar.NEVER)
                     .ifPresent(login -> login.currentUs = currentUs);
         }
     }
