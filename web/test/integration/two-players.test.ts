@@ -5,7 +5,7 @@ import { Bot } from "../support/bot.js";
 import { launchBrowser, openPage } from "../support/browser.js";
 import { LocalCluster } from "../support/local-cluster.js";
 import { ViewerPage } from "../support/viewer-page.js";
-import { waitUntil } from "../support/wait.js";
+import { HANG_TIMEOUT_MS, waitUntil } from "../support/wait.js";
 
 const NODE_CAPACITY = 50;
 const BOT_COUNT = 54;
@@ -108,5 +108,14 @@ test("two players form a group, cross a border during a split, trade, and surviv
 
   await first.page.goto(cluster.getConsoleUrl());
   await first.page.locator("#timeline .split").first().waitFor();
+  await second.page.close();
+  const [guestPage] = await Promise.all([
+    first.page.context().waitForEvent("page", { timeout: HANG_TIMEOUT_MS }),
+    first.clickButton("Join as a new player"),
+  ]);
+  guestPage.setDefaultTimeout(HANG_TIMEOUT_MS);
+  await guestPage.getByRole("button", { name: "Join the crowd" }).click();
+  await guestPage.locator("#status").getByText("Owner").waitFor();
+  assert.deepEqual(await guestPage.evaluate(() => Object.keys(sessionStorage)), ["throng.login"]);
   assert.deepEqual(errors, []);
 });
