@@ -5,6 +5,7 @@ import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.RegionStreams;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.ShardIds;
+import dev.throng.world.entity.Avatar;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,10 @@ public final class SingleOwnership {
         private long ownershipEpoch;
         /** The region that may publish the next version, or a home shard. */
         private int ownerShardId;
+
+        private long sessionId;
+        /** The last session that another login replaced. */
+        private long replacedSessionId;
     }
 
     private final Map<Integer, LongArrayList> frameHashes = new HashMap<>();
@@ -81,6 +86,9 @@ public final class SingleOwnership {
                                     history.ownershipEpoch,
                                     history.ownerShardId));
         }
+        if (entity instanceof Avatar avatar) {
+            checkSession(history, avatar);
+        }
         FrameReference arrival = entity.arrival();
         if (arrival != null && !ShardIds.isHome(arrival.shardId())) {
             handoffCount++;
@@ -89,6 +97,18 @@ public final class SingleOwnership {
         history.version = entity.version();
         history.ownershipEpoch = entity.ownershipEpoch();
         history.ownerShardId = departure == null ? regionId : departure.shardId();
+    }
+
+    private static void checkSession(EntityHistory history, Avatar avatar) {
+        long sessionId = avatar.getSessionId();
+        if (sessionId != 0 && sessionId == history.replacedSessionId) {
+            throw new IllegalStateException("sessionId=%d took avatarId=%d back after another login had replaced it"
+                    .formatted(sessionId, avatar.id()));
+        }
+        if (sessionId != history.sessionId) {
+            history.replacedSessionId = sessionId == 0 ? 0 : history.sessionId;
+            history.sessionId = sessionId;
+        }
     }
 
     private static boolean isSuccessor(EntityHistory history, int regionId, PublishedEntity entity) {
