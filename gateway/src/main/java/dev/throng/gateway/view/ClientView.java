@@ -152,7 +152,7 @@ final class ClientView implements Views.View {
         long checksum = (long) lists.first.prefetchEntries()
                 + lists.getList(secondTier.getNextListIndex()).prefetchEntries();
         if (selection.isPeriodOver(nowMs)) {
-            for (int listIndex = 1; listIndex <= ViewFormat.SECOND_TIER_LIST_COUNT; listIndex++) {
+            for (int listIndex = 1; listIndex <= SecondTierSchedule.LIST_COUNT; listIndex++) {
                 checksum += lists.getList(listIndex).prefetchEntries();
             }
         }

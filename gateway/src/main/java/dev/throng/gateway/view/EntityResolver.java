@@ -29,6 +29,8 @@ final class EntityResolver {
     /** An entity that is only nearby leaves every view after this long without a subscription. */
     private static final long LOST_TIMEOUT_MS = 10_000;
 
+    private static final int MAX_FUTILE_REQUEST_COUNT = 10;
+
     private final NodeEnvironment environment;
     private final Directory directory;
     private final Mirror mirror;
@@ -70,6 +72,11 @@ final class EntityResolver {
                     .put(entity.getId(), new StreamRequest.VersionRange(entity.getId(), minVersion, gap.maxVersion()));
         }
         return true;
+    }
+
+    /** Returns whether an object that a cursor names left its region before the retained frames. It has no home to ask. */
+    boolean isExpiredObject(MirrorEntity entity) {
+        return !entity.hasState() && entity.futileRequestCount > MAX_FUTILE_REQUEST_COUNT;
     }
 
     void onLocated(WorldNotice.Located located, long nowMs) {
@@ -129,6 +136,10 @@ final class EntityResolver {
             if (nowMs >= entity.nextTrackMs) {
                 entity.nextTrackMs = nowMs + TRACK_RETRY_MS;
                 subscriptions.trackEntity(entity.shardId, entity.getId(), nowMs);
+                boolean futile = !entity.hasState()
+                        && !Ids.isAvatar(entity.getId())
+                        && subscriptions.isCurrent(entity.shardId, nowMs);
+                entity.futileRequestCount = futile ? entity.futileRequestCount + 1 : 0;
             }
             if (nowMs >= entity.nextLocateMs && Ids.isAvatar(entity.getId())) {
                 entity.nextLocateMs = nowMs + LOCATE_INTERVAL_MS;

@@ -123,7 +123,7 @@ final class FirstTierSender {
     private void writeVersions(int index, long nowMs) {
         MirrorEntity entity = mirror.getEntity(list.slots[index]);
         int gap = entity.hasState() ? (int) entity.head.version - list.sentVersions[index] : 0;
-        resetRequired |= gap > MAX_VERSION_GAP;
+        resetRequired |= gap > MAX_VERSION_GAP || resolver.isExpiredObject(entity);
         if (gap <= 0 || resetRequired || writer.size() > MAX_FRAME_BYTES) {
             writer.writeByte(ViewFormat.UNCHANGED);
             return;

@@ -33,6 +33,9 @@ final class MirrorEntity {
     /** Whether the entity is in the {@link EntityResolver}'s queue. */
     boolean resolving;
 
+    /** How often a live region was asked for this object while the mirror had no state of it. */
+    int futileRequestCount;
+
     long nextTrackMs;
     long nextLocateMs;
     long nextReplayMs;

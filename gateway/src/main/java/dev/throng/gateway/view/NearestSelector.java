@@ -20,9 +20,9 @@ final class NearestSelector {
 
     private static final int ENTER_RADIUS = 10_300;
     private static final int ENTER_FIRST_RANK = 109;
-    private static final int KEEP_FIRST_RANK = 126;
-    private static final int ENTER_SECOND_RANK = 1_030;
-    private static final int KEEP_SECOND_RANK = 1_100;
+    private static final int KEEP_FIRST_RANK = 122;
+    private static final int ENTER_SECOND_RANK = 1_025;
+    private static final int KEEP_SECOND_RANK = 1_075;
     private static final int MAX_OBJECT_COUNT = 512;
 
     /** A threshold may admit this many more entities than its rank, which saves sorting a histogram bucket. */

@@ -1,11 +1,11 @@
 package dev.throng.gateway.view;
 
-import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.game.Limits;
 
 /** Decides which second-tier lists a view's frame updates: normally one for each tick that has passed. */
 final class SecondTierSchedule {
-    private static final int LIST_COUNT = ViewFormat.SECOND_TIER_LIST_COUNT;
+    /** The format allows one more list. A cycle of 400 ms leaves slack for a stall within the promised 2 Hz. */
+    static final int LIST_COUNT = 8;
 
     /** While a client waits to migrate, no entry is older than 150 ms, which leaves the new gateway 350 ms. */
     private static final int MIGRATING_LISTS_PER_TICK = 3;

@@ -57,6 +57,12 @@ final class Subscriptions {
         return byRegionId.size();
     }
 
+    /** Returns whether the region's frames are arriving. */
+    boolean isCurrent(int regionId, long nowMs) {
+        Subscription subscription = byRegionId.get(regionId);
+        return subscription != null && !subscription.source.isStale(nowMs);
+    }
+
     boolean areAreasOpen() {
         return byRegionId.values().stream()
                 .allMatch(subscription ->

@@ -15,7 +15,7 @@ final class ViewLists {
 
     final FirstTierList first = new FirstTierList();
 
-    private final EntryList[] lists = new EntryList[1 + ViewFormat.SECOND_TIER_LIST_COUNT];
+    private final EntryList[] lists = new EntryList[1 + SecondTierSchedule.LIST_COUNT];
     private final Mirror mirror;
     private final SlotTable table;
     private final SpatialIndex spatialIndex;
@@ -220,8 +220,8 @@ final class ViewLists {
     /** Adds an entry to the next list that is not longer than the average, and returns that list's index. */
     private int addSecondTierEntry(int slot, int versionBits) {
         do {
-            enterListIndex = enterListIndex == ViewFormat.SECOND_TIER_LIST_COUNT ? 1 : enterListIndex + 1;
-        } while (lists[enterListIndex].size * ViewFormat.SECOND_TIER_LIST_COUNT > secondTierCount);
+            enterListIndex = enterListIndex == SecondTierSchedule.LIST_COUNT ? 1 : enterListIndex + 1;
+        } while (lists[enterListIndex].size * SecondTierSchedule.LIST_COUNT > secondTierCount);
         secondTierCount++;
         lists[enterListIndex].addEntry(slot, versionBits);
         return enterListIndex;

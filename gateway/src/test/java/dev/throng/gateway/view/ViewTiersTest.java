@@ -61,7 +61,7 @@ class ViewTiersTest {
         assertThat(client.countEntities(Tier.FIRST)).isBetween(101L, 135L);
         assertThat(client.byteCount * 8 / 3).as("bits per second").isLessThan(200_000);
         assertThat(client.frameCount).as("frames in 60 ticks").isBetween(59, 62);
-        assertThat(client.maxSecondTierGapMs).isBetween(400L, 500L);
+        assertThat(client.maxSecondTierGapMs).isBetween(350L, 450L);
         assertThat(client.staleMarkCount).isZero();
         assertThat(Arrays.stream(client.summary.counts()).sum())
                 .as("avatars in handoff included")
@@ -146,6 +146,23 @@ class ViewTiersTest {
         world.runFor(60);
         assertThat(servedCounts.getFirst()).as("new views served first").isLessThanOrEqualTo(2 * Limits.MAX_GROUP_SIZE);
         assertThat(wave).allMatch(client -> client.frameCount > 0);
+    }
+
+    @Test
+    void resetsViewWhoseCursorNamesObjectThatLeftLongAgo() {
+        FakeEntity own = world.addEntity(1, 1_000, Y);
+        FakeEntity object = world.addEntity(Ids.MAX_ID, 1_100, Y);
+        own.idle = true;
+        object.idle = true;
+        CheckedClient client = world.connectClient(own, 1);
+        world.runFor(1_000);
+        assertThat(client.findTier(object)).isEqualTo(Tier.FIRST);
+        client.disconnect();
+        object.forcedShardId = world.getHomeId();
+        world.runFor(12_000);
+        client.connect(2);
+        world.runFor(1_500);
+        assertThat(client.resetCount).isOne();
     }
 
     @Test

@@ -61,10 +61,6 @@ public final class ByteReader {
         return readByte() & 0xFF;
     }
 
-    public int readUnsignedShort() {
-        return readUnsignedByte() | (readUnsignedByte() << 8);
-    }
-
     /** Loads 8 bytes of {@link #array()}, for a loop that calls {@link #skip} when it ends. */
     public static long getLong(byte[] array, int offset) {
         return (long) LONGS.get(array, offset);
