@@ -65,3 +65,8 @@ Rejected. It becomes the better design if the budget rises to about 260 kbit/s.
 A view that waited for a replay sent 15 ms after the answer, like one that waits for a late region. A migration usually
 needs a replay, so that delayed a teleporter's acknowledgements. With 2 ms, p99 in a handoff fell from 76 to 62 ms in a
 simulated flash mob of 500 avatars (one seed).
+
+## Second-tier cycle
+
+With nine lists, any stall over 150 ms broke the 2 Hz rule, in one of three runs on a quiet machine. Eight lists and slightly
+narrower ranks leave 200 ms, and cost 193 kbit/s in place of 183. Avatars that walk and jump at once get 205 in place of 195.

@@ -79,6 +79,10 @@ Three planted bugs were each caught: group chat sent to every group, an ignored 
 | Real clusters only | A reset 50 to 600 ms after login | The client changed gateways between `Attached` and its first frame, and had no cursor. They are now sent together |
 | The independent audit | A cell of the summary went 77, 33, 64, 77 | Avatars in handoff were in no region, and regions counted at different times |
 | Seeds 113012 and 116151 at 43471c8 | A lost group chat | Checker error: the observer's own leave was committed, but had not reached its client. The first guess, a late speaker, was wrong |
+| Seeds 202167, 219162 and 220011 at dea5996 | Group chat from a stranger | Checker error: the receiver was in the chat's group, but its session's rosters never listed the speaker. The receiver now checks the chat's group, and the speaker its own membership |
+| Seeds 212124, 224114 and 235094 at dea5996 | A group counted twice in a summary | A tick fell between the answers of a handoff's source and target. They now name the avatars in handoff |
+| Seed 216104 at dea5996 | The same after a split | A summary was merged between two answers of one round. It now waits for the round |
+| The independent audit | A picked-up object stayed in a resumed view for 20 s | Its departure was no longer retained, and an object has no home to ask. The view is now reset |
 
 The staleness oracle's 202 ms at each timer call allowed 252 ms between calls. The client now runs its timer at the
 deadline, and the oracle requires 250 ms before and after every timer call and before every frame.

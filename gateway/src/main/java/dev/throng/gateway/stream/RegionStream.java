@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
@@ -133,7 +134,8 @@ final class RegionStream implements RegionStreams.Stream {
 
     private byte[] getDensityReply() {
         if (densityReply == null) {
-            densityReply = StreamReply.CODEC.encode(new StreamReply.Density(regionId, countAvatarsByCell()));
+            densityReply = StreamReply.CODEC.encode(
+                    new StreamReply.Density(regionId, countAvatarsByCell(), listDepartures(), frame.arrivedIds));
         }
         return densityReply;
     }
@@ -141,12 +143,8 @@ final class RegionStream implements RegionStreams.Stream {
     private List<StreamReply.Cell> countAvatarsByCell() {
         var counts = new Int2IntCounterMap(0);
         for (PublishedEntity entity : entities) {
-            countAvatar(counts, entity.id(), entity.x(), entity.y());
-        }
-        // An avatar in handoff belongs to no region until the next tick.
-        for (int index = 0; index < frame.recordCount; index++) {
-            if (frame.departs[index]) {
-                countAvatar(counts, frame.ids[index], frame.xs[index], frame.ys[index]);
+            if (Ids.isAvatar(entity.id())) {
+                counts.incrementAndGet((entity.y() / StreamReply.Cell.SIZE) << 16 | entity.x() / StreamReply.Cell.SIZE);
             }
         }
         List<StreamReply.Cell> cells = new ArrayList<>();
@@ -154,9 +152,10 @@ final class RegionStream implements RegionStreams.Stream {
         return cells;
     }
 
-    private static void countAvatar(Int2IntCounterMap counts, long entityId, int x, int y) {
-        if (Ids.isAvatar(entityId)) {
-            counts.incrementAndGet((y / StreamReply.Cell.SIZE) << 16 | x / StreamReply.Cell.SIZE);
-        }
+    private List<StreamReply.Departure> listDepartures() {
+        return IntStream.range(0, frame.recordCount)
+                .filter(index -> frame.departs[index] && Ids.isAvatar(frame.ids[index]))
+                .mapToObj(index -> new StreamReply.Departure(frame.ids[index], frame.xs[index], frame.ys[index]))
+                .toList();
     }
 }

@@ -40,9 +40,17 @@ public sealed interface StreamReply {
     record History(int regionId, byte[] records, List<StreamRequest.VersionRange> expiredRanges)
             implements StreamReply {}
 
-    /** The occupied cells of a region. */
+    /**
+     * The occupied cells of a region. An avatar in handoff is in no region's cells until the next tick.
+     *
+     * @param departures the avatars that left in the latest frame
+     * @param arrivedIds those that came in the latest frame, which another region's answer may still list as departures
+     */
     @Tag(3)
-    record Density(int regionId, List<Cell> cells) implements StreamReply {}
+    record Density(int regionId, List<Cell> cells, List<Departure> departures, List<Long> arrivedIds)
+            implements StreamReply {}
+
+    record Departure(long avatarId, int x, int y) {}
 
     /** A square of the world's density grid, whose origin is the world's. */
     record Cell(int column, int row, int avatarCount) {

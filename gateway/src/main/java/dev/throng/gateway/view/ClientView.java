@@ -236,7 +236,7 @@ final class ClientView implements Views.View {
             }
             if (nowMs + HALF_TICK_MS >= nextSummaryMs && context.crowd().hasCounts(selection.getArrivedMs(), nowMs)) {
                 nextSummaryMs = nowMs + SUMMARY_INTERVAL_MS;
-                context.crowd().writeSummary(writer, own.head.x, own.head.y);
+                context.crowd().writeSummary(writer, own.head.x, own.head.y, nowMs);
             }
         }
         int ageMs = firstTier.writeMarks(nowMs);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 
 /** Collects regions' avatar counts, and encodes one crowd summary for all the viewers in a cell. */
 final class CrowdDensity {
@@ -24,17 +25,22 @@ final class CrowdDensity {
     /** How long a viewer that has just arrived waits for the regions around it to answer. */
     private static final long FIRST_ANSWER_TIMEOUT_MS = 150;
 
+    private static final long ROUND_TIMEOUT_MS = 75;
+
     /** A region's latest answer, which stays valid while the region is silent: its avatars then stand still. */
     private static final class RegionCounts {
         List<StreamReply.Cell> cells = List.of();
+        List<StreamReply.Departure> departures = List.of();
+        List<Long> arrivedIds = List.of();
         boolean answered;
+        boolean awaited;
     }
 
     private final Subscriptions subscriptions;
     private final Map<Integer, RegionCounts> countsByRegionId = new LinkedHashMap<>();
     private final Int2IntHashMap countsByCell = new Int2IntHashMap(0);
     private final Int2ObjectHashMap<byte[]> commandsByCell = new Int2ObjectHashMap<>();
-    private long nextRoundMs;
+    private long roundStartMs = Source.NEVER_MS;
     private boolean merged;
     private long requestedMs = Source.NEVER_MS;
 
@@ -47,11 +53,12 @@ final class CrowdDensity {
         requestedMs = nowMs;
         merged &= !countsByRegionId.keySet().retainAll(regionIds);
         // Regions that count at the same time agree on an avatar that crosses between them.
-        boolean startsRound = nowMs >= nextRoundMs || regionIds.size() > countsByRegionId.size();
-        nextRoundMs = startsRound ? nowMs + REQUEST_INTERVAL_MS : nextRoundMs;
+        boolean startsRound = nowMs - roundStartMs >= REQUEST_INTERVAL_MS || regionIds.size() > countsByRegionId.size();
+        roundStartMs = startsRound ? nowMs : roundStartMs;
         for (int regionId : regionIds) {
             RegionCounts counts = countsByRegionId.computeIfAbsent(regionId, _ -> new RegionCounts());
             if (startsRound || !counts.answered) {
+                counts.awaited = true;
                 subscriptions.sendRequest(new StreamRequest.Summarize(regionId));
             }
         }
@@ -61,20 +68,26 @@ final class CrowdDensity {
         RegionCounts counts = countsByRegionId.get(density.regionId());
         if (counts != null) {
             counts.cells = density.cells();
+            counts.departures = density.departures();
+            counts.arrivedIds = density.arrivedIds();
             counts.answered = true;
+            counts.awaited = false;
             merged = false;
         }
     }
 
     /** Returns whether the counts cover the surroundings of a viewer that arrived at {@code arrivedMs}. */
     boolean hasCounts(long arrivedMs, long nowMs) {
-        return nowMs - arrivedMs >= FIRST_ANSWER_TIMEOUT_MS
-                || (requestedMs > arrivedMs
-                        && countsByRegionId.values().stream().allMatch(counts -> counts.answered));
+        return nowMs - arrivedMs >= FIRST_ANSWER_TIMEOUT_MS || (requestedMs > arrivedMs && isRoundComplete());
     }
 
-    void writeSummary(ByteWriter writer, int x, int y) {
-        if (!merged) {
+    private boolean isRoundComplete() {
+        return countsByRegionId.values().stream().noneMatch(counts -> counts.awaited);
+    }
+
+    void writeSummary(ByteWriter writer, int x, int y, long nowMs) {
+        // Half a round would count an avatar in its new region's answer and in its old region's previous one.
+        if (!merged && (isRoundComplete() || nowMs - roundStartMs >= ROUND_TIMEOUT_MS)) {
             merged = true;
             mergeCounts();
         }
@@ -88,7 +101,15 @@ final class CrowdDensity {
     private void mergeCounts() {
         countsByCell.clear();
         commandsByCell.clear();
+        var countedIds = new LongHashSet();
+        countsByRegionId.values().forEach(counts -> countedIds.addAll(counts.arrivedIds));
         for (RegionCounts counts : countsByRegionId.values()) {
+            for (StreamReply.Departure departure : counts.departures) {
+                if (countedIds.add(departure.avatarId())) {
+                    int key = createKey(departure.x() / CELL_SIZE, departure.y() / CELL_SIZE);
+                    countsByCell.put(key, countsByCell.get(key) + 1);
+                }
+            }
             for (StreamReply.Cell cell : counts.cells) {
                 int key = createKey(cell.column(), cell.row());
                 countsByCell.put(key, countsByCell.get(key) + cell.avatarCount());

@@ -166,6 +166,13 @@ final class ActionAudit {
                     chat.sequence(),
                     version);
         }
+        if (chat.groupId() != 0 && chat.groupId() != session.roster.groupId()) {
+            session.reportViolation(
+                    Promise.P3,
+                    "chatted in version %d to group %d, of which it was no member",
+                    version,
+                    chat.groupId());
+        }
         ChatAudit.publishChat(
                 session,
                 new ChatAudit.SpokenMessage(new ChatAudit.Message(version, chat), sent == null ? nowUs : sent.dueUs));

@@ -87,7 +87,7 @@ final class ChatAudit {
             return;
         }
         if (chat.groupId() != 0) {
-            relations.onGroupDelivery(speakerId, "group chat", nowUs);
+            relations.onGroupDelivery(speakerId, chat.groupId(), nowUs);
         }
         if (observation.entity.session != null) {
             observation.uncheckedChats =

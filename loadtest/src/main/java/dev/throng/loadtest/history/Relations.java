@@ -19,13 +19,15 @@ final class Relations {
 
     private static final int MAX_UNEXPLAINED_DELIVERIES = 256;
 
-    private record Delivery(long speakerId, String kind, long timeUs) {}
+    /** {@code groupId} is that of a chat. It is 0 for voice, which names only its speaker. */
+    private record Delivery(long speakerId, long groupId, long timeUs) {}
 
     private final Session session;
     private final List<Trade> openTrades = new ArrayList<>();
     private final Set<Long> pinnedIds = new HashSet<>();
     private final Map<Long, Long> relatedSinceUs = new HashMap<>();
     private final Map<Long, Long> formerMemberLeftUs = new HashMap<>();
+    private final Map<Long, Long> formerGroupLeftUs = new HashMap<>();
     private final ArrayDeque<Delivery> unexplainedDeliveries = new ArrayDeque<>();
 
     Relations(Session session) {
@@ -76,26 +78,33 @@ final class Relations {
         updateRelated(nowUs);
     }
 
-    /** Notes group chat or voice. A speaker outside the roster is judged later, since the roster may be behind. */
-    void onGroupDelivery(long speakerId, String kind, long nowUs) {
-        if (!wasMemberSince(speakerId, nowUs - ROSTER_LAG_US)
+    /** Notes a chat to {@code groupId}, or voice if that is 0. One that the roster does not explain is judged later, since the roster may be behind. */
+    void onGroupDelivery(long speakerId, long groupId, long nowUs) {
+        if (!wasAddresseeSince(speakerId, groupId, nowUs - ROSTER_LAG_US)
                 && unexplainedDeliveries.size() < MAX_UNEXPLAINED_DELIVERIES) {
-            unexplainedDeliveries.add(new Delivery(speakerId, kind, nowUs));
+            unexplainedDeliveries.add(new Delivery(speakerId, groupId, nowUs));
         }
     }
 
     void checkDeliveries(long nowUs) {
         while (!unexplainedDeliveries.isEmpty() && unexplainedDeliveries.element().timeUs < nowUs - ROSTER_LAG_US) {
             Delivery delivery = unexplainedDeliveries.remove();
-            if (!wasMemberSince(delivery.speakerId, delivery.timeUs)) {
+            if (!wasAddresseeSince(delivery.speakerId, delivery.groupId, delivery.timeUs)) {
                 session.reportViolation(
                         Promise.P3,
                         "received %s from avatar %d, which is not in its group %d",
-                        delivery.kind,
+                        delivery.groupId == 0 ? "voice" : "group chat",
                         delivery.speakerId,
                         session.roster.groupId());
             }
         }
+    }
+
+    private boolean wasAddresseeSince(long speakerId, long groupId, long timeUs) {
+        return groupId == 0
+                ? wasMemberSince(speakerId, timeUs)
+                : groupId == session.roster.groupId()
+                        || formerGroupLeftUs.getOrDefault(groupId, Long.MIN_VALUE) >= timeUs;
     }
 
     private boolean wasMemberSince(long avatarId, long timeUs) {
@@ -106,6 +115,8 @@ final class Relations {
     private void setRoster(Roster roster, long nowUs) {
         if (!roster.equals(session.roster)) {
             formerMemberLeftUs.values().removeIf(leftUs -> leftUs < nowUs - 4 * ROSTER_LAG_US);
+            formerGroupLeftUs.values().removeIf(leftUs -> leftUs < nowUs - 4 * ROSTER_LAG_US);
+            formerGroupLeftUs.put(session.roster.groupId(), nowUs);
             session.roster.memberIds().forEach(memberId -> formerMemberLeftUs.put(memberId, nowUs));
             if (roster.groupId() != session.leavingGroupId) {
                 session.leavingGroupId = 0;

@@ -39,7 +39,7 @@ final class VoiceAudit {
     }
 
     void onFrame(long speakerId, byte[] frame, long nowUs) {
-        relations.onGroupDelivery(speakerId, "voice", nowUs);
+        relations.onGroupDelivery(speakerId, 0, nowUs);
         ByteBuffer content = ByteBuffer.wrap(frame);
         if (frame.length != FRAME_BYTES || content.getLong() != speakerId) {
             session.reportViolation(Promise.P3, "received a voice frame that avatar %d did not send", speakerId);

@@ -217,6 +217,18 @@ class ViewTest extends SyntheticRunTestBase {
     }
 
     @Test
+    void rejectsGroupChatFromStranger() {
+        run.send(3, 100, new Action.Chat(true, "hi"), ActionStatus.OK, new Chatted(100, 7, "hi"));
+        doctorOnce(
+                3,
+                3,
+                100,
+                version -> version.withEvents(
+                        List.of(new Chatted(100, 7, "hi"), new EntityEvent.ActionResult(100, ActionStatus.OK))));
+        assertViolates(Promise.P3, "to group 7, of which it was no member");
+    }
+
+    @Test
     void rejectsPrivateEventForStranger() {
         doctorOnce(3, 1, 100, version -> version.withEvents(List.of(new EntityEvent.ItemAdded(5))));
         assertViolates(Promise.P3, "private event");
