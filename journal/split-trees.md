@@ -55,6 +55,15 @@ crowd starts to move. The 80% threshold is within the spread of the seeds, so th
 A wrong guess: that drift's many regions came from splits that left the parent a sliver. Removing slivers changed 69 regions to 67. The crowd
 sweeps 2.4 times its own width, and still cuts must cover all of it.
 
-## Known conflict
+## Slow sways and walked routes
 
-A sway that leaves an area wholly empty for more than 95 s cannot both keep its cuts and give the servers back. The servers go back.
+These were tried last, with 1,500 avatars on 14 nodes of capacity 400, and are only partly solved.
+
+| Case | Before | Change | After |
+| --- | --- | --- | --- |
+| A sway with a period of 260 s | Merged and split in every period, with up to 450 moves a minute. Doubling the window never helped, since empty areas went back after 95 s regardless | Undoing a merge sets a window of 15 minutes, which holds while a crowd is near | One merge of 113 avatars in the 520 s after the second period |
+| A period of 160 s | 375 moves in 20 s of the third period | The same | Still 230 in a minute of the third period. Periods of 15, 100 and 120 s settle |
+| A crowd walks 250 m from one venue to the next | The first venue kept 8 of 10 nodes: its regions were the ancestors of the second's, so none could merge | An idle region with children moves to its parent's node | 3 of 10 and 1 of 11 nodes on two seeds; P7 allows 2 |
+
+Giving every split on foot a window of 95 s delayed the walked venue's release by up to 70 s, and was dropped. The remaining fix for routes is to let a
+child return a part of its area, or to let a parent adopt its grandchildren.

@@ -41,6 +41,16 @@ class PartitioningTest {
     }
 
     @Test
+    void venueThatCrowdWalksOutOfGivesItsNodesBack() {
+        String walk = step(16, "walk", ", \"speed\": 20, \"area\": " + rectangle(27_600, 36_000, 60, 60));
+        var run = new CrowdRun(
+                createScenario(11, 140, population("walkers", 1_200, FIELD, 0, 4, DANCE, walk)), 14, CAPACITY);
+
+        assertThat(run.runUntil(15).countNodes(FIELD_BOUNDS)).isGreaterThanOrEqualTo(6);
+        assertThat(run.runUntil(135).countNodes(FIELD_BOUNDS)).isEqualTo(1);
+    }
+
+    @Test
     void swayingCrowdSettles() {
         var run = new CrowdRun(
                 createScenario(2, 135, population("swaying", 1_000, FIELD, 0, 5, oscillate(10, 25, 5, 30))),

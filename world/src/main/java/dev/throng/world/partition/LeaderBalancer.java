@@ -3,14 +3,18 @@ package dev.throng.world.partition;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.world.region.Area;
 import dev.throng.world.region.RegionLeader;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.Leadership;
 import dev.throng.world.shard.NodeContext;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,9 @@ final class LeaderBalancer {
     private static final double MIN_DEMAND = Capacity.SPLIT - Capacity.MOVE;
 
     private final NodeContext context;
+    /** The led shards whose preferred node has been unavailable meanwhile. */
+    private final Set<Integer> takenOverShardIds = new HashSet<>();
+
     private int transferredShardId;
     private long transferDeadlineNs;
 
@@ -34,13 +41,17 @@ final class LeaderBalancer {
     }
 
     void returnToPreferredNodes(Collection<Leadership> leaderships) {
+        takenOverShardIds.retainAll(
+                leaderships.stream().map(Leadership::getShardId).collect(Collectors.toSet()));
         for (Leadership leadership : leaderships) {
+            if (findAvailableNode(ShardIds.getPreferredNodeId(leadership.getShardId())) == null) {
+                takenOverShardIds.add(leadership.getShardId());
+            }
             if (leadership.getShardId() != transferredShardId || !isTransferring()) {
-                int nodeId = ShardIds.getPreferredNodeId(leadership.getShardId());
-                boolean returns = nodeId != context.getNodeId()
-                        && context.nanoTime() - leadership.getStartNs() >= MIN_TENURE_NS
-                        && shouldReturn(leadership, nodeId);
-                leadership.getReplica().setPreferredLeader(returns ? nodeId : 0);
+                int nodeId = context.nanoTime() - leadership.getStartNs() >= MIN_TENURE_NS
+                        ? chooseLeaderNodeId(leadership)
+                        : 0;
+                leadership.getReplica().setPreferredLeader(nodeId == context.getNodeId() ? 0 : nodeId);
             }
         }
     }
@@ -77,6 +88,10 @@ final class LeaderBalancer {
                 return false;
             }
         }
+        // Only a split records that load recurs, and a transferred region would be moved again in each period.
+        if (overload.recurring()) {
+            return false;
+        }
         double minDemand = context.getCapacity() * MIN_DEMAND;
         for (Leadership leadership : leaderships) {
             if (leadership.getLeader() instanceof RegionLeader region
@@ -100,18 +115,35 @@ final class LeaderBalancer {
         return false;
     }
 
-    /** A populated region returns only to an idle node, since its sessions follow it. An emptied one waits for its merge. */
-    private boolean shouldReturn(Leadership leadership, int nodeId) {
-        Advertisement.Node node = findAvailableNode(nodeId);
-        if (node == null || !(leadership.getLeader() instanceof RegionLeader region)) {
-            return node != null;
+    /**
+     * Returns the node that should lead the shard, or 0 to leave it here.
+     *
+     * <p>A populated region returns only to an idle node that has been away, since its sessions follow it. An emptied one
+     * waits for its merge. One that a crowd has walked out of cannot merge while its children hold that crowd, so it joins
+     * its parent's node, which frees its own.
+     */
+    private int chooseLeaderNodeId(Leadership leadership) {
+        int preferredId = ShardIds.getPreferredNodeId(leadership.getShardId());
+        Advertisement.Node preferred = findAvailableNode(preferredId);
+        if (!(leadership.getLeader() instanceof RegionLeader region) || region.isSpare()) {
+            return preferred == null ? 0 : preferredId;
         }
+        Area area = region.getArea();
+        double fragment = context.getCapacity() * Capacity.FRAGMENT;
         // The next leader starts from the advertised peak, and would keep it for a whole merge window.
         Advertisement.Shard advertised = context.getDirectory().findShard(region.getRegionId());
-        double fragment = context.getCapacity() * Capacity.FRAGMENT;
-        return region.getDemand() <= fragment
-                ? region.getArea().leaves().isEmpty() || (advertised != null && advertised.peakLoad() <= fragment)
-                : node.peakLoad() <= fragment && region.getDemand() <= Capacity.countFreeSeats(node, Capacity.SPLIT);
+        boolean idle = region.getDemand() <= fragment && advertised != null && advertised.peakLoad() <= fragment;
+        if (idle && area.isCutFromCrowd()) {
+            int parentNodeId = context.getDirectory().findLeaderNodeId(area.parentId());
+            return area.listChildren().isEmpty() || findAvailableNode(parentNodeId) == null ? 0 : parentNodeId;
+        }
+        boolean returns = preferred != null
+                && (idle
+                        || (region.getDemand() > fragment
+                                && takenOverShardIds.contains(region.getRegionId())
+                                && preferred.peakLoad() <= fragment
+                                && region.getDemand() <= Capacity.countFreeSeats(preferred, Capacity.SPLIT)));
+        return returns ? preferredId : 0;
     }
 
     private boolean isTransferring() {

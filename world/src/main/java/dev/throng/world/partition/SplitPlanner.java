@@ -5,6 +5,7 @@ import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.ShardIds;
+import dev.throng.world.region.Area;
 import dev.throng.world.region.NodeLoad;
 import dev.throng.world.region.RegionLeader;
 import dev.throng.world.shard.Capacity;
@@ -32,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SplitPlanner {
     private static final int MAX_CHILDREN_PER_SPLIT = 31;
-    private static final int MAX_MERGE_WINDOW_MS = 560_000;
 
     /** How long to wait for the remaining claims once one is granted, and for the first grant. */
     private static final long CLAIM_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(90);
@@ -252,18 +252,17 @@ public final class SplitPlanner {
         if (parts.stream().anyMatch(part -> part.regionId() != region.getRegionId())) {
             String reason = "demand %d on node %d with capacity %d"
                     .formatted(finished.overload.demand(), context.getNodeId(), capacity);
-            region.changeTree(new Command.Split(bounds, parts, chooseMergeWindowMs(region, finished.overload)), reason);
+            region.changeTree(
+                    new Command.Split(
+                            bounds,
+                            parts,
+                            finished.overload.recurring()
+                                    ? region.chooseMergeWindowMs(bounds)
+                                    : Area.MIN_MERGE_WINDOW_MS),
+                    reason);
         } else {
             futilePlan = finished;
             context.getMetrics().increment("splitsFutile");
         }
-    }
-
-    /** Doubles the window where a crowd on foot undoes a merge, so that a sway with any period stops causing merges. */
-    private static int chooseMergeWindowMs(RegionLeader region, Overload overload) {
-        int windowMs = region.getArea().mergeWindowMs();
-        return overload.recurring() && region.hasMergedWithin(TimeUnit.MILLISECONDS.toNanos(2L * windowMs))
-                ? Math.min(MAX_MERGE_WINDOW_MS, 2 * windowMs)
-                : windowMs;
     }
 }

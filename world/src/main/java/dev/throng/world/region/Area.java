@@ -5,6 +5,7 @@ import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.Rectangle;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A region's node of the split tree: the rectangle that its parent assigned, cut into leaves that it owns and leaves
@@ -15,10 +16,27 @@ import java.util.List;
 public record Area(int regionId, int parentId, List<Leaf> leaves, int mergeWindowMs) {
     public static final int MIN_MERGE_WINDOW_MS = 70_000;
 
+    /** A larger rectangle was not cut from a crowd. */
+    private static final int MAX_CROWD_LEAF_SIZE = 200_000;
+
     static final RecordCodec<Area> CODEC = RecordCodec.of(Area.class);
 
     public static Area createSpare(int regionId) {
         return new Area(regionId, 0, List.of(), MIN_MERGE_WINDOW_MS);
+    }
+
+    /** Returns whether the area is a part of the box around a crowd. */
+    public boolean isCutFromCrowd() {
+        return findBounds().filter(Area::isCrowdLeaf).isPresent();
+    }
+
+    /** Returns the assigned rectangle, unless the region is spare. */
+    Optional<Rectangle> findBounds() {
+        return leaves.stream().map(Leaf::bounds).reduce(Rectangle::union);
+    }
+
+    static boolean isCrowdLeaf(Rectangle bounds) {
+        return Math.max(bounds.maxX() - bounds.minX(), bounds.maxY() - bounds.minY()) <= MAX_CROWD_LEAF_SIZE;
     }
 
     public List<Rectangle> listOwnBounds() {

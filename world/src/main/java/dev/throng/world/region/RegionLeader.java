@@ -4,6 +4,7 @@ import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.Leaf;
+import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.Replica;
 import dev.throng.world.entity.Avatar;
@@ -42,8 +43,7 @@ public final class RegionLeader implements ShardLeader {
     private float demand;
     private int promisedSeatCount;
     private long promiseExpiryNs;
-    private long lastMergeNs;
-    private boolean hasMerged;
+
     private boolean treeCommandInFlight;
 
     public RegionLeader(NodeContext context, NodeLoad nodeLoad, RegionState state) {
@@ -214,7 +214,7 @@ public final class RegionLeader implements ShardLeader {
     }
 
     public int getPeakDemand() {
-        return history.getPeak(getArea().mergeWindowMs());
+        return history.getPeak(getArea());
     }
 
     public Flow getFlow() {
@@ -227,14 +227,12 @@ public final class RegionLeader implements ShardLeader {
 
     /** Adds a child's peak to this region's, since the child's history does not come with its area. */
     public void addToPeakDemand(int childPeak) {
-        if (childPeak > 0) {
-            history.addChildPeak(childPeak, getArea().mergeWindowMs());
-        }
+        history.addChildPeak(childPeak, getArea());
     }
 
-    /** Returns whether a child merged into this region within the last {@code durationNs}. */
-    public boolean hasMergedWithin(long durationNs) {
-        return hasMerged && context.nanoTime() - lastMergeNs < durationNs;
+    /** Returns the merge window after a crowd on foot splits {@code bounds}, so that a slow sway stops causing merges. */
+    public int chooseMergeWindowMs(Rectangle bounds) {
+        return history.chooseMergeWindowMs(getArea(), bounds);
     }
 
     /** Returns whether the area has changed since the last call. */
@@ -329,8 +327,7 @@ public final class RegionLeader implements ShardLeader {
 
         @Override
         public void onMerged(Leaf child) {
-            hasMerged = true;
-            lastMergeNs = context.nanoTime();
+            history.onMerged(child.bounds());
             context.getMetrics().recordTreeChange(true, getRegionId(), child, treeChangeReason);
         }
 
