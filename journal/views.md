@@ -82,6 +82,7 @@ Three planted bugs were each caught: group chat sent to every group, an ignored 
 | Seeds 202167, 219162 and 220011 at dea5996 | Group chat from a stranger | Checker error: the receiver was in the chat's group, but its session's rosters never listed the speaker. The receiver now checks the chat's group, and the speaker its own membership |
 | Seeds 212124, 224114 and 235094 at dea5996 | A group counted twice in a summary | A tick fell between the answers of a handoff's source and target. They now name the avatars in handoff |
 | Seed 216104 at dea5996 | The same after a split | A summary was merged between two answers of one round. It now waits for the round |
+| Seed 206089 at dea5996 | The same after a pause | The deposed leader answered with counts that were 5 s old. Only the current leader's answer is taken |
 | The independent audit | A picked-up object stayed in a resumed view for 20 s | Its departure was no longer retained, and an object has no home to ask. The view is now reset |
 
 The staleness oracle's 202 ms at each timer call allowed 252 ms between calls. The client now runs its timer at the

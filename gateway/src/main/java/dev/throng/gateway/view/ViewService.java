@@ -99,7 +99,12 @@ public final class ViewService implements Views {
         switch (StreamReply.CODEC.decode(message)) {
             case StreamReply.Update update -> subscriptions.onUpdate(update, getNowMs());
             case StreamReply.History history -> context.mirror().applyHistory(history);
-            case StreamReply.Density density -> context.crowd().onDensity(density);
+            case StreamReply.Density density -> {
+                // A leader that was paused and deposed still answers the requests that waited for it.
+                if (context.directory().findLeaderNodeId(density.regionId()) == senderNodeId) {
+                    context.crowd().onDensity(density);
+                }
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package dev.throng.gateway.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.gateway.stream.StreamReply;
 import dev.throng.gateway.view.fixture.CheckedClient;
 import dev.throng.gateway.view.fixture.FakeEntity;
 import dev.throng.gateway.view.fixture.FakeNode;
@@ -18,6 +19,7 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.Service;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -163,6 +165,20 @@ class ViewTiersTest {
         client.connect(2);
         world.runFor(1_500);
         assertThat(client.resetCount).isOne();
+    }
+
+    @Test
+    void ignoresCountsFromNodeThatDoesNotLeadTheRegion() {
+        CheckedClient client = world.connectClient(world.addEntity(1, 1_000, Y), 1);
+        world.runFor(1_000);
+        var cell = new StreamReply.Cell(0, Y / StreamReply.Cell.SIZE, 99);
+        byte[] answer =
+                StreamReply.CODEC.encode(new StreamReply.Density(west.regionId, List.of(cell), List.of(), List.of()));
+        for (int step = 0; step < 200; step++) {
+            world.getNode(1).views.onMessage(3, Service.MIRROR, answer);
+            world.runFor(10);
+            assertThat(Arrays.stream(client.summary.counts()).sum()).isOne();
+        }
     }
 
     @Test
