@@ -21,10 +21,11 @@ where it was found.
 | `OVERLOAD` seeds 112154, 112182, 108074 and three more of 1,900 | **A group's logins were admitted in part** | The decision lived in one leader's memory for 6 s, so a member that a fault had delayed got a new one. And a member of an admitted group was refused when failures had taken its reserved seat | Verdicts are committed before any answer, and last 60 s. A refusal covers one login of each member, so a retry is decided afresh. A counted member is placed even without a free seat (`GroupVerdictTest`) |
 | Seeds 111028, 112066, 112166, 115019, 115119 and 118054 | **A shard stopped for ever**, though all nodes were healthy again | Two members of a new shard were down or cut off at its creation, so it ran on three replicas, and then one more disk was lost. A replica that never existed cannot be told from a wiped one, so no election was safe. Traced in four of the seeds | A shard's first entry is proposed only when five replicas are healthy, and it is advertised only after that (`NewShardTest`). A shard that is stuck before then holds nothing, and another is defined |
 | `SURGE` seed 109124 | A client's avatar jumped without an event | Its view was catching up after a partition, and ran on through the logout into the version of the next login | That version carries `SessionStarted`, at which clients stop |
+| `RECOVERY` seeds 233104, 226179 and five more | Recovery took 516 to 669 ms after a leader was deaf for about 200 ms | It resigned, which dropped its subscribers, and won again. Gateways subscribed again only when the leading node changed, so they waited for their 400 ms renewal | They compare terms |
 
 ## Errors of the checker
 
-Avatars that log in twice or teleport without waiting exposed these. None hid a bug of the product.
+Avatars that log in twice or teleport without waiting exposed most of these. None hid a bug of the product.
 
 | Seed | False finding | Cause | New rule |
 | --- | --- | --- | --- |
@@ -33,6 +34,9 @@ Avatars that log in twice or teleport without waiting exposed these. None hid a 
 | `TELEPORT` 3 | The server ended a session as `EXPIRED` | Another session had taken the avatar and logged out while the client was cut off | `EXPIRED` is accepted where `FENCED` would be, if that other login succeeded |
 | `OVERLOAD` 330 | An accepted push had no effect | A fenced session was credited with its successor's activity | Only the newest session counts as up to date |
 | `CROSSING` 113033 | A login had no final answer | It ended as `FENCED` after a partition, which is an answer | It is judged by the deadline for answers |
+| `TELEPORT` 225190 | A login saw an older version than an earlier session | Its answer was held back while a later login played and left | Logins that overlap in time may be applied in either order |
+| `CROSSING` 227067 | An accepted push had no effect | As in seed 330, after the newer session had ended | A superseded session never counts as up to date again |
+| `SURGE` 235016, 212111, 218001 | Inputs were unacknowledged at the final audit | After an outage of most of the run, the speed limit was still pacing a backlog beyond its burst of 200 steps. No deadline applies after more than two failures | In untimed runs the 15 s of settling start when the backlog stops shrinking. Everything must still be answered |
 
 ## Coverage
 

@@ -1,0 +1,47 @@
+# Planted bugs
+
+## Problem
+
+A simulator that passes proves little until it is shown to fail. `experiments/planted-bugs` plants 16 bugs in the product,
+one at a time. A bug counts as caught only if the failing seed passes without it.
+
+## Results
+
+The simulator caught 15 of 16. Seeds take all workloads in rotation, except where `OVERLOAD` is named. The last three rows
+were run a few commits before `4f833d9`, where the seeds differ.
+
+| Bug | First failing seed | Caught by |
+| --- | --- | --- |
+| `commit-on-two-copies` | 1 | invariant: applied with two fsynced copies |
+| `acknowledge-before-fsync` | 1 | the same, with one |
+| `publish-before-commit` | 1 | the same, with none |
+| `skip-channel-deduplication` | 1 | a region installs an entity that it already owns |
+| `acknowledge-channel-before-commit` | 1 | progress: the channels do not drain |
+| `skip-input-deduplication` | 1 | P2: a client sees a chat that it never sent under that number |
+| `no-session-fencing` | 1 | P5: a position that the session's inputs do not explain |
+| `lose-escrow-in-handoff` | 1 | progress: the channels do not drain |
+| `reject-message-in-handoff` | 1 | P5: a push is `NOT_FOUND` while its target is online |
+| `pick-up-object-twice` | 1 | P2: an object is picked up twice |
+| `snapshot-omits-id-counter` | 1 | invariant: replicas publish different frames |
+| `accept-delayed-login` | none of 48 `OVERLOAD` | only `LoginTest` covers it |
+| `vote-for-shorter-log` | 1 | a leader overwrites a committed entry |
+| `admit-group-in-part` | 2 `OVERLOAD` | P6: one member is refused and another admitted |
+| `vote-after-wipe` | 11 `OVERLOAD` | a leader lacks a committed entry |
+| `vote-after-rollback` | 14 `OVERLOAD` | a leader overwrites a committed entry |
+
+## What the bugs changed
+
+- Clients cannot see copies, so the first three would need an unlucky fault. `DurableCopies` now searches the written
+  bytes for each entry before it is applied, and they fail within the first second.
+- `vote-after-wipe` survived 60 seeds with about 20 faults each. It needs a lagging replica at the moment when a leader's
+  disk is lost, and independent faults almost never line up like that. Now the end of a fault may bring the loss of two other
+  disks, and one seed in eight has only that combination.
+- `accept-delayed-login` survived 60 seeds. Clients cannot tell a stale fence from a legitimate one, so an invariant on the
+  replicated session was added. It then survived 48 more: the invariant needs a login that is held back while its session
+  attaches elsewhere and is replaced by a third. A fault that holds single messages would reach that more often.
+
+## Wrong guesses
+
+- The first `vote-after-rollback` made restarted replicas only report that they count. It was "caught" because no
+  recovery election could succeed, which is another bug. The patch now lets them count, as plain Raft does.
+- `admit-group-in-part` was first "caught" by an unrelated pickup bug of the product. Read the finding, not only the verdict.
