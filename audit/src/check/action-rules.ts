@@ -121,7 +121,13 @@ function checkRejection({ history, findings }: Context, outcome: ActionOutcome):
   const [actorVersions, targetVersions] = [avatarId, action.targetId].map((id) =>
     history.getEntity(id).getVersionsBetween(startMs, endMs),
   );
-  const reach = action.type === "Push" ? 800 : 9000;
+  // One version can apply a backlog, and the positions between its inputs appear in no version.
+  const sameVersionInputs = input.session.inputs.filter(
+    (other) => other.acknowledgedMs === input.acknowledgedMs && other.sequence <= input.sequence,
+  );
+  if (sameVersionInputs.some((other) => other.action?.type === "Teleport")) return;
+  const reach =
+    (action.type === "Push" ? 800 : 9000) - sameVersionInputs.reduce((sum, { dx, dy }) => sum + Math.hypot(dx, dy), 0);
   if (actorVersions.every((actor) => targetVersions.every((target) => getDistance(actor, target) < reach))) {
     findings.reportSafety("P5", "near-target-out-of-reach", input.dueMs, describeOutcome(outcome));
   }
