@@ -23,6 +23,17 @@ The second and third rows are too favourable. Their three warm-up pauses came wi
 outage, so it judged no latency from 25 to 40 s: most of the surge. The time series showed it, and `DemoScenarioTest` now
 requires samples in every second.
 
+Every later run with the whole surge judged, on a machine whose other cores were busy (`taskset -c LIST ./throng demo`):
+
+| Cores | Avatars | Worst-window p99 | Verdict |
+| --- | --- | --- | --- |
+| 3, from the release archive | 184 | 76 ms | pass |
+| 2, from a fresh clone (3 min 17 s with the build) | 124 | 226 ms | fail: also one P4 and two P7 violations |
+| 2, the same build again | 124 | 120 ms | fail: no violation |
+
+So the demo is not yet reliable on two cores. In the last run, other processes took up to half a core of the two in some
+seconds of the surge. That may explain both failures, but it is unproven: no run on two idle cores has been made.
+
 The wrong guess was that smaller nodes are cheaper. Capacity 50 gave 16 regions instead of 6, and each active region costs
 20 replicated entries a second however few avatars it has.
 
@@ -41,4 +52,5 @@ Both runs were void, and the difference in delay is within this machine's noise.
 interpretation and compilation, and it needs a training run for each build and JDK. That was not worth it for 0.3 s.
 
 With 60 avatars and no cache, the rolling restart had no violation and a longest input delay of 236 ms, but missed the
-latency goal (161 ms) while JVMs started on the shared cores.
+latency goal (161 ms) while JVMs started on the shared cores. A later run with 120 avatars was void again, with inputs
+delayed by up to 748 ms.
