@@ -67,3 +67,8 @@ These were tried last, with 1,500 avatars on 14 nodes of capacity 400, and are o
 
 Giving every split on foot a window of 95 s delayed the walked venue's release by up to 70 s, and was dropped. The remaining fix for routes is to let a
 child return a part of its area, or to let a parent adopt its grandchildren.
+
+The "After" column was measured with leadership transfers disabled for load on foot. That made `drift.json` split 293 avatars off just after its
+second period on seed 1, so transfers are enabled again, and the slow sways were not measured again. The cause is that a node which has just been
+assigned an area has no history of it, and splits in turn one period later. Raising its threshold to 85% on assignment settled four seeds by 150 s,
+but left a walked venue on two nodes instead of one in `PartitioningTest`; it is `experiments/partition-policies/threshold-on-assignment.patch`.

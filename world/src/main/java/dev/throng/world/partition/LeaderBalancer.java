@@ -88,10 +88,7 @@ final class LeaderBalancer {
                 return false;
             }
         }
-        // Only a split records that load recurs, and a transferred region would be moved again in each period.
-        if (overload.recurring()) {
-            return false;
-        }
+
         double minDemand = context.getCapacity() * MIN_DEMAND;
         for (Leadership leadership : leaderships) {
             if (leadership.getLeader() instanceof RegionLeader region
