@@ -72,3 +72,18 @@ The commits' ranges overlap. Killing the two busiest nodes, 12 s after the last 
 recovery missed the 500 ms of P5 in every run, and other clients were late too. P1 and P2 held, and no tick exceeded
 54 ms. The bots sent 2 to 9% of their inputs late in the worst window, so their share of the delay is unknown. The pause and the
 wipe produced no latency or recovery samples, probably because they follow too closely and count as an outage.
+
+## Field, 065cdd6 to 2cc17d7
+
+Changes: those of the previous comparison, earlier collections in the bots, prepared bot processes, and faster view repair.
+
+This comparison is inconclusive, because the machine was not quiet. "Wait" is the time that its virtual CPUs waited for
+the host's. In the comparisons above it was 1 to 150 s a run.
+
+| Commit | Verdicts | Wait, s | p99, ms | CPU, s |
+| --- | --- | --- | --- | --- |
+| 065cdd6 | void, void, pass | 1,304, 609, 214 | 1,643.5, 1,153.0, 88.0 | 1,317, 1,349, 1,147 |
+| 2cc17d7 | no report, void, pass | 1,292, 762, 5 | none, 3,778.6, 79.7 | none, 1,214, 1,028 |
+
+The first run of 2cc17d7 was stopped by the benchmark's 170 s timeout. The void runs missed deadlines of P3 to P7, and
+held P1 and P2. No commit has yet passed the field three times out of three.
