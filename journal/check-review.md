@@ -1,0 +1,79 @@
+# Review of the changed checks
+
+## Problem
+
+A check that is changed after it fails can hide the bug that it found. This is a model review of each change to the checkers from
+`a2d0519` to `1de5cc0`, against the contract, by a model that wrote none of them. It is by reading only: no counterexample below was
+run, and no checker was changed, because the code was frozen for a campaign.
+
+"Too weak" means that a history which breaks a promise would pass. It does not mean that the product produces such a history. For most
+of them the old rule gave false findings, so the correction is a narrower exception, not a revert.
+
+## The product's checker and the simulator
+
+| Change | Verdict | Reason |
+| --- | --- | --- |
+| Answers are matched by their action | Stricter | Reused numbers were skipped, and are now judged once answered |
+| The exemption from refusal lapses after another teleport | **Too weak (1)** | `lastTeleportUs` is learnt 5 s ahead of the judged record, so a teleport *after* the refusal excuses it too, a successful retry included. In `TELEPORT` seeds the rule can hardly apply |
+| `EXPIRED` is accepted after another login | **Too weak (2)** | Any overlapping session counts, even an older one, and it need not have logged out. A session that replaced another can be evicted at any later time without a finding |
+| Only the newest session is up to date | As strict | A fenced session gets no further versions, so it is no evidence of a missing effect |
+| Activity after a session's end | **Too weak (3)**, slightly | A superseded session is rightly ignored. But activity is now stored at the end of its second, so a session's last records follow its `SessionEnded` and are dropped. Lost effects go unjudged for up to 1 s more before each end |
+| Overlapping logins in either order | **Too weak (4)**, slightly | The order is indeed open. But only the last ended session is kept, so when it overlaps, the login is compared with nothing. In the simulator, `SingleOwnership` still catches a version that goes back |
+| A `FENCED` login is answered | As strict | It needs another login, and has the deadlines of a successful one. The old 7 s limit applied to it even in untimed runs, which a successful login never had |
+| Untimed runs settle while a backlog shrinks | As strict | A stuck backlog stops the postponement, everything must still be answered, and 5 minutes bound the wait. Timed runs keep their 15 s |
+| An 8-bit digest between processes | Acceptable | The owner is exact, and the rate is still 1 version in 64. One differing value escapes 1 time in 256, but a fork differs in many, and changes of owner keep 31 bits. Clock alignment has 64 times fewer periodic samples |
+| A stalled bot skips staleness and second-tier checks | **Too weak (5)**, slightly | The shortcut measures from a version's arrival, and the rule from when it was superseded. They differ for a version that arrives outdated: 400 ms late and marked 50 ms later, it was reported after a 30 ms stall, and now is not unless probed. So [bot-cost.md](bot-cost.md) is wrong that all these findings were already excused |
+| Rounding to 1 ms | As strict | Input delays and voice round up, and latency is not rounded. The bots' lag rounds down, but is only reported |
+| The staleness oracle of `CheckedClient`: 250 ms instead of 202 | As strict | It is the promise, and is now checked before each timer call and frame, when the view is oldest. The old one was checked only after the timer |
+| Chat is compared after all events of a version | As strict | The old rule reported a version's second chat before it had read it |
+| Group chat is required by its send time | Stricter, unless the chat takes over 1 s | The old rule excused the second after each roster change. A slower chat can have been applied before the member joined |
+| Group chat is not required after `LeaveGroup` | **Too weak (6)**, slightly | A leave that is rejected as `BUSY` excuses the member for as long as it stays. Chats that were missed before the leave, but not yet compared, are excused too |
+| A leak is judged by the chat's group | As strict | A speaker that has left may still have a chat in flight. A new rule requires the speaker's own membership at that version |
+| `PickupCheck`, `DurableCopies`, drained channels, shards that were ever advertised | Stricter | New rules |
+| A replaced session does not return | Stricter, incomplete (7) | It remembers one replaced session, so it misses A, B, C, A |
+| New fault mixes and the `RECOVERY` workload | Stricter | With more than two failures no disk is rolled back or corrupted, which is the contract's own exception |
+| The demo's warm-up | Acceptable | The whole surge is judged, and the pauses cause no outage. It is no evidence for cold JVMs or for restarts. The kill never ends, so the 0.1% of marks and the 95% of offered inputs are judged only from 25 to 45 s. As before, it ends too early for the 120 s rule of P7 |
+
+## The audit
+
+| Rule | Verdict | Reason |
+| --- | --- | --- |
+| `near-target-out-of-reach` | Acceptable | Positions inside a version are invisible, so the path length is the right margin. Inputs are grouped by acknowledgement time, which can merge several versions and widen the margin |
+| `member-left-behind` | As strict | The contract measures from the lowest-id online member. As before, it compares all positions of about 4 s with each other, so it skips a group that moves faster than about 7 m/s |
+| `existing-object-not-found` | As strict | It skips only an actor that was out of reach and an object that nobody saw |
+| `missing-*` | As strict as before | A teleport excuses the same 1.5 s as any movement. The rule for objects is stricter. The contract's 1 s is checked more closely by the product's checker, at 1.1 s |
+| `slow-second-tier` | As strict | Nothing is promised beyond 100 m. See also (8) |
+| `crowd-undercounted` | As strict | It takes five samples of the same 2 s instead of three, the newest at the summary's own time |
+| `group-has-two-owners` | As strict | One region has one log. Two leaders that both publish would conflict under P1 |
+| `stale-without-mark` | **Too weak (8)** | Ignoring a mark that came while the timer had expired is right. But any overlapping stall of the audit, from 50 ms, excuses an unmarked period of any length. `late-input` had the same flaw, and it hid a failover |
+| `late-input`: stalls are deducted | Stricter | Those inputs were skipped before |
+| `late-input`: a long absence lasts until its backlog is applied | **Too weak (9)** | The extension has no bound: it lasts until some input is fast again. So any server delay after an absence of over 10 s excuses itself, also in each rule that uses `isPresent` |
+| `session-ended-without-cause`: expiry after 59.5 s | Acceptable | It is measured from the oldest unacknowledged input. But `rivals` includes older sessions, as in (2) |
+
+## The stricter rules
+
+1. `AdmissionCheck.stayedNear`: keep each avatar's recent teleport times. The exemption lapses only for one from the snapshot's time to
+   `answeredUs + ViewCheck.MAX_LEAD_US`.
+2. `AdmissionCheck.isExpectedEnd`: for `FENCED` and `EXPIRED`, the other session must be able to be the newer one:
+   `other.dueUs <= timeUs && other.loggedInUs > login.dueUs`. For `EXPIRED`, such a session must also have sent `Logout`, or have
+   expired itself, by `timeUs`. In the audit, require `rival.epoch > session.epoch` where both epochs are known.
+3. `AvatarRegistry.onActivity`: `login.endedUs >= currentUs` instead of `login.endedUs == NEVER`.
+4. `OwnershipCheck.onLoggedIn`: compare with every ended session that has `loggedInUs <= login.dueUs`, not only with the last to end.
+5. `ViewAudit`: call `checkStaleness` at every mark, and use 250 ms and 600 ms without the stall in the shortcuts. The rules
+   behind them already deduct it. The shortcuts saved up to 13% of an overloaded bot's profile.
+6. Clear `leavingGroupId` when the leave is rejected, and compare the first tier's chats before setting it.
+7. `SingleOwnership`: keep the set of an avatar's replaced sessions.
+8. `ViewRules.checkLag`: report when `shownUntilMs - supersededMs - faults.getStalledMs(supersededMs, shownUntilMs) > limitMs`,
+   in both tiers, instead of skipping on `isStalled`.
+9. `HistoryBuilder.extendLongAbsences`: end the extension at the latest when the documented speed limit (200 steps at once, then 21
+   a second, weighted by length) would have applied all due inputs, plus 500 ms.
+
+Rules 1 and 2 matter most: until they are corrected, a passing campaign is weak evidence that nobody inside is refused or evicted (P6)
+in the presence of repeated teleports or duplicate logins.
+
+## An older gap
+
+The rule that a group teleport moves every member is listed as safety, but `GroupCheck.findStandingWith` skips untimed runs, failovers
+and outages. So of the simulator's workloads only `RECOVERY` judges it. It also requires 29 m to the actor, which the contract does not.
+The stricter rule needs only the distance to the lowest-id online member, in any run in which the members' positions are up to date.
+[guarantees.md](../docs/guarantees.md) now states these limits, and the rules as they are.
