@@ -3,6 +3,8 @@ import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import { checkRun } from "../src/check/check";
+import type { SentInput } from "../src/check/history";
+import { computeCatchUpMs } from "../src/check/speed-limit";
 import type { GatewayMessage } from "../src/protocol/messages";
 import type { Fault } from "../src/record/notes";
 import type { EntityObservation, Observation } from "../src/record/replay";
@@ -264,6 +266,48 @@ test("deducts only the audit's own stall from a delay", () => {
   assertRejected(record, "late-input");
   record.add(4300, 0, { type: "stall", durationMs: 100 });
   assert.ok(!findViolatedRules(record).includes("late-input"));
+});
+
+for (const [rule, entityId, delayMs] of [
+  ["stale-without-mark", 1, 500],
+  ["slow-second-tier", 4, 1500],
+] as const) {
+  test(`deducts only the audit's own stall from the lag of ${rule}`, () => {
+    const record = createRecord();
+    record.delay(delayMs, (entry) => entry.session === 3 && isUpdateOf(entry, entityId));
+    record.add(4200, 0, { type: "stall", durationMs: 60 });
+    assertRejected(record, rule);
+    record.add(4000 + delayMs, 0, { type: "stall", durationMs: delayMs - 200 });
+    assert.ok(!findViolatedRules(record).includes(rule));
+  });
+}
+
+test("does not excuse a server delay by a long absence whose backlog the speed limit allows at once", () => {
+  const record = createRecord();
+  record.remove(({ session, observation }) => session === 3 && observation.type === "session");
+  record.add(-7000, 3, { type: "session", avatarId: 3, partyId: 0, isFinal: false });
+  record.add(-7000, 3, { type: "absence", durationMs: 11_000 });
+  record.stallSession(2500);
+  assertRejected(record, "late-input");
+});
+
+test("computes the catch-up time of a backlog from the lengths of its steps", () => {
+  const createInputs = (dx: number) =>
+    Array.from(
+      { length: 2000 },
+      (_, index) =>
+        ({ dx, dy: 0, dz: 0, action: null, dueMs: 50 * (index + 1), acknowledgedMs: Infinity }) as SentInput,
+    );
+  const absence = { startMs: 0, endMs: 11_000 };
+  assert.equal(computeCatchUpMs(createInputs(10), absence), 11_000);
+  // A backlog of 20 full steps beyond the burst shrinks by 1 step a second.
+  assert.ok(Math.abs(computeCatchUpMs(createInputs(125), absence) - 31_000) < 1100);
+});
+
+test("does not explain the fencing of a session by an older one", () => {
+  const record = createRecord();
+  record.add(10_060, 3 + FINAL_SESSION_OFFSET, { type: "sessionEnded", code: 4002, reason: "" });
+  assertRejected(record, "session-ended-without-cause");
 });
 
 test("suspends deadlines, but not safety, when three nodes have failed", () => {

@@ -5,6 +5,7 @@ import { copyState, type EntityState } from "../protocol/view-decoder";
 import type { EntityObservation, Observation } from "../record/replay";
 import type { Findings } from "./findings";
 import { describeSession, getOrCreate, History, isPublicEvent, type SessionHistory, type Version } from "./history";
+import { computeCatchUpMs } from "./speed-limit";
 
 export class HistoryBuilder {
   readonly history = new History();
@@ -74,13 +75,17 @@ export class HistoryBuilder {
     }
   }
 
-  /** The speed limit lets a client catch up on 10 s at once. A longer absence lasts until its backlog has been applied. */
+  /**
+   * The speed limit lets a client catch up on 10 s at once. A longer absence lasts until its backlog has been applied,
+   * and at most 500 ms longer than the speed limit requires.
+   */
   extendLongAbsences(): void {
     for (const { absences, inputs } of this.history.sessions.values()) {
       for (const absence of absences.filter(({ startMs, endMs }) => endMs - startMs > 10_000)) {
-        absence.endMs =
+        const recoveredMs =
           inputs.find(({ dueMs, acknowledgedMs }) => dueMs >= absence.endMs && acknowledgedMs - dueMs < 500)?.dueMs ??
           absence.endMs;
+        absence.endMs = Math.min(recoveredMs, computeCatchUpMs(inputs, absence) + 500);
       }
     }
   }

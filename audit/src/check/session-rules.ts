@@ -46,14 +46,11 @@ export function checkSessions(context: Context): void {
 
 function checkSessionEnd(context: Context, session: SessionHistory): void {
   const { history, findings } = context;
-  const { closeCode, endedMs, openedMs, logoutMs } = session;
+  const { closeCode, endedMs, logoutMs } = session;
   const detail = `${describeSession(session)} ended with code=${closeCode} "${session.closeReason}"`;
   const rivals = history.sessionsByAvatar
     .get(session.avatarId)!
-    .filter(
-      (other) =>
-        other !== session && other.openedMs <= endedMs && (other.endedMs >= openedMs || other.epoch > session.epoch),
-    );
+    .filter((other) => other !== session && other.openedMs <= endedMs && mayBeNewer(other, session));
 
   if (closeCode === CloseCode.REFUSED) {
     checkRefusal(context, endedMs, detail);
@@ -82,6 +79,12 @@ function checkSessionEnd(context: Context, session: SessionHistory): void {
       (logoutMs < Infinity || rivals.some((rival) => rival.logoutMs <= endedMs) || mayHaveExpired(session, endedMs)));
   if (!isExplained) findings.reportSafety("P6", "session-ended-without-cause", endedMs, detail);
   if (closeCode) findings.addEvidence(`closeCode.${closeCode}`);
+}
+
+/** True if the login of `rival` can have been applied after that of `session`. */
+function mayBeNewer(rival: SessionHistory, session: SessionHistory): boolean {
+  if (rival.epoch && session.epoch) return rival.epoch > session.epoch;
+  return Math.min(rival.attachedMs, rival.endedMs) >= session.openedMs;
 }
 
 function checkFencing({ history, faults, findings }: Context, session: SessionHistory): void {

@@ -157,13 +157,10 @@ export class ViewRules {
     const { faults, findings } = this.context;
     const supersededMs = entity.getSupersededMs(version);
     const shownUntilMs = tier === 1 ? view.getLastUnexpiredMs(timeMs) : timeMs;
-    if (
-      shownUntilMs - supersededMs <= limitMs ||
-      shownUntilMs <= unmarkedMs ||
-      faults.isStalled(supersededMs, shownUntilMs)
-    )
-      return;
-    const detail = `${describeSession(view.session)} showed entity=${entity.timeline[0].id} version=${version} until ${Math.round(shownUntilMs)} ms, ${Math.round(shownUntilMs - supersededMs)} ms after a newer one was seen`;
+    const lagMs = shownUntilMs - supersededMs;
+    if (lagMs <= limitMs || shownUntilMs <= unmarkedMs) return;
+    if (lagMs - faults.getStalledMs(supersededMs, shownUntilMs) <= limitMs) return;
+    const detail = `${describeSession(view.session)} showed entity=${entity.timeline[0].id} version=${version} until ${Math.round(shownUntilMs)} ms, ${Math.round(lagMs)} ms after a newer one was seen`;
     // An entity that has moved out of range gets no updates during the second in which it may still be shown.
     const own = this.context.history.getEntity(view.session.avatarId);
     const isNearby = (atMs: number) =>
@@ -171,7 +168,8 @@ export class ViewRules {
     if (tier === 1) findings.reportDeadline("P4", "stale-without-mark", timeMs, detail);
     else if (
       isPresent(view.session, supersededMs, timeMs) &&
-      faults.isSteady(supersededMs, timeMs) &&
+      faults.isInService(supersededMs, timeMs) &&
+      !faults.isFailingOver(supersededMs, timeMs) &&
       [supersededMs, timeMs].every(isNearby)
     )
       findings.reportDeadline("P3", "slow-second-tier", timeMs, detail);
