@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -142,25 +143,33 @@ final class AdmissionCheck implements Check {
 
     private boolean isExpectedEnd(Login login, SessionEnded ended, long timeUs) {
         long timeoutUs = Limits.LOGOUT_TIMEOUT_MS * 1000L;
+        long expiredBeforeUs = timeUs - timeoutUs + Run.SECOND_US;
         return switch (ended.reason()) {
             case CLOSED_BY_APPLICATION -> true;
             case LOGGED_OUT -> ended.logoutRequested();
-            case FENCED ->
-                login.avatar.logins.stream().anyMatch(other -> other != login && other.endedUs >= login.dueUs);
-            // A client that was cut off may learn of another login only after that session's logout.
+            case FENCED -> findPossibleSuccessors(login, timeUs).findAny().isPresent();
+            // A client that was cut off may learn of another login only after that session's logout or expiry.
             case EXPIRED ->
                 ended.logoutRequested()
-                        || login.avatar.logins.stream()
-                                .anyMatch(other -> other != login
-                                        && other.loggedInUs != Avatar.NEVER
-                                        && other.dueUs <= timeUs
-                                        && other.endedUs >= login.dueUs)
-                        || (login.currentUs < timeUs - timeoutUs + Run.SECOND_US
+                        || findPossibleSuccessors(login, timeUs)
+                                .anyMatch(other -> other.loggedInUs != Avatar.NEVER
+                                        && (other.logoutSentUs <= timeUs
+                                                || Math.max(other.dueUs, other.currentUs) < expiredBeforeUs))
+                        || (login.currentUs < expiredBeforeUs
                                 && (!run.plan.timingChecked()
                                         || login.avatar.wasAbsentSince(timeUs - timeoutUs)
                                         || run.faults.isOutage(timeUs - timeoutUs, timeUs)));
             case REFUSED, UNAUTHORIZED, PROTOCOL_ERROR -> false;
         };
+    }
+
+    /** Returns the avatar's other logins that can have been applied after {@code login} and by {@code timeUs}. */
+    private static Stream<Login> findPossibleSuccessors(Login login, long timeUs) {
+        return login.avatar.logins.stream()
+                .filter(other -> other != login
+                        && other.dueUs <= timeUs
+                        && other.loggedInUs > login.dueUs
+                        && other.endedUs >= login.dueUs);
     }
 
     private void onLoginRefused(Request request, Login login, long timeUs) {
@@ -223,12 +232,12 @@ final class AdmissionCheck implements Check {
         return straggler ? "its group is at the destination" : null;
     }
 
-    /** Returns whether {@code avatar} was near {@code point} at {@code startUs}, and no teleport has moved it since. */
+    /** Returns whether {@code avatar} was near {@code point} at {@code startUs}, and no teleport moved it by {@code endUs}. */
     private boolean stayedNear(Avatar avatar, Position point, int distance, long startUs, long endUs) {
         Snapshot snapshot = run.positions.getSnapshot(Snapshot.toSlot(startUs));
         return snapshot.isCurrent(avatar)
                 && snapshot.getDistance(avatar, point.x(), point.y()) <= distance
-                && avatar.lastTeleportUs < snapshot.getTimeUs()
+                && !avatar.wasTeleported(snapshot.getTimeUs(), endUs + ViewCheck.MAX_LEAD_US)
                 && avatar.wasOnline(snapshot.getTimeUs(), endUs);
     }
 

@@ -17,6 +17,7 @@ final class Avatar {
         final long partyId;
         final long dueUs;
         long loggedInUs = NEVER;
+        long logoutSentUs = NEVER;
         long endedUs = NEVER;
         long firstVersion;
 
@@ -41,8 +42,8 @@ final class Avatar {
     final boolean slowReader;
     final List<Login> logins = new ArrayList<>();
     final List<Route> routes = new ArrayList<>();
+    final List<Long> recentTeleportTimesUs = new ArrayList<>();
     long lastResetUs = Long.MIN_VALUE;
-    long lastTeleportUs = Long.MIN_VALUE;
     long groupId;
     boolean absent;
     long absenceChangedUs = Long.MIN_VALUE;
@@ -62,6 +63,10 @@ final class Avatar {
     /** Returns whether the client may have been absent at some time after {@code timeUs}. */
     boolean wasAbsentSince(long timeUs) {
         return absent || absenceChangedUs > timeUs;
+    }
+
+    boolean wasTeleported(long startUs, long endUs) {
+        return recentTeleportTimesUs.stream().anyMatch(timeUs -> timeUs >= startUs && timeUs <= endUs);
     }
 
     /** Returns whether one session was open from {@code startUs} to {@code endUs}. */

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class AvatarRegistry {
     private static final long RETAINED_ROUTE_US = 60_000_000;
 
+    /** Longer than the 5 minutes for which an untimed run waits for an answer. */
+    private static final long RETAINED_TELEPORT_US = 600_000_000;
+
     /** The bots in one group, sorted by identifier. */
     static final class Group {
         final List<Avatar> members = new ArrayList<>();
@@ -108,6 +111,7 @@ final class AvatarRegistry {
                 setGroup(login.avatar, loggedIn.state().roster(), timeUs);
                 series.raise(Metric.AVATARS, timeUs, ++onlineCount);
             }
+            case HistoryRecord.LogoutSent(int sessionId) -> getLogin(entry, sessionId).logoutSentUs = timeUs;
             case HistoryRecord.SessionEnded ended -> onSessionEnded(getLogin(entry, ended.sessionId()), ended, timeUs);
             case HistoryRecord.StateReset(AvatarState state) -> {
                 get(state.avatarId()).lastResetUs = timeUs;
@@ -119,7 +123,7 @@ final class AvatarRegistry {
             }
             case HistoryRecord.RouteChanged route -> onRouteChanged(route, timeUs);
             case HistoryRecord.OwnEvent(long avatarId, long _, EntityEvent.Teleported _) ->
-                get(avatarId).lastTeleportUs = timeUs;
+                onTeleported(get(avatarId), timeUs);
             case HistoryRecord.OwnEvent(long avatarId, long _, EntityEvent.GroupChanged(Roster roster)) ->
                 setGroup(get(avatarId), roster, timeUs);
             default -> {}
@@ -162,9 +166,14 @@ final class AvatarRegistry {
             get(activity.avatarId()).logins.stream()
                     .filter(login -> login.loggedInUs != Avatar.NEVER)
                     .max(Comparator.comparingLong(login -> login.firstVersion))
-                    .filter(login -> login.loggedInUs <= currentUs && login.endedUs == Avatar.NEVER)
+                    .filter(login -> login.loggedInUs <= currentUs && login.endedUs >= currentUs)
                     .ifPresent(login -> login.currentUs = currentUs);
         }
+    }
+
+    private static void onTeleported(Avatar avatar, long timeUs) {
+        avatar.recentTeleportTimesUs.removeIf(earlierUs -> earlierUs < timeUs - RETAINED_TELEPORT_US);
+        avatar.recentTeleportTimesUs.add(timeUs);
     }
 
     private void onRouteChanged(HistoryRecord.RouteChanged change, long timeUs) {

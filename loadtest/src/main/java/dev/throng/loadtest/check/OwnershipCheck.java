@@ -6,7 +6,9 @@ import dev.throng.loadtest.history.HistoryRecord.VersionSeen;
 import dev.throng.loadtest.history.Promise;
 import dev.throng.loadtest.history.VersionColumns;
 import dev.throng.protocol.game.AvatarState;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -24,8 +26,8 @@ final class OwnershipCheck implements Check {
     private Long2LongHashMap olderSightings = new Long2LongHashMap(ABSENT);
     private long comparisonCount;
 
-    /** By avatar: the end of the previous session, and the state of the latest login. */
-    private final Map<Long, LoginState> lastEnds = new HashMap<>();
+    /** By avatar: the final state of each ended session, and the state of the latest login. */
+    private final Map<Long, List<LoginState>> endedSessions = new HashMap<>();
 
     private final Map<Long, LoginState> lastLogins = new HashMap<>();
 
@@ -96,11 +98,14 @@ final class OwnershipCheck implements Check {
 
     private void onLoggedIn(Login login, AvatarState state) {
         lastLogins.put(login.avatar.id, new LoginState(login, state.version(), state.lastInputSequence()));
-        LoginState previous = lastEnds.get(login.avatar.id);
         // Of two logins that overlap in time, either may have been applied first.
-        if (previous != null
-                && previous.login.loggedInUs <= login.dueUs
-                && (state.version() < previous.version() || state.lastInputSequence() < previous.lastInputSequence())) {
+        LoginState previous = endedSessions.getOrDefault(login.avatar.id, List.of()).stream()
+                .filter(ended -> ended.login.loggedInUs <= login.dueUs)
+                .filter(ended ->
+                        state.version() < ended.version() || state.lastInputSequence() < ended.lastInputSequence())
+                .findFirst()
+                .orElse(null);
+        if (previous != null) {
             run.findings.reportSafety(
                     Promise.P2,
                     login.loggedInUs,
@@ -117,7 +122,9 @@ final class OwnershipCheck implements Check {
         if (login.loggedInUs == Avatar.NEVER) {
             return;
         }
-        lastEnds.put(login.avatar.id, new LoginState(login, ended.version(), ended.acknowledgedSequence()));
+        endedSessions
+                .computeIfAbsent(login.avatar.id, _ -> new ArrayList<>())
+                .add(new LoginState(login, ended.version(), ended.acknowledgedSequence()));
         LoginState newer = lastLogins.get(login.avatar.id);
         if (newer != null
                 && newer.login.dueUs > login.loggedInUs

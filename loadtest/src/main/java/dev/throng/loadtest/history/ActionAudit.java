@@ -77,7 +77,10 @@ final class ActionAudit {
             session.leavingGroupId = session.roster.groupId();
         }
         unresolvedActions.put(sequence, new UnresolvedAction(action, dueUs));
-        logoutRequested |= action instanceof Action.Logout;
+        if (action instanceof Action.Logout && !logoutRequested) {
+            logoutRequested = true;
+            session.history.append(new HistoryRecord.LogoutSent(session.sessionId));
+        }
         if (isComparedAcrossClients(action)) {
             session.history.append(new HistoryRecord.ActionSent(session.avatarId, sequence, dueUs, action));
         }
@@ -100,6 +103,9 @@ final class ActionAudit {
             return;
         }
         unresolvedActions.remove(sequence);
+        if (unresolved.action instanceof Action.LeaveGroup) {
+            onLeaveAnswered(status);
+        }
         session.history.counters.refusedCount.add(status == ActionStatus.REFUSED ? 1 : 0);
         if (unresolved.action instanceof Action.Chat && !unresolved.eventsLost) {
             if (status == ActionStatus.OK && !unresolved.chatDelivered) {
@@ -187,6 +193,15 @@ final class ActionAudit {
     private void removeItem(long itemId, long version) {
         if (!itemIds.remove(itemId)) {
             session.reportViolation(Promise.P2, "lost item %d in version %d, but did not hold it", itemId, version);
+        }
+    }
+
+    /** A rejected leave keeps the avatar in its group, unless it had already left or another leave is unresolved. */
+    private void onLeaveAnswered(ActionStatus status) {
+        if (status != ActionStatus.OK
+                && status != ActionStatus.NOT_IN_GROUP
+                && unresolvedActions.values().stream().noneMatch(other -> other.action instanceof Action.LeaveGroup)) {
+            session.leavingGroupId = 0;
         }
     }
 

@@ -68,6 +68,10 @@ public final class BotRecorder implements ClientListener {
         activity.countInput(nowUs - dueUs);
         inputs.onSent(sequence, input, dueUs);
         if (input.action() != null) {
+            if (input.action() instanceof Action.LeaveGroup) {
+                // No group chat is required from here on, so the versions received so far are compared first.
+                view.checkFirstTierChats();
+            }
             actions.onSent(sequence, input.action(), dueUs);
             if (input.action() instanceof Action.Teleport) {
                 arrivals.onTeleportSent(dueUs);
@@ -305,7 +309,7 @@ public final class BotRecorder implements ClientListener {
             session.online = false;
             history.counters.avatarCount.decrement();
             activity.finish(history.getTimeUs());
-            view.finish();
+            view.checkFirstTierChats();
         }
         history.append(new HistoryRecord.SessionEnded(
                 session.sessionId,

@@ -86,6 +86,10 @@ public sealed interface HistoryRecord {
     @Tag(9)
     record LoginPending(int sessionId) implements HistoryRecord {}
 
+    /** The session sent its first {@code Logout}. */
+    @Tag(28)
+    record LogoutSent(int sessionId) implements HistoryRecord {}
+
     @Tag(10)
     record LoggedIn(int sessionId, AvatarState state) implements HistoryRecord {}
 

@@ -212,7 +212,7 @@ final class ViewAudit {
         }
     }
 
-    void finish() {
+    void checkFirstTierChats() {
         table.forEachFirstTierAvatar(chat::checkCompleteness);
     }
 

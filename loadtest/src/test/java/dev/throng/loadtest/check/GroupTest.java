@@ -8,12 +8,19 @@ import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent.ActionResult;
 import dev.throng.protocol.game.EntityEvent.Teleported;
+import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Position;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupTest extends SyntheticRunTestBase {
     private static final Action.Teleport TELEPORT =
             new Action.Teleport(new Position(2_000_000, SyntheticRun.ORIGIN, 0), true);
+
+    private static final Action.Teleport LOCAL_TELEPORT =
+            new Action.Teleport(new Position(1_005_000, SyntheticRun.ORIGIN, 0), false);
 
     @Test
     void rejectsTwoOwnersOfMembersStandingTogether() {
@@ -98,12 +105,64 @@ class GroupTest extends SyntheticRunTestBase {
     @Test
     void rejectsRefusalOfMoveInsideHotspot() {
         run.statusDoctorBySecond = (_, status) -> status.capacity = 1;
-        run.send(
-                3,
-                100,
-                new Action.Teleport(new Position(1_005_000, SyntheticRun.ORIGIN, 0), false),
-                ActionStatus.REFUSED);
+        run.send(3, 100, LOCAL_TELEPORT, ActionStatus.REFUSED);
         assertViolates(Promise.P6, "it moves at most 100 m");
+    }
+
+    @Test
+    void rejectsRefusalOfStragglerWhoseGroupTeleportsLater() {
+        run.spawnX = avatarId -> avatarId == 2 ? 2_000_000 : SyntheticRun.ORIGIN + 100 * avatarId;
+        run.statusDoctorBySecond = (_, status) -> status.capacity = 1;
+        run.send(1, 100, TELEPORT, ActionStatus.REFUSED);
+        run.send(2, 140, LOCAL_TELEPORT, ActionStatus.OK, new Teleported(2, 140, -995_000, 0, 0));
+        assertViolates(Promise.P6, "its group is at the destination");
+    }
+
+    @Test
+    void rejectsRefusalOfLocalMoveWhoseRetrySucceeds() {
+        run.statusDoctorBySecond = (_, status) -> status.capacity = 1;
+        run.send(3, 100, LOCAL_TELEPORT, ActionStatus.REFUSED);
+        run.send(3, 120, LOCAL_TELEPORT, ActionStatus.OK, new Teleported(3, 120, 4_700, 0, 0));
+        assertViolates(Promise.P6, "it moves at most 100 m");
+    }
+
+    @Test
+    void acceptsRefusalOfLocalMoveAfterAnotherTeleport() {
+        run.statusDoctorBySecond = (_, status) -> status.capacity = 1;
+        run.send(3, 100, TELEPORT, ActionStatus.PENDING);
+        run.send(3, 101, LOCAL_TELEPORT, ActionStatus.PENDING);
+        run.emit(3, 104, new Teleported(3, 100, 999_700, 0, 0), new ActionResult(100, ActionStatus.OK));
+        run.emit(3, 108, new ActionResult(101, ActionStatus.REFUSED));
+        assertPasses();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"EXPIRED", "FENCED"})
+    void rejectsEvictionOfSessionThatReplacedAnother(CloseReason reason) {
+        run.schedule(5_025, 4, first -> {
+            FakeClient second = run.startSession(4);
+            second.logIn(first.getOwnVersion());
+            run.schedule(5_030, () -> first.recorder.onClosed(CloseReason.FENCED, ""));
+            run.schedule(5_035, () -> second.recorder.onClosed(reason, ""));
+        });
+        assertViolates(Promise.P6, "ended the session of avatar 4 as " + reason);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsExpiryOnlyAfterLogoutOfNewerSession(boolean logoutBeforeExpiry) {
+        run.schedule(5_025, 4, first -> {
+            FakeClient second = run.startSession(4);
+            second.logIn(first.getOwnVersion());
+            run.schedule(
+                    logoutBeforeExpiry ? 5_028 : 5_032,
+                    () -> second.recorder.onInputSent(101, new Input(0, 0, 0, 0, new Action.Logout()), 5_028_000_000L));
+            run.schedule(5_030, () -> first.recorder.onClosed(CloseReason.EXPIRED, ""));
+            run.schedule(5_035, () -> second.recorder.onClosed(CloseReason.LOGGED_OUT, ""));
+        });
+        assertThat(run.check().findings())
+                .filteredOn(finding -> finding.contains("ended the session"))
+                .hasSize(logoutBeforeExpiry ? 0 : 1);
     }
 
     @Test

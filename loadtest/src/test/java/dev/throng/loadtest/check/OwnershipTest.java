@@ -65,6 +65,25 @@ class OwnershipTest extends SyntheticRunTestBase {
     }
 
     @Test
+    void rejectsOldVersionAtLoginThatOverlapsAnother() {
+        run.schedule(4_025, 4, first -> {
+            FakeEntity.Version oldVersion = first.getOwnVersion();
+            run.schedule(5_025, () -> {
+                FakeClient second = run.startSession(4);
+                FakeClient third = run.startSession(4);
+                run.schedule(5_026, () -> {
+                    second.logIn(first.getOwnVersion());
+                    first.recorder.onClosed(CloseReason.FENCED, "");
+                    second.recorder.onClosed(CloseReason.FENCED, "");
+                    third.logIn(oldVersion);
+                    third.audit();
+                });
+            });
+        });
+        assertViolates(Promise.P2, "avatar 4 logged in at version 81");
+    }
+
+    @Test
     void rejectsDivergedReplicas() {
         run.statusDoctorBySecond = (second, status) -> status.counters.put(WorldStatus.STATE_DIVERGENCES, second / 10L);
         assertViolates(Promise.P1, "different states");

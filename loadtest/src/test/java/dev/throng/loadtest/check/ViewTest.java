@@ -187,6 +187,22 @@ class ViewTest extends SyntheticRunTestBase {
     }
 
     @Test
+    void rejectsLostGroupChatAfterRejectedLeave() {
+        run.send(2, 90, new Action.LeaveGroup(), ActionStatus.BUSY);
+        run.send(1, 100, new Action.Chat(true, "hi"), ActionStatus.OK, new Chatted(100, 7, "hi"));
+        doctorOnce(2, 1, 100, version -> version.withEvents(List.of()));
+        assertViolates(Promise.P3, "did not get chat 100");
+    }
+
+    @Test
+    void rejectsGroupChatLostBeforeLeave() {
+        run.send(1, 100, new Action.Chat(true, "hi"), ActionStatus.OK, new Chatted(100, 7, "hi"));
+        doctorOnce(2, 1, 100, version -> version.withEvents(List.of()));
+        run.send(2, 101, new Action.LeaveGroup(), ActionStatus.OK, new EntityEvent.GroupChanged(Roster.NONE));
+        assertViolates(Promise.P3, "did not get chat 100");
+    }
+
+    @Test
     void requiresNoGroupChatAfterLeaveWasSent() {
         run.send(2, 99, new Action.LeaveGroup());
         run.emit(2, 102, new EntityEvent.GroupChanged(Roster.NONE), new EntityEvent.ActionResult(99, ActionStatus.OK));

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Checks on every step that the replicas of a region publish the same frames, and that each entity's versions form one
@@ -26,8 +27,8 @@ public final class SingleOwnership {
         private int ownerShardId;
 
         private long sessionId;
-        /** The last session that another login replaced. */
-        private long replacedSessionId;
+        /** The sessions that another login replaced. */
+        private final LongHashSet replacedSessionIds = new LongHashSet();
     }
 
     private final Map<Integer, LongArrayList> frameHashes = new HashMap<>();
@@ -101,14 +102,14 @@ public final class SingleOwnership {
 
     private static void checkSession(EntityHistory history, Avatar avatar) {
         long sessionId = avatar.getSessionId();
-        if (sessionId != 0 && sessionId == history.replacedSessionId) {
+        if (history.replacedSessionIds.contains(sessionId)) {
             throw new IllegalStateException("sessionId=%d took avatarId=%d back after another login had replaced it"
                     .formatted(sessionId, avatar.id()));
         }
-        if (sessionId != history.sessionId) {
-            history.replacedSessionId = sessionId == 0 ? 0 : history.sessionId;
-            history.sessionId = sessionId;
+        if (sessionId != history.sessionId && sessionId != 0 && history.sessionId != 0) {
+            history.replacedSessionIds.add(history.sessionId);
         }
+        history.sessionId = sessionId;
     }
 
     private static boolean isSuccessor(EntityHistory history, int regionId, PublishedEntity entity) {
