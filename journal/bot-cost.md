@@ -44,7 +44,8 @@ A thread that fell behind did more work, so it stayed behind. Each cause was the
 - A client whose frame lay unread for 100 ms pinged three gateways, and then failed over. Pings were 11% of the profile.
   A client now subtracts its loop's read backlog from the silence.
 - The recorder checked each silent or marked entity against its owner's session, four dependent misses each, 13% of the
-  profile. The bot's own stall already excused those findings, so the check now starts from the excused time.
+  profile. The bot's own stall seemed to excuse those findings, so the check started from the excused time. That missed
+  versions that arrive outdated, and was [reverted](check-review.md).
 - A late swarm sent all missed inputs before it read any socket, and a loop read all sockets before it sent any input. They
   now alternate, 32 inputs and 24 sockets at a time. One wheel slot per turn was tried first and starved the inputs: with few
   bots per thread a slot holds only three, and the lag grew to 20 s.

@@ -4,7 +4,7 @@
 
 A check that is changed after it fails can hide the bug that it found. This is a model review of each change to the checkers from
 `a2d0519` to `1de5cc0`, against the contract, by a model that wrote none of them. It is by reading only: no counterexample below was
-run, and no checker was changed, because the code was frozen for a campaign.
+run. The verdicts describe `1de5cc0`; [Outcome](#outcome) lists the later corrections.
 
 "Too weak" means that a history which breaks a promise would pass. It does not mean that the product produces such a history. For most
 of them the old rule gave false findings, so the correction is a narrower exception, not a revert.
@@ -68,8 +68,23 @@ of them the old rule gave false findings, so the correction is a narrower except
 9. `HistoryBuilder.extendLongAbsences`: end the extension at the latest when the documented speed limit (200 steps at once, then 21
    a second, weighted by length) would have applied all due inputs, plus 500 ms.
 
-Rules 1 and 2 matter most: until they are corrected, a passing campaign is weak evidence that nobody inside is refused or evicted (P6)
+Rules 1 and 2 matter most: a campaign that passed without them is weak evidence that nobody inside is refused or evicted (P6)
 in the presence of repeated teleports or duplicate logins.
+
+## Outcome
+
+All nine are implemented. The older gap below is still open.
+
+| Rule | Doctored history | Note |
+| --- | --- | --- |
+| 1 | `GroupTest` | |
+| 2 | `GroupTest`, `checker.test.ts` | Histories have a new record, `LogoutSent`. A session can have expired once it has not been up to date for 59 s |
+| 3 | none | |
+| 4 | `OwnershipTest` | |
+| 5 | none | The cost to an overloaded bot was not measured again |
+| 6 | `ViewTest` | `NOT_IN_GROUP`, or a second unresolved leave, keeps the exemption |
+| 7 | none | The set outlives a logout. An avatar remembers only 8 ended sessions, so the invariant is stricter than the product |
+| 8, 9 | `checker.test.ts` | Not yet run against a real cluster |
 
 ## An older gap
 

@@ -141,9 +141,7 @@ final class ViewAudit {
     void onStaleChange(EntityView entity, long nowUs) {
         if (entity.attachment() instanceof Slot(int index)
                 && table.hasFlag(index, ObservationTable.FIRST_TIER_AVATAR)) {
-            long stallUs = session.getStallUs(nowUs);
-            // A stalled bot marks its whole view by its own timer, which says nothing about the servers.
-            if (entity.stale() && (stallUs <= Session.TICK_US || isSuspect(index, nowUs - stallUs))) {
+            if (entity.stale()) {
                 checkStaleness(index, nowUs);
             }
             setMarked(index, entity.stale());
@@ -218,9 +216,8 @@ final class ViewAudit {
 
     private void scanFirstTier(long nowUs) {
         scanUs = nowUs;
-        long unstalledUs = nowUs - session.getStallUs(nowUs);
         for (int index = 0, endIndex = table.getEndIndex(); index < endIndex; index++) {
-            if (table.hasFlag(index, ObservationTable.FIRST_TIER_AVATAR) && isSuspect(index, unstalledUs)) {
+            if (table.hasFlag(index, ObservationTable.FIRST_TIER_AVATAR) && isSuspect(index, nowUs)) {
                 checkStaleness(index, nowUs);
             }
         }
@@ -330,7 +327,7 @@ final class ViewAudit {
     }
 
     private void checkSecondTierRate(int index, long nowUs) {
-        if (nowUs - table.getUpdatedUs(index) <= MAX_SECOND_TIER_AGE_US + session.getStallUs(nowUs)) {
+        if (nowUs - table.getUpdatedUs(index) <= MAX_SECOND_TIER_AGE_US) {
             return;
         }
         Observation observation = table.get(index);
