@@ -54,3 +54,25 @@ interpretation and compilation, and it needs a training run for each build and J
 With 60 avatars and no cache, the rolling restart had no violation and a longest input delay of 236 ms, but missed the
 latency goal (161 ms) while JVMs started on the shared cores. A later run with 120 avatars was void again, with inputs
 delayed by up to 748 ms.
+
+## Sizing for two cores
+
+On two otherwise idle cores the 124-avatar demo still missed the goal (119 ms, no violation), in the second of its first split: the
+child's gateway had never served a view. A 10 s window has about 6,000 samples at this size, so one 150 ms stall decides its p99.
+Ten variants then ran once each, pinned to two cores of separate 4-core virtual machines:
+
+| Warm-up teleport | Surge | Avatars, capacity | Worst-window p99, ms |
+| --- | --- | --- | --- |
+| To towns | 15 s | 124, 100 | 173 (void) |
+| To towns | 15 s | 64, 50 | 62 |
+| To one crowd, which splits | 15 s | 124, 100 | 266 (void), 133 |
+| The same | 15 s | 64, 50 | 105, 76 |
+| The same | 20 s | 124, 100; 88, 70; 64, 60; 64, 50 | 69; 73; 71 (void); 67 |
+
+The demo now gathers the crowd once in its warm-up, surges for 20 s, and has 64 avatars on two cores. The machines differed by more than
+the variants did, so this lowers the chance of a miss on a noisy two-core host and does not remove it.
+
+## Rolling restart with spare cores
+
+`rolling-restart.json --nodes 7 --scale 0.5 --node-capacity 400` (1,000 avatars) passed on 24 idle cores at 1de5cc0: no violation,
+worst-window p99 80 ms, and a longest input delay of 186 ms. The earlier misses were starting JVMs on three shared cores.

@@ -26,7 +26,7 @@ final class DemoCommand implements Callable<Integer> {
     private static final int MAX_NODE_COUNT = 12;
 
     /** Each region has a fixed cost, and smaller nodes would need many regions for the scenario's groups. */
-    private static final int MIN_NODE_CAPACITY = 100;
+    private static final int MIN_NODE_CAPACITY = 50;
 
     /** The cluster's capacity per avatar. The field then needs several nodes, and the others can absorb a failure. */
     private static final double CAPACITY_PER_AVATAR = 2.5;
@@ -40,7 +40,8 @@ final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         int coreCount = Runtime.getRuntime().availableProcessors();
-        int avatarCount = Math.clamp((long) coreCount * AVATARS_PER_CORE, 2 * AVATARS_PER_CORE, MAX_AVATAR_COUNT);
+        // The nodes' fixed costs take one core.
+        int avatarCount = Math.clamp((coreCount - 1L) * AVATARS_PER_CORE, AVATARS_PER_CORE, MAX_AVATAR_COUNT);
         int nodeCount = Math.clamp(coreCount / CORES_PER_NODE, ClusterOptions.MIN_NODE_COUNT, MAX_NODE_COUNT);
         int nodeCapacity = Math.max(MIN_NODE_CAPACITY, (int) (avatarCount * CAPACITY_PER_AVATAR / nodeCount));
         Path file = Path.of(System.getProperty("throng.home", "."), "scenarios", "demo.json");

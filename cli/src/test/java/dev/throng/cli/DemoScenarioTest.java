@@ -15,10 +15,10 @@ import org.junit.jupiter.api.Test;
 class DemoScenarioTest {
     @Test
     void splitsMergesAndJudgesLatencyInEverySecondAfterWarmup() {
-        Scenario scenario = ScenarioSource.read(Path.of("../scenarios/demo.json"), 0.04, null)
+        Scenario scenario = ScenarioSource.read(Path.of("../scenarios/demo.json"), 0.02, null)
                 .load();
 
-        SeedResult result = Simulation.runSpec(SimulationSpec.ofScenario(scenario, 5, 100), _ -> {});
+        SeedResult result = Simulation.runSpec(SimulationSpec.ofScenario(scenario, 5, 50), _ -> {});
 
         assertThat(result.failures()).isEmpty();
         Report report = result.report();
