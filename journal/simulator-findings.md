@@ -66,3 +66,12 @@ gateways 20%, the clients and their recorders 14%, the checker 3%. A `TELEPORT` 
   off. With that allowed, the model finds the same loss (`BUG_NO_WITNESS`).
 - Choosing the responders among all 32 subsets, with a separate step for each silent replica, did not finish in 60 s.
   Choosing them only at the election, and using the followers' symmetry, gives 1.9 million states.
+
+## Campaigns
+
+| Commit | Seeds | Handoffs | Failed seeds |
+| --- | --- | --- | --- |
+| 43471c8 | about 1,900 | not summed | 322, nearly all the pickup bug |
+| dea5996 | 7,070 | 41.0 million | 24 |
+| 1de5cc0 | 8,064 | 111.6 million | 0 |
+| 66b016a, with the stricter checker of [check-review.md](check-review.md) | 7,776 | 108.3 million | 0 |
