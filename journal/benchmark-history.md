@@ -87,3 +87,11 @@ the host's. In the comparisons above it was 1 to 150 s a run.
 
 The first run of 2cc17d7 was stopped by the benchmark's 170 s timeout. The void runs missed deadlines of P3 to P7, and
 held P1 and P2. No commit has yet passed the field three times out of three.
+
+## The full field: the baseline a2d0519 against 1de5cc0
+
+a2d0519 is the baseline for later measurements: the first commit that ran end to end, although it did not pass. [docs/benchmarks.md](../docs/benchmarks.md) has the six runs.
+None passed, and the newer commit's worst window was worse on seeds 21 and 22. The shortened scenario had hidden this: it ends at 130 s, when the field has only just filled.
+
+A further run of 299d426 (seed 41) was void too, with a worst-window p99 of 878 ms. Its p99 was 75 to 120 ms in most seconds, with stalls of 2 to 4 s at 120 s and repeatedly from 140 to 230 s.
+In the first of them the bots' own lag reached 467 ms while the nodes' CPU and ticks were still normal. Pings and failovers then followed, as in [mass-failover.md](mass-failover.md).

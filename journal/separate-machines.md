@@ -22,7 +22,7 @@ standby list stopped changing with every split, and views and codecs became chea
 
 The 10,000 field has not passed, so the 60,000 field and the whole evening were not run. What limits it:
 
-- A tick's frames leave in one burst, and the tunnel forwards about one packet per 50 µs. 400 clients add 20 ms before any other cost.
+- A tick's frames leave in one burst, and one tunnel thread spends about 50 µs per client-tick. 400 clients then add up to 20 ms (estimated from its CPU share).
 - More servers shorten the burst but add borders. With 50 servers the field's p50 rose from 50 to 59 ms as it filled.
 - The tail is avatars that have just teleported: p99 in a handoff is 145 ms against 97 overall.
 
