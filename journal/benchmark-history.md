@@ -95,3 +95,8 @@ None passed, and the newer commit's worst window was worse on seeds 21 and 22. T
 
 A further run of 299d426 (seed 41) was void too, with a worst-window p99 of 878 ms. Its p99 was 75 to 120 ms in most seconds, with stalls of 2 to 4 s at 120 s and repeatedly from 140 to 230 s.
 In the first of them the bots' own lag reached 467 ms while the nodes' CPU and ticks were still normal. Pings and failovers then followed, as in [mass-failover.md](mass-failover.md).
+
+The guess was the bots' collector, so the same seed ran again with `THRONG_BOT_JAVA_OPTIONS='-Xms20g -Xmx20g -XX:SoftMaxHeapSize=20g -XX:+ZCollectionIntervalOnly'`, which
+postpones collection until the heap is full, at about 290 s. The stalls before 190 s were gone, and p99 stayed under 102 ms. But from 196 to 250 s, with the field nearly full,
+the run was overloaded again (1,475 ms, void), and at first the bots' lag was small. So the collector explains at most the early stalls. In one run each, with host contention unmeasured,
+that is weak evidence. Not yet tested: G1 and the limited C2 in the nodes, the 400 ms second tier, the bots' thread count, and the staleness check at every mark. Bisect on the full scenario.
