@@ -46,6 +46,7 @@ export class Session {
   private readonly pendingOffset = { x: 0, y: 0, z: 0 };
   private readonly index: number;
   private readonly sessionId = randomInt(1, 2 ** 48);
+  private readonly startMs = performance.now();
   private readonly pool: ConnectionPool;
   private sessionEpoch = 0;
   private acknowledgedSequence = 0;
@@ -163,8 +164,10 @@ export class Session {
     const { sessionId, sessionEpoch, regionId, acknowledgedSequence, pendingInputs, state } = this;
     this.lastProgressMs = this.environment.recorder.getTimeMs();
     this.progressTimeoutMs = state ? PROGRESS_TIMEOUT_MS : FIRST_PROGRESS_TIMEOUT_MS;
-    if (!state)
-      return this.pool.send({ type: "Login", sessionId, spawn: this.options.spawn, regionId: redirectRegionId });
+    if (!state) {
+      const ageMs = Math.floor(performance.now() - this.startMs);
+      return this.pool.send({ type: "Login", sessionId, spawn: this.options.spawn, regionId: redirectRegionId, ageMs });
+    }
     const cursor = this.needsReset ? "" : this.view.getCursor();
     this.pool.send({
       type: "Resume",

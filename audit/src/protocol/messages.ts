@@ -118,7 +118,7 @@ const input = createStruct({
 export const clientMessage = createUnion({
   Inputs: [1, { firstSequence: varint, inputs: createTrailingArray(input) }],
   Hello: [2, { version: int, token: string }],
-  Login: [3, { sessionId: int, spawn: position, regionId: int }],
+  Login: [3, { sessionId: int, spawn: position, regionId: int, ageMs: int }],
   Resume: [
     4,
     {

@@ -28,7 +28,7 @@ const trailingInputs: Codec<Input[]> = {
 export const clientMessageCodec = unionOf("ClientMessage", {
   Inputs: [1, { firstSequence: varint, inputs: trailingInputs }],
   Hello: [2, { version: int, token: string() }],
-  Login: [3, { sessionId: long, spawn: positionCodec, regionId: int }],
+  Login: [3, { sessionId: long, spawn: positionCodec, regionId: int, ageMs: int }],
   Resume: [
     4,
     {

@@ -28,6 +28,7 @@ export class Session implements RoutedSession {
   private readonly router: Router;
   private readonly timer: ReturnType<typeof setInterval>;
   private readonly sessionId = createSessionId();
+  private readonly startMs = performance.now();
   private readonly spawn: Position;
   private readonly latestVoices = new Map<number, { sessionEpoch: number; sequence: number }>();
   private sessionEpoch = 0;
@@ -117,7 +118,10 @@ export class Session implements RoutedSession {
   attach(connection: Connection, regionId: number): void {
     const { avatar, view, sessionId, sessionEpoch } = this;
     this.viewStarting = false;
-    if (!avatar || !view) return connection.send({ type: "Login", sessionId, spawn: this.spawn, regionId });
+    if (!avatar || !view) {
+      const ageMs = Math.min(Math.floor(performance.now() - this.startMs), 2 ** 31 - 1);
+      return connection.send({ type: "Login", sessionId, spawn: this.spawn, regionId, ageMs });
+    }
     connection.send({
       type: "Resume",
       sessionId,

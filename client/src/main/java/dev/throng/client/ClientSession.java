@@ -33,6 +33,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     private final ClientListener listener;
     private final Position spawn;
     private final long sessionId;
+    private final long startNs;
     private final FailureDetector detector = new FailureDetector();
     private final LinkSelector links;
     private final InputQueue inputs = new InputQueue();
@@ -61,6 +62,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         this.loop = loop;
         this.listener = listener;
         spawn = options.spawn();
+        startNs = loop.nanoTime();
         sessionId = random.nextLong(1, Ids.MAX_ID + 1);
         links = new LinkSelector(this, loop, connector, random, options, detector);
     }
@@ -149,7 +151,8 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     @Override
     public void onActivated(GatewayLink link, int regionHint) {
         if (avatar == null || decoder == null) {
-            link.sendMessage(new ClientMessage.Login(sessionId, spawn, regionHint));
+            long ageMs = Math.min(TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNs), Integer.MAX_VALUE);
+            link.sendMessage(new ClientMessage.Login(sessionId, spawn, regionHint, ageMs));
             pinnedIds.forEach(pinnedId -> link.sendMessage(new ClientMessage.Pin(pinnedId, true)));
         } else {
             sendResume(link, avatar, resetRequired ? new byte[0] : decoder.exportCursor(), regionHint);

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class OwnerSearch {
+    /** {@code startNs} is the time of the client's first attempt, which can have used another gateway. */
+    record Login(Position spawn, long startNs) {}
+
     private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long LOGIN_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -31,7 +34,7 @@ final class OwnerSearch {
     private final GatewayContext context;
     private final Identity identity;
     private final long sessionId;
-    private final @Nullable Position spawn;
+    private final @Nullable Login login;
     private final int homeId;
     private int regionId;
     private long ownershipEpoch = -1;
@@ -40,12 +43,12 @@ final class OwnerSearch {
 
     private long retryDueNs;
 
-    /** {@code spawn} is null for a resume. {@code regionHint} may be any number, since it can come from a client. */
-    OwnerSearch(GatewayContext context, Identity identity, long sessionId, @Nullable Position spawn, int regionHint) {
+    /** {@code login} is null for a resume. {@code regionHint} may be any number, since it can come from a client. */
+    OwnerSearch(GatewayContext context, Identity identity, long sessionId, @Nullable Login login, int regionHint) {
         this.context = context;
         this.identity = identity;
         this.sessionId = sessionId;
-        this.spawn = spawn;
+        this.login = login;
         homeId = context.directory().getCluster().findHomeShardId(identity.avatarId());
         regionId = isRegion(regionHint) && context.directory().findShard(regionHint) != null ? regionHint : 0;
     }
@@ -59,9 +62,10 @@ final class OwnerSearch {
         retryDueNs = context.nanoTime() + RETRY_INTERVAL_NS;
         if (regionId != 0) {
             context.link()
-                    .sendRequest(new GatewayRequest.Attach(regionId, identity.avatarId(), sessionId, spawn == null));
-        } else if (spawn != null) {
-            context.link().sendRequest(new GatewayRequest.Login(homeId, identity, sessionId, spawn));
+                    .sendRequest(new GatewayRequest.Attach(regionId, identity.avatarId(), sessionId, login == null));
+        } else if (login != null) {
+            long ageMs = TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - login.startNs);
+            context.link().sendRequest(new GatewayRequest.Login(homeId, identity, sessionId, login.spawn, ageMs));
             retryDueNs = context.nanoTime() + LOGIN_RETRY_INTERVAL_NS;
         } else {
             context.link().queueLocate(identity.avatarId());
@@ -111,7 +115,7 @@ final class OwnerSearch {
     }
 
     private void onOffline() {
-        if (spawn != null) {
+        if (login != null) {
             regionId = 0;
             ownershipEpoch = -1;
         } else {

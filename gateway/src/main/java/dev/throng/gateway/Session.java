@@ -105,7 +105,8 @@ final class Session implements Views.Owner {
 
     void login(ClientMessage.Login login) {
         mayRedirectLogin = login.regionId() == 0;
-        search = new OwnerSearch(context, identity, sessionId, login.spawn(), login.regionId());
+        var attempt = new OwnerSearch.Login(login.spawn(), startNs - TimeUnit.MILLISECONDS.toNanos(login.ageMs()));
+        search = new OwnerSearch(context, identity, sessionId, attempt, login.regionId());
         // After a pause, the release of an abandoned login is in the same batch, and the login must have no effect.
         context.deferredTasks().add(() -> {
             if (search != null) {

@@ -41,7 +41,7 @@ class ConnectionLimitsTest {
         }
 
         RawClient login(long avatarId) {
-            sendHello(avatarId).send(new ClientMessage.Login(1, SPAWN, FakeWorld.WEST_ID + 1));
+            sendHello(avatarId).send(new ClientMessage.Login(1, SPAWN, FakeWorld.WEST_ID + 1, 0));
             cluster.runFor(200);
             return this;
         }
@@ -88,7 +88,7 @@ class ConnectionLimitsTest {
         unauthenticated.assertClosed(CloseCode.UNAVAILABLE, "helloTimeoutMs=5000");
 
         cluster.runFor(30_000);
-        oldStandby.send(new ClientMessage.Login(1, SPAWN, 0)).assertClosed(CloseCode.UNAVAILABLE, "new connection");
+        oldStandby.send(new ClientMessage.Login(1, SPAWN, 0, 0)).assertClosed(CloseCode.UNAVAILABLE, "new connection");
         assertThat(idle.closeReason).isNull();
 
         cluster.runFor(60_000);
@@ -114,7 +114,7 @@ class ConnectionLimitsTest {
         RawClient client = new RawClient().sendHello(1);
         cluster.runFor(10);
         cluster.getNode(1).setHealth(FakeCluster.Health.PAUSED);
-        client.send(new ClientMessage.Login(1, SPAWN, 0)).send(new ClientMessage.Release());
+        client.send(new ClientMessage.Login(1, SPAWN, 0, 0)).send(new ClientMessage.Release());
         cluster.runFor(100);
         cluster.getNode(1).setHealth(FakeCluster.Health.UP);
         cluster.runFor(500);
@@ -160,7 +160,7 @@ class ConnectionLimitsTest {
             byte[] cursor = new byte[random.nextInt(30)];
             random.nextBytes(cursor);
             List<byte[]> messages = List.of(
-                    ClientMessage.CODEC.encode(new ClientMessage.Login(1, SPAWN, 0)),
+                    ClientMessage.CODEC.encode(new ClientMessage.Login(1, SPAWN, 0, 0)),
                     new byte[] {1, 1, 1, 1, 0, 0, 1, 1, 6},
                     ClientMessage.CODEC.encode(new ClientMessage.Voice(1, new byte[3])),
                     ClientMessage.CODEC.encode(new ClientMessage.Pin(1, true)),

@@ -18,9 +18,12 @@ public sealed interface GatewayRequest {
     /**
      * Asks the avatar's home shard to bring it online at {@code spawn}. The answer is {@link WorldNotice.Located}, also
      * for an avatar that was online and stays where it is, or {@link WorldNotice.LoginRefused}, within 4.5 s.
+     *
+     * @param ageMs the time since the client's first attempt of this login
      */
     @Tag(1)
-    record Login(int shardId, Identity identity, long sessionId, Position spawn) implements GatewayRequest {}
+    record Login(int shardId, Identity identity, long sessionId, Position spawn, long ageMs)
+            implements GatewayRequest {}
 
     /**
      * Binds a session to an avatar. With {@code resume} false, the owner commits a new session epoch that fences

@@ -40,38 +40,71 @@ class GroupVerdictTest {
     @Test
     void refusalReachesDelayedMemberAfterFailoverButNotRetry() {
         loop.runFor(TimeUnit.SECONDS.toNanos(4));
+        long firstLoginNs = loop.nanoTime();
         assertThat(tryLogIn(1, 11, TOO_LARGE)).isFalse();
         int homeId = cluster.definition.getHomeShardId(0);
         cluster.getNode(cluster.getNode(1).getWorld().getDirectory().findLeaderNodeId(homeId))
                 .kill();
         loop.runFor(TimeUnit.SECONDS.toNanos(10));
 
-        assertThat(tryLogIn(2, 21, SMALL)).isFalse();
+        assertThat(tryLogIn(2, 21, SMALL, firstLoginNs)).isFalse();
         assertThat(tryLogIn(1, 12, SMALL)).isTrue();
         assertThat(tryLogIn(2, 22, SMALL)).isTrue();
     }
 
     @Test
+    void decidesAfreshForMemberThatLogsInAfterRefusal() {
+        loop.runFor(TimeUnit.SECONDS.toNanos(4));
+        assertThat(tryLogIn(1, 11, TOO_LARGE)).isFalse();
+        loop.runFor(TimeUnit.SECONDS.toNanos(2));
+
+        assertThat(tryLogIn(2, 21, SMALL)).isTrue();
+        assertThat(tryLogIn(1, 12, SMALL)).isTrue();
+    }
+
+    @Test
+    void refusalReachesMemberWhoseFirstRequestWasHeldInTransit() {
+        loop.runFor(TimeUnit.SECONDS.toNanos(4));
+        long firstLoginNs = loop.nanoTime();
+        assertThat(tryLogIn(1, 11, TOO_LARGE)).isFalse();
+        loop.runFor(TimeUnit.SECONDS.toNanos(10));
+        sendLogin(2, 21, SMALL, 0);
+        loop.runFor(TimeUnit.MILLISECONDS.toNanos(100));
+
+        assertThat(tryLogIn(2, 21, SMALL, firstLoginNs)).isFalse();
+    }
+
+    @Test
     void refusalExpires() {
         loop.runFor(TimeUnit.SECONDS.toNanos(4));
+        long firstLoginNs = loop.nanoTime();
         assertThat(tryLogIn(1, 11, TOO_LARGE)).isFalse();
         loop.runFor(TimeUnit.SECONDS.toNanos(61));
 
-        assertThat(tryLogIn(2, 21, SMALL)).isTrue();
+        assertThat(tryLogIn(2, 21, SMALL, firstLoginNs)).isTrue();
+    }
+
+    private void sendLogin(long avatarId, long sessionId, int partySize, long ageMs) {
+        var party =
+                new Roster(1, 1, LongStream.rangeClosed(1, partySize).boxed().toList());
+        cluster.getNode(1)
+                .sendRequest(new GatewayRequest.Login(
+                        cluster.definition.getHomeShardId(0),
+                        new Identity(avatarId, false, party),
+                        sessionId,
+                        new Position(1_000, 1_000, 0),
+                        ageMs));
     }
 
     private boolean tryLogIn(long avatarId, long sessionId, int partySize) {
-        var party =
-                new Roster(1, 1, LongStream.rangeClosed(1, partySize).boxed().toList());
-        var login = new GatewayRequest.Login(
-                cluster.definition.getHomeShardId(0),
-                new Identity(avatarId, false, party),
-                sessionId,
-                new Position(1_000, 1_000, 0));
+        return tryLogIn(avatarId, sessionId, partySize, loop.nanoTime());
+    }
+
+    private boolean tryLogIn(long avatarId, long sessionId, int partySize, long startNs) {
         int avatarCount = countAvatars();
         refusedAvatarIds.clear();
         for (int attempt = 0; attempt < 20 && refusedAvatarIds.isEmpty() && countAvatars() == avatarCount; attempt++) {
-            cluster.getNode(1).sendRequest(login);
+            sendLogin(avatarId, sessionId, partySize, TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNs));
             loop.runFor(TimeUnit.MILLISECONDS.toNanos(250));
         }
         assertThat(countAvatars() - avatarCount + refusedAvatarIds.size())

@@ -308,7 +308,7 @@ final class SyntheticCrowd implements RegionStreams {
                 Position spawn = member.getPosition(group.path.getX(), group.path.getY());
                 cluster.findRunningNode(member.id)
                         .sendRequest(new GatewayRequest.Login(
-                                cluster.definition.findHomeShardId(member.id), identity, member.id, spawn));
+                                cluster.definition.findHomeShardId(member.id), identity, member.id, spawn, 0));
             }
         }
     }

@@ -19,11 +19,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Admits or refuses a group's logins in one decision, which reserves seats for the whole roster. Every answer follows
- * from a committed verdict. A refusal covers one login of each member; a member's next login starts a new decision.
+ * from a committed verdict. A refusal covers each member's login that had started by then, however late it arrives.
+ * A later login, or a refused member's next one, starts a new decision.
  */
 final class GroupAdmissions {
     /** Shorter than the reservation, after which members are stragglers. */
     private static final long RESERVED_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /** A login that starts this soon after a refusal belongs to the refused attempt. It covers the transit of its age. */
+    private static final long SAME_ATTEMPT_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A request that a partition held back understates its login's age, and a repeat corrects it within this time. */
+    private static final long AGE_CORRECTION_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private static final long VERDICT_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(Limits.LOGOUT_TIMEOUT_MS);
 
@@ -35,9 +42,12 @@ final class GroupAdmissions {
         /** Null if the committed refusal still covers the requests. */
         final @Nullable SeatSearch search;
 
+        final long dueNs;
+
         boolean proposed;
 
-        Decision(Roster roster, @Nullable SeatSearch search) {
+        Decision(Roster roster, @Nullable SeatSearch search, long dueNs) {
+            this.dueNs = dueNs;
             this.roster = roster;
             this.search = search;
         }
@@ -71,9 +81,14 @@ final class GroupAdmissions {
         if (tryAnswer(request)) {
             return;
         }
-        Decision decision = decisions.computeIfAbsent(groupId, _ -> createDecision(request));
+        boolean covered = isCoveredByRefusal(request);
+        Decision decision = decisions.get(groupId);
+        if (decision == null || (covered && !isDue(decision))) {
+            decision = createDecision(request, covered);
+            decisions.put(groupId, decision);
+        }
         // A retry that meets the extension of a refusal is repeated, and then starts a decision of its own.
-        if (decision.search != null || isCoveredByRefusal(request)) {
+        if (decision.search != null || covered) {
             decision.requestsByAvatarId.put(request.avatarId(), request);
             advance(decision);
         }
@@ -99,24 +114,36 @@ final class GroupAdmissions {
         }
     }
 
-    private Decision createDecision(AdmissionRequest request) {
+    private Decision createDecision(AdmissionRequest request, boolean covered) {
         long groupId = request.group().groupId();
         Roster roster = Objects.requireNonNullElse(groups.findRoster(groupId), request.group());
+        if (covered) {
+            return new Decision(roster, null, context.nanoTime());
+        }
+        var search = new SeatSearch(
+                context,
+                seats,
+                Seat.getGroupKey(groupId),
+                request.spawn(),
+                roster.memberIds().size(),
+                Seat.Kind.ENTRY,
+                true);
         return new Decision(
-                roster,
-                isCoveredByRefusal(request)
-                        ? null
-                        : new SeatSearch(
-                                context,
-                                seats,
-                                Seat.getGroupKey(groupId),
-                                request.spawn(),
-                                roster.memberIds().size(),
-                                Seat.Kind.ENTRY,
-                                true));
+                roster, search, context.nanoTime() + (isFirstLoginSinceRefusal(request) ? AGE_CORRECTION_NS : 0));
     }
 
+    private boolean isDue(Decision decision) {
+        return context.nanoTime() - decision.dueNs >= 0;
+    }
+
+    /** A new leader dates the refusal at its own start, so it errs towards keeping the group whole. */
     private boolean isCoveredByRefusal(AdmissionRequest request) {
+        Age age = agesByGroupId.get(request.group().groupId());
+        long loginStartNs = context.nanoTime() - TimeUnit.MILLISECONDS.toNanos(request.loginAgeMs());
+        return isFirstLoginSinceRefusal(request) && age != null && loginStartNs - age.startNs < SAME_ATTEMPT_NS;
+    }
+
+    private boolean isFirstLoginSinceRefusal(AdmissionRequest request) {
         GroupVerdicts.Verdict verdict = verdicts.find(request.group().groupId());
         return verdict != null && !verdict.isAdmission() && verdict.findRefusedSessionId(request.avatarId()) == 0;
     }
@@ -143,6 +170,9 @@ final class GroupAdmissions {
     }
 
     private void advance(Decision decision) {
+        if (!isDue(decision)) {
+            return;
+        }
         long groupId = decision.roster.groupId();
         SeatSearch search = decision.search;
         if (search != null) {

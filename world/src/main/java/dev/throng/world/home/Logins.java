@@ -32,13 +32,17 @@ final class Logins {
         @Nullable
         SeatSearch search;
 
+        /** The earliest start that a request implies. One that was delayed in transit implies too late a start. */
+        long startNs;
+
         long requestNs;
         long admissionRequestNs;
         boolean proposed;
         boolean refused;
 
-        Login(GatewayRequest.Login request) {
+        Login(GatewayRequest.Login request, long startNs) {
             this.request = request;
+            this.startNs = startNs;
         }
 
         long getAvatarId() {
@@ -70,12 +74,13 @@ final class Logins {
             context.sendToGateway(gatewayNodeId, new WorldNotice.LoginSuperseded(avatarId, request.sessionId()));
             return;
         }
+        long startNs = context.nanoTime() - TimeUnit.MILLISECONDS.toNanos(request.ageMs());
         Login login = logins.get(avatarId);
         if (login == null) {
             if (logins.size() == MAX_PENDING_COUNT) {
                 return;
             }
-            login = new Login(request);
+            login = new Login(request, startNs);
             Roster party = request.identity().party();
             login.roster = party.groupId() != 0 ? party : state.getStoredRoster(avatarId);
             login.admissionRequestNs = context.nanoTime() - ADMISSION_REPEAT_NS;
@@ -86,6 +91,7 @@ final class Logins {
         }
         login.gatewayNodeIds.add(gatewayNodeId);
         login.requestNs = context.nanoTime();
+        login.startNs += Math.min(0, startNs - login.startNs);
         advance(login);
     }
 
@@ -141,7 +147,8 @@ final class Logins {
                     login.getAvatarId(),
                     login.request.sessionId(),
                     login.roster,
-                    login.request.spawn()));
+                    login.request.spawn(),
+                    TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - login.startNs)));
         }
     }
 

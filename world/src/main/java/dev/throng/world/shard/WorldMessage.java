@@ -60,9 +60,21 @@ public sealed interface WorldMessage {
     record SeatReply(int shardId, FrameReference target, List<Long> grantedKeys, List<Long> refusedKeys)
             implements ForShard {}
 
-    /** Asks a group's home shard whether a member may log in. {@code group} is the roster that the asker knows. */
+    /**
+     * Asks a group's home shard whether a member may log in.
+     *
+     * @param group the roster that the asker knows
+     * @param loginAgeMs the time since the client's first attempt of this login
+     */
     @Tag(6)
-    record AdmissionRequest(int shardId, int sourceShardId, long avatarId, long sessionId, Roster group, Position spawn)
+    record AdmissionRequest(
+            int shardId,
+            int sourceShardId,
+            long avatarId,
+            long sessionId,
+            Roster group,
+            Position spawn,
+            long loginAgeMs)
             implements ForShard {}
 
     /**
