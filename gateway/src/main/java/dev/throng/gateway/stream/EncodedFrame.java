@@ -2,15 +2,17 @@ package dev.throng.gateway.stream;
 
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.PublishedEntity;
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
 
 /** The reusable encoding of one frame, with the columns by which subscribers filter it. */
 final class EncodedFrame {
     final ByteWriter records = new ByteWriter();
     final IntArrayList departureOffsets = new IntArrayList();
-    final LongArrayList arrivedIds = new LongArrayList();
+    /** The entities that arrive or depart in this frame. */
+    final List<PublishedEntity> handedOff = new ArrayList<>();
+
     int recordCount;
     long[] ids = new long[0];
     int[] xs = new int[0];
@@ -31,15 +33,15 @@ final class EncodedFrame {
         }
         records.clear();
         departureOffsets.clear();
-        arrivedIds.clear();
+        handedOff.clear();
         for (int index = 0; index < recordCount; index++) {
             PublishedEntity entity = entities.get(index);
             ids[index] = entity.id();
             xs[index] = entity.x();
             ys[index] = entity.y();
             departs[index] = entity.departure() != null;
-            if (entity.arrival() != null) {
-                arrivedIds.addLong(ids[index]);
+            if (departs[index] || entity.arrival() != null) {
+                handedOff.add(entity);
             }
             if (departs[index]) {
                 departureOffsets.addInt(records.size());

@@ -1,21 +1,16 @@
 package dev.throng.gateway.stream;
 
 import dev.throng.protocol.codec.ByteWriter;
-import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.RegionStreams;
 import dev.throng.protocol.node.Service;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import org.agrona.collections.Int2IntCounterMap;
-import org.jspecify.annotations.Nullable;
 
 /** The stream of one region replica: it retains every frame, and serves gateways while the replica leads. */
 final class RegionStream implements RegionStreams.Stream {
@@ -27,13 +22,13 @@ final class RegionStream implements RegionStreams.Stream {
     private final Collection<? extends PublishedEntity> entities;
     private final NodeEnvironment environment;
     private final Consumer<RegionStream> onClose;
+    private final DensityReporter density;
     private final FrameLog log = new FrameLog();
     private final EncodedFrame frame = new EncodedFrame();
     private final ByteWriter writer = new ByteWriter();
     private final Map<Integer, Subscriber> subscribers = new LinkedHashMap<>();
     private boolean leader;
     private long frameTimeNs;
-    private byte @Nullable [] densityReply;
 
     RegionStream(
             int regionId,
@@ -44,6 +39,7 @@ final class RegionStream implements RegionStreams.Stream {
         this.entities = entities;
         this.environment = environment;
         this.onClose = onClose;
+        this.density = new DensityReporter(regionId, entities);
         this.frameTimeNs = environment.clock().nanoTime() - INITIAL_FRAME_AGE_NS;
     }
 
@@ -51,7 +47,7 @@ final class RegionStream implements RegionStreams.Stream {
     public void publishFrame(long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
         frameTimeNs = environment.clock().nanoTime();
         frame.encode(changedEntities, ownerNodeId);
-        densityReply = null;
+        density.onFrame(frameNumber, frame.handedOff, leader, frameTimeNs);
         for (Subscriber subscriber : subscribers.values()) {
             writer.clear();
             subscriber.filterFrame(frame, changedEntities, ownerNodeId, writer);
@@ -92,13 +88,14 @@ final class RegionStream implements RegionStreams.Stream {
             case StreamRequest.Subscribe subscribe -> onSubscribe(nodeId, subscribe);
             case StreamRequest.Unsubscribe _ -> subscribers.remove(nodeId);
             case StreamRequest.Replay replay -> send(nodeId, log.replayVersions(replay, entities));
-            case StreamRequest.Summarize _ -> environment.transport().send(nodeId, Service.MIRROR, getDensityReply());
+            case StreamRequest.Summarize _ -> environment.transport().send(nodeId, Service.MIRROR, density.getReply());
         }
     }
 
     void expireState(long nowNs) {
         subscribers.values().removeIf(subscriber -> subscriber.isExpired(nowNs));
         log.expireFrames(nowNs);
+        density.expireHandoffs(nowNs);
     }
 
     private void onSubscribe(int nodeId, StreamRequest.Subscribe request) {
@@ -130,32 +127,5 @@ final class RegionStream implements RegionStreams.Stream {
 
     private void send(int nodeId, StreamReply reply) {
         environment.transport().send(nodeId, Service.MIRROR, StreamReply.CODEC.encode(reply));
-    }
-
-    private byte[] getDensityReply() {
-        if (densityReply == null) {
-            densityReply = StreamReply.CODEC.encode(
-                    new StreamReply.Density(regionId, countAvatarsByCell(), listDepartures(), frame.arrivedIds));
-        }
-        return densityReply;
-    }
-
-    private List<StreamReply.Cell> countAvatarsByCell() {
-        var counts = new Int2IntCounterMap(0);
-        for (PublishedEntity entity : entities) {
-            if (Ids.isAvatar(entity.id())) {
-                counts.incrementAndGet((entity.y() / StreamReply.Cell.SIZE) << 16 | entity.x() / StreamReply.Cell.SIZE);
-            }
-        }
-        List<StreamReply.Cell> cells = new ArrayList<>();
-        counts.forEach((key, count) -> cells.add(new StreamReply.Cell(key & 0xFFFF, key >> 16, count)));
-        return cells;
-    }
-
-    private List<StreamReply.Departure> listDepartures() {
-        return IntStream.range(0, frame.recordCount)
-                .filter(index -> frame.departs[index] && Ids.isAvatar(frame.ids[index]))
-                .mapToObj(index -> new StreamReply.Departure(frame.ids[index], frame.xs[index], frame.ys[index]))
-                .toList();
     }
 }

@@ -2,6 +2,7 @@ package dev.throng.gateway.stream;
 
 import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.node.FrameReference;
 import java.util.List;
 
 /** A message from a region's leader to a gateway's mirror. {@code records} are {@link EntityRecord}s. */
@@ -41,16 +42,18 @@ public sealed interface StreamReply {
             implements StreamReply {}
 
     /**
-     * The occupied cells of a region. An avatar in handoff is in no region's cells until the next tick.
+     * The occupied cells of a region. An avatar in handoff is in no region's cells until its target installs it.
      *
-     * @param departures the avatars that left in the latest frame
-     * @param arrivedIds those that came in the latest frame, which another region's answer may still list as departures
+     * @param departures the recent ones
+     * @param arrivals for each recent source, its latest frame whose departures this region has installed. Channels are
+     *     FIFO, so it has installed the earlier ones too
      */
     @Tag(3)
-    record Density(int regionId, List<Cell> cells, List<Departure> departures, List<Long> arrivedIds)
+    record Density(int regionId, List<Cell> cells, List<Departure> departures, List<FrameReference> arrivals)
             implements StreamReply {}
 
-    record Departure(long avatarId, int x, int y) {}
+    /** The avatars that left for one region in one frame. */
+    record Departure(int targetRegionId, long frameNumber, List<Cell> cells) {}
 
     /** A square of the world's density grid, whose origin is the world's. */
     record Cell(int column, int row, int avatarCount) {

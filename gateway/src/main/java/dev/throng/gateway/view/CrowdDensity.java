@@ -4,13 +4,14 @@ import dev.throng.gateway.stream.StreamReply;
 import dev.throng.gateway.stream.StreamRequest;
 import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.ByteWriter;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.LongHashSet;
+import org.agrona.collections.Long2LongHashMap;
 
 /** Collects regions' avatar counts, and encodes one crowd summary for all the viewers in a cell. */
 final class CrowdDensity {
@@ -30,8 +31,10 @@ final class CrowdDensity {
     /** A region's latest answer, which stays valid while the region is silent: its avatars then stand still. */
     private static final class RegionCounts {
         List<StreamReply.Cell> cells = List.of();
-        List<StreamReply.Departure> departures = List.of();
-        List<Long> arrivedIds = List.of();
+        /** The departures that no answer of their target has included yet. */
+        final List<StreamReply.Departure> departures = new ArrayList<>();
+
+        final Long2LongHashMap arrivedFramesBySourceId = new Long2LongHashMap(-1);
         boolean answered;
         boolean awaited;
     }
@@ -51,9 +54,10 @@ final class CrowdDensity {
     /** Keeps the counts of exactly these regions up to date. Call it several times a second. */
     void requestCounts(Set<Integer> regionIds, long nowMs) {
         requestedMs = nowMs;
+        boolean regionsChanged = !regionIds.equals(countsByRegionId.keySet());
         merged &= !countsByRegionId.keySet().retainAll(regionIds);
         // Regions that count at the same time agree on an avatar that crosses between them.
-        boolean startsRound = nowMs - roundStartMs >= REQUEST_INTERVAL_MS || regionIds.size() > countsByRegionId.size();
+        boolean startsRound = nowMs - roundStartMs >= REQUEST_INTERVAL_MS || regionsChanged;
         roundStartMs = startsRound ? nowMs : roundStartMs;
         for (int regionId : regionIds) {
             RegionCounts counts = countsByRegionId.computeIfAbsent(regionId, _ -> new RegionCounts());
@@ -68,8 +72,11 @@ final class CrowdDensity {
         RegionCounts counts = countsByRegionId.get(density.regionId());
         if (counts != null) {
             counts.cells = density.cells();
-            counts.departures = density.departures();
-            counts.arrivedIds = density.arrivedIds();
+            counts.departures.clear();
+            counts.departures.addAll(density.departures());
+            counts.arrivedFramesBySourceId.clear();
+            density.arrivals()
+                    .forEach(arrival -> counts.arrivedFramesBySourceId.put(arrival.shardId(), arrival.frameNumber()));
             counts.answered = true;
             counts.awaited = false;
             merged = false;
@@ -101,19 +108,22 @@ final class CrowdDensity {
     private void mergeCounts() {
         countsByCell.clear();
         commandsByCell.clear();
-        var countedIds = new LongHashSet();
-        countsByRegionId.values().forEach(counts -> countedIds.addAll(counts.arrivedIds));
-        for (RegionCounts counts : countsByRegionId.values()) {
-            for (StreamReply.Departure departure : counts.departures) {
-                if (countedIds.add(departure.avatarId())) {
-                    int key = createKey(departure.x() / CELL_SIZE, departure.y() / CELL_SIZE);
-                    countsByCell.put(key, countsByCell.get(key) + 1);
-                }
-            }
-            for (StreamReply.Cell cell : counts.cells) {
-                int key = createKey(cell.column(), cell.row());
-                countsByCell.put(key, countsByCell.get(key) + cell.avatarCount());
-            }
+        countsByRegionId.forEach((regionId, counts) -> {
+            counts.departures.removeIf(departure -> hasArrived(regionId, departure));
+            counts.departures.forEach(departure -> addCells(departure.cells()));
+            addCells(counts.cells);
+        });
+    }
+
+    private boolean hasArrived(int sourceRegionId, StreamReply.Departure departure) {
+        RegionCounts target = countsByRegionId.get(departure.targetRegionId());
+        return target != null && target.arrivedFramesBySourceId.get(sourceRegionId) >= departure.frameNumber();
+    }
+
+    private void addCells(List<StreamReply.Cell> cells) {
+        for (StreamReply.Cell cell : cells) {
+            int key = createKey(cell.column(), cell.row());
+            countsByCell.put(key, countsByCell.get(key) + cell.avatarCount());
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.throng.gateway.view;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.gateway.stream.StreamReply;
@@ -108,7 +110,28 @@ class ViewTiersTest {
     }
 
     @Test
-    void keepsSecondTierRateThroughMigrationToIdleGateway() {
+void countsPartyOnceThroughoutSlowHandoff() {
+// The summary is exact only if no tick falls between the regions' answers.
+world.regions.forEach(region -> region.phaseMs = 25);
+world.behaviour = _ -> {};
+List<FakeEntity> party = world.addCrowd(48, new Rectangle(BORDER_X - 200, Y, BORDER_X - 100, Y + 100));
+world.addEntity(9_001, BORDER_X + 1_000, Y);
+CheckedClient client = world.connectClient(world.addEntity(9_000, BORDER_X - 20_000, Y), 1);
+world.runFor(2_000);
+Set<Integer> totalCounts = new HashSet<>();
+client.frameListener = () -> totalCounts.add(Arrays.stream(client.summary.counts()).sum());
+
+east.stalled = true;
+party.forEach(member -> member.x += 1_000);
+world.runFor(1_500);
+east.stalled = false;
+world.runFor(10_000);
+
+assertThat(party).allMatch(member -> member.getRegionId() == east.regionId);
+assertThat(totalCounts).containsExactly(50);
+}
+
+@Test void keepsSecondTierRateThroughMigrationToIdleGateway() {
         addDenseField(BORDER_X);
         CheckedClient client = world.connectClient(world.addEntity(9_000, BORDER_X - 100, Y), 1);
         world.runFor(1_500);
