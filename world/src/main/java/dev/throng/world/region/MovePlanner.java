@@ -41,12 +41,14 @@ final class MovePlanner {
     private final NodeContext context;
     private final RegionState state;
     private final SeatClient seats;
+private final GroupUnits units;
     private final Long2ObjectHashMap<Gathering> gatherings = new Long2ObjectHashMap<>();
     private int releaseCount;
 
     MovePlanner(NodeContext context, RegionState state) {
         this.context = context;
         this.state = state;
+this.units = new GroupUnits(state.getEntities());
         this.seats = new SeatClient(context, state.getRegionId());
     }
 
@@ -59,7 +61,7 @@ final class MovePlanner {
         Entity member = state.getEntities().find(gather.avatarId());
         if (gather.anchorRegionId() != state.getRegionId() && member != null) {
             gatherings.put(
-                    findAnchorId(member),
+                    findAnchor(member).id(),
                     new Gathering(gather.anchorRegionId(), context.nanoTime() + GATHER_LIFETIME_NS));
         }
     }
@@ -74,13 +76,13 @@ final class MovePlanner {
             Gathering gathering = gatherings.isEmpty() ? null : gatherings.get(entity.id());
             if (entity instanceof Avatar avatar && avatar.pendingTeleport != null) {
                 planTeleport(avatar, avatar.pendingTeleport, commands);
-            } else if (gathering != null && findAnchorId(entity) == entity.id()) {
+            } else if (gathering != null && findAnchor(entity).id() == entity.id()) {
                 planRelease(entity, gathering.regionId, Seat.Kind.STRAGGLER, commands);
             } else if (territory.contains(entity.x(), entity.y())) {
                 entity.displaced = false;
             } else if (releaseCount < MAX_RELEASES_PER_TICK
                     && isDueToCross(entity)
-                    && findAnchorId(entity) == entity.id()) {
+                    && findAnchor(entity).id() == entity.id()) {
                 int regionId = context.getDirectory().findRegionId(entity.x(), entity.y());
                 planRelease(entity, regionId, Seat.Kind.CROSSING, commands);
             }
@@ -97,50 +99,14 @@ final class MovePlanner {
 
     /** Returns the entity whose position decides where {@code entity} belongs. */
     Entity findAnchor(Entity entity) {
-        return Objects.requireNonNullElse(state.getEntities().find(findAnchorId(entity)), entity);
-    }
+        return units.findAnchor(entity); }
 
-    private long findAnchorId(Entity entity) {
-        if (!(entity instanceof Avatar avatar) || avatar.groupId() == 0) {
-            return entity.id();
-        }
-        List<Avatar> anchors = new ArrayList<>(2);
-        for (long memberId : avatar.getRoster().memberIds()) {
-            Avatar member = state.getEntities().findAvatar(memberId);
-            if (memberId < avatar.id()
-                    && member != null
-                    && member.groupId() == avatar.groupId()
-                    && findNear(anchors, member) == null) {
-                if (avatar.isWithin(member.x(), member.y(), Teleports.UNIT_RADIUS)) {
-                    return memberId;
-                }
-                anchors.add(member);
-            }
-        }
-        return avatar.id();
-    }
-
-    private static @Nullable Avatar findNear(List<Avatar> anchors, Avatar member) {
-        for (Avatar anchor : anchors) {
-            if (member.isWithin(anchor.x(), anchor.y(), Teleports.UNIT_RADIUS)) {
-                return anchor;
-            }
-        }
-        return null;
-    }
-
-    private void planRelease(Entity anchor, int regionId, Seat.Kind kind, List<Command> commands) {
+private void planRelease(Entity anchor, int regionId, Seat.Kind kind, List<Command> commands) {
         if (regionId == state.getRegionId()) {
             return;
         }
         List<Long> entityIds = anchor instanceof Avatar avatar
-                ? state.getTeleports().listUnit(avatar).stream()
-                        .map(Avatar::id)
-                        .filter(id -> id == anchor.id()
-                                || findAnchorId(Objects.requireNonNull(
-                                                state.getEntities().find(id)))
-                                        == anchor.id())
-                        .toList()
+                ? units.listUnit(avatar).stream().map(Avatar::id).toList()
                 : List.of(anchor.id());
         int seatCount = anchor instanceof Avatar ? entityIds.size() : 0;
         var seat = new Seat(anchor.id(), anchor.x(), anchor.y(), seatCount, kind, kind == Seat.Kind.STRAGGLER);

@@ -3,11 +3,9 @@ package dev.throng.world.region;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
-import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.EntityTable;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,14 +14,11 @@ final class Teleports {
     /** A teleport this short is movement within the same crowd. */
     private static final int LOCAL_DISTANCE = 20_000;
 
-    /** Wider than {@link Limits#GROUP_RADIUS}, so that a member at the limit is not handed back and forth. */
-    static final int UNIT_RADIUS = Limits.GROUP_RADIUS + 500;
-
-    private final EntityTable entities;
+    private final GroupUnits units;
     private final Territory territory;
 
     Teleports(EntityTable entities, Territory territory) {
-        this.entities = entities;
+        this.units = new GroupUnits(entities);
         this.territory = territory;
     }
 
@@ -66,22 +61,7 @@ final class Teleports {
 
     /** Returns the avatars that the teleport would move. */
     List<Avatar> listTravellers(Avatar actor, Action.Teleport action) {
-        return action.withGroup() ? listUnit(actor) : List.of(actor);
-    }
-
-    /** Returns {@code anchor} and the members of its group that stand with it in this region. */
-    List<Avatar> listUnit(Avatar anchor) {
-        List<Avatar> unit = new ArrayList<>(List.of(anchor));
-        for (long memberId : anchor.getRoster().memberIds()) {
-            Avatar member = entities.findAvatar(memberId);
-            if (member != null
-                    && memberId != anchor.id()
-                    && member.groupId() == anchor.groupId()
-                    && member.isWithin(anchor.x(), anchor.y(), UNIT_RADIUS)) {
-                unit.add(member);
-            }
-        }
-        return unit;
+        return action.withGroup() ? units.listCompanions(actor) : List.of(actor);
     }
 
     private List<Avatar> moveTravellers(Avatar actor, long sequence, Action.Teleport action) {

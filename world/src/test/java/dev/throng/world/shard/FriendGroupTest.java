@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -67,6 +69,30 @@ class FriendGroupTest {
         world.logIn(FOUNDER_ID, REGION_B);
 
         assertThat(world.getState(FOUNDER_ID).roster().memberIds()).containsExactly(FOUNDER_ID, 2L);
+    }
+
+    @Test
+    void teleportsMembersOnOppositeSidesOfLowestMemberTogether() {
+        long groupId = createGroup();
+        for (long avatarId = 2; avatarId <= 4; avatarId++) {
+            world.logIn(avatarId, REGION_A);
+            world.runAction(FOUNDER_ID, new Action.InviteToGroup(avatarId));
+            world.runAction(avatarId, new Action.JoinGroup(groupId));
+        }
+        world.runAction(2, createTeleport(-Limits.GROUP_RADIUS, false));
+        world.runAction(3, createTeleport(Limits.GROUP_RADIUS, false));
+        world.runAction(4, createTeleport(2 * Limits.GROUP_RADIUS, false));
+
+        assertThat(world.runAction(2, createTeleport(10_000, true))).isEqualTo(ActionStatus.OK);
+
+        assertThat(LongStream.rangeClosed(1, 4)
+                        .filter(memberId -> world.listEvents(memberId, EntityEvent.Teleported.class).stream()
+                                .anyMatch(event -> event.actorId() == 2)))
+                .containsExactly(1L, 2L, 3L);
+    }
+
+    private static Action createTeleport(int offsetX, boolean withGroup) {
+        return new Action.Teleport(new Position(TestWorld.SPAWN.x() + offsetX, TestWorld.SPAWN.y(), 0), withGroup);
     }
 
     private long createGroup() {
