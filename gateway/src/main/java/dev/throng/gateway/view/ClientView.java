@@ -6,8 +6,6 @@ import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.game.Position;
-import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.List;
 import java.util.stream.Stream;
@@ -166,7 +164,7 @@ final class ClientView implements Views.View {
         }
         if (nowMs + HALF_TICK_MS >= nextGatherMs) {
             nextGatherMs = nowMs + GATHER_INTERVAL_MS;
-            requestGather();
+            interests.listGatherRequests().forEach(context.resolver()::sendToLeader);
         }
         if (!owner.isWritable()) {
             context.counters().unwritableFrames++;
@@ -254,17 +252,6 @@ final class ClientView implements Views.View {
     private void startArea(int x, int y, boolean immediately, long nowMs) {
         selection.startArea(x, y, immediately, nowMs);
         nextSummaryMs = nowMs;
-    }
-
-    private void requestGather() {
-        MirrorEntity anchor = interests.findGroupAnchor();
-        if (anchor != null
-                && anchor.shardId != own.shardId
-                && anchor.isTracked()
-                && own.isTracked()
-                && Position.isWithin(anchor.head.x - own.head.x, anchor.head.y - own.head.y, Limits.GROUP_RADIUS)) {
-            context.resolver().sendToLeader(new GatewayRequest.Gather(own.shardId, own.getId(), anchor.shardId));
-        }
     }
 
     private boolean hasCurrentOwnState() {

@@ -3,13 +3,18 @@ package dev.throng.gateway.view;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
+import dev.throng.protocol.node.GatewayRequest;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The entities that one view needs wherever they are: its avatar, group, trade partners, pins and performers. */
@@ -125,9 +130,30 @@ final class Interests implements VersionHistory.Reader {
         members = List.of();
     }
 
+    /**
+     * Returns one request for each other region with a member that stands with the group's anchor. It speaks for all the
+     * members, since a disconnected one has no view.
+     */
+    Collection<GatewayRequest.Gather> listGatherRequests() {
+        MirrorEntity anchor = findGroupAnchor();
+        if (anchor == null || !anchor.isTracked()) {
+            return List.of();
+        }
+        Map<Integer, GatewayRequest.Gather> requestsByRegionId = new TreeMap<>();
+        for (MirrorEntity member : members) {
+            if (member.shardId != anchor.shardId
+                    && member.isTracked()
+                    && Position.isWithin(
+                            anchor.head.x - member.head.x, anchor.head.y - member.head.y, Limits.GROUP_RADIUS)) {
+                requestsByRegionId.putIfAbsent(
+                        member.shardId, new GatewayRequest.Gather(member.shardId, member.getId(), anchor.shardId));
+            }
+        }
+        return requestsByRegionId.values();
+    }
+
     /** Returns the online member with the lowest identifier, or null. */
-    @Nullable
-    MirrorEntity findGroupAnchor() {
+    private @Nullable MirrorEntity findGroupAnchor() {
         for (MirrorEntity member : members) {
             if (member.isVisible()) {
                 return member;

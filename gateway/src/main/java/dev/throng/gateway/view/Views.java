@@ -27,7 +27,7 @@ public interface Views extends Component {
     /** Returns counters and gauges for metrics. */
     Map<String, Long> getCounters();
 
-    /** One session's view. It sends {@code GatewayRequest.Gather} for the session's avatar by itself. */
+    /** One session's view. It sends {@code GatewayRequest.Gather} for the session's group by itself. */
     interface View {
         void setPinned(long avatarId, boolean pinned);
 

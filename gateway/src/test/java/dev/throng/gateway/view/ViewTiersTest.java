@@ -1,7 +1,5 @@
 package dev.throng.gateway.view;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.gateway.stream.StreamReply;
@@ -24,8 +22,12 @@ import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.Service;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a view contains without faults. {@link CheckedClient} also checks the order and value of every version. */
 class ViewTiersTest {
@@ -110,28 +112,30 @@ class ViewTiersTest {
     }
 
     @Test
-void countsPartyOnceThroughoutSlowHandoff() {
-// The summary is exact only if no tick falls between the regions' answers.
-world.regions.forEach(region -> region.phaseMs = 25);
-world.behaviour = _ -> {};
-List<FakeEntity> party = world.addCrowd(48, new Rectangle(BORDER_X - 200, Y, BORDER_X - 100, Y + 100));
-world.addEntity(9_001, BORDER_X + 1_000, Y);
-CheckedClient client = world.connectClient(world.addEntity(9_000, BORDER_X - 20_000, Y), 1);
-world.runFor(2_000);
-Set<Integer> totalCounts = new HashSet<>();
-client.frameListener = () -> totalCounts.add(Arrays.stream(client.summary.counts()).sum());
+    void countsPartyOnceThroughoutSlowHandoff() {
+        // The summary is exact only if no tick falls between the regions' answers.
+        world.regions.forEach(region -> region.phaseMs = 25);
+        world.behaviour = _ -> {};
+        List<FakeEntity> party = world.addCrowd(48, new Rectangle(BORDER_X - 200, Y, BORDER_X - 100, Y + 100));
+        world.addEntity(9_001, BORDER_X + 1_000, Y);
+        CheckedClient client = world.connectClient(world.addEntity(9_000, BORDER_X - 20_000, Y), 1);
+        world.runFor(2_000);
+        Set<Integer> totalCounts = new HashSet<>();
+        client.frameListener =
+                () -> totalCounts.add(Arrays.stream(client.summary.counts()).sum());
 
-east.stalled = true;
-party.forEach(member -> member.x += 1_000);
-world.runFor(1_500);
-east.stalled = false;
-world.runFor(10_000);
+        east.stalled = true;
+        party.forEach(member -> member.x += 1_000);
+        world.runFor(1_500);
+        east.stalled = false;
+        world.runFor(10_000);
 
-assertThat(party).allMatch(member -> member.getRegionId() == east.regionId);
-assertThat(totalCounts).containsExactly(50);
-}
+        assertThat(party).allMatch(member -> member.getRegionId() == east.regionId);
+        assertThat(totalCounts).containsExactly(50);
+    }
 
-@Test void keepsSecondTierRateThroughMigrationToIdleGateway() {
+    @Test
+    void keepsSecondTierRateThroughMigrationToIdleGateway() {
         addDenseField(BORDER_X);
         CheckedClient client = world.connectClient(world.addEntity(9_000, BORDER_X - 100, Y), 1);
         world.runFor(1_500);
@@ -312,15 +316,17 @@ assertThat(totalCounts).containsExactly(50);
         assertThat(client.leftIds).containsExactly(object.id());
     }
 
-    @Test
-    void asksToGatherAtRegionOfLowestMember() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void asksToGatherAtRegionOfLowestMemberWhicheverMemberIsConnected(int connectedIndex) {
+        world.behaviour = _ -> {};
         FakeEntity anchor = world.addEntity(1, BORDER_X - 500, Y);
         FakeEntity member = world.addEntity(2, BORDER_X + 500, Y);
-        formGroup(7, member, anchor);
-        world.connectClient(anchor, 1);
-        world.connectClient(member, 2);
+        FakeEntity distant = world.addEntity(3, FAR_X, Y);
+        formGroup(7, member, anchor, distant);
+        world.connectClient(List.of(anchor, member, distant).get(connectedIndex), 2);
         world.runFor(1_000);
-        assertThat(world.getNode(1).gathers).isEmpty();
+
         assertThat(world.getNode(2).gathers)
                 .hasSizeBetween(4, 6)
                 .containsOnly(new GatewayRequest.Gather(east.regionId, member.id(), west.regionId));

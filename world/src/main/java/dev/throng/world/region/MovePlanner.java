@@ -11,12 +11,9 @@ import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Seat;
 import dev.throng.world.shard.SeatClient;
 import dev.throng.world.shard.WorldMessage;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which entities leave a region, and releases them against credit. Without credit an entity stays, and is
@@ -41,14 +38,14 @@ final class MovePlanner {
     private final NodeContext context;
     private final RegionState state;
     private final SeatClient seats;
-private final GroupUnits units;
+    private final GroupUnits units;
     private final Long2ObjectHashMap<Gathering> gatherings = new Long2ObjectHashMap<>();
     private int releaseCount;
 
     MovePlanner(NodeContext context, RegionState state) {
         this.context = context;
         this.state = state;
-this.units = new GroupUnits(state.getEntities());
+        this.units = new GroupUnits(state.getEntities());
         this.seats = new SeatClient(context, state.getRegionId());
     }
 
@@ -56,7 +53,7 @@ this.units = new GroupUnits(state.getEntities());
         seats.onReply(reply);
     }
 
-    /** Any member's request moves its whole unit, since the unit's own anchor may have no session to ask for it. */
+    /** A request names one member, and moves that member's whole unit. */
     void onGather(GatewayRequest.Gather gather) {
         Entity member = state.getEntities().find(gather.avatarId());
         if (gather.anchorRegionId() != state.getRegionId() && member != null) {
@@ -99,9 +96,10 @@ this.units = new GroupUnits(state.getEntities());
 
     /** Returns the entity whose position decides where {@code entity} belongs. */
     Entity findAnchor(Entity entity) {
-        return units.findAnchor(entity); }
+        return units.findAnchor(entity);
+    }
 
-private void planRelease(Entity anchor, int regionId, Seat.Kind kind, List<Command> commands) {
+    private void planRelease(Entity anchor, int regionId, Seat.Kind kind, List<Command> commands) {
         if (regionId == state.getRegionId()) {
             return;
         }
