@@ -6,7 +6,7 @@ import { ENDPOINTS, FakeGateways, INITIAL_STATE } from "./support/fake-gateways.
 const STEP: Input = { dx: 5, dy: 0, dz: 0, heading: 0 };
 const EMOTE: Input = { ...STEP, action: { type: "Emote", emoteId: 1 } };
 
-test("login passes over a silent address, and repeats its sessionId after a lost connection", async (context) => {
+test("login passes over a silent address, and repeats its sessionId with its age after a lost connection", async (context) => {
   const gateways = new FakeGateways(context, 2);
   gateways.onConnect = (socket) => (socket.responsive = gateways.sockets.length > 1);
   await gateways.advance(200);
@@ -14,7 +14,11 @@ test("login passes over a silent address, and repeats its sessionId after a lost
   await gateways.advance(400);
   const logins = gateways.sockets.flatMap((socket) => socket.listReceived("Login"));
   assert.equal(logins.length, 2);
-  assert.deepEqual(logins[1], logins[0]);
+  assert.deepEqual(logins[1], { ...logins[0], ageMs: logins[1]!.ageMs });
+  assert.deepEqual(
+    logins.map((login) => login.ageMs),
+    [160, 360],
+  );
 });
 
 test("a rejected token ends the login", async (context) => {

@@ -113,7 +113,9 @@ export function runProbe(environment: Environment, address: string, token: strin
         if (hasSent) return;
         if (tag === (stage === "welcomed" ? WELCOME_TAG : ATTACHED_TAG)) sendMessages();
         else if (tag === WELCOME_TAG)
-          socket.send(encodeMessage({ type: "Login", sessionId: randomInt(1, 2 ** 48), spawn: SPAWN, regionId: 0, ageMs: 0 }));
+          socket.send(
+            encodeMessage({ type: "Login", sessionId: randomInt(1, 2 ** 48), spawn: SPAWN, regionId: 0, ageMs: 0 }),
+          );
       },
       onClose(code) {
         clearTimeout(timer);
