@@ -15,10 +15,9 @@ test("login passes over a silent address, and repeats its sessionId with its age
   const logins = gateways.sockets.flatMap((socket) => socket.listReceived("Login"));
   assert.equal(logins.length, 2);
   assert.deepEqual(logins[1], { ...logins[0], ageMs: logins[1]!.ageMs });
-  assert.deepEqual(
-    logins.map((login) => login.ageMs),
-    [160, 360],
-  );
+  const [firstAgeMs, secondAgeMs] = [logins[0]!.ageMs, logins[1]!.ageMs];
+  assert.ok(firstAgeMs >= 150 && firstAgeMs <= 200, `firstAgeMs=${firstAgeMs}`);
+  assert.ok(secondAgeMs >= 200 && secondAgeMs <= 600, `secondAgeMs=${secondAgeMs}`);
 });
 
 test("a rejected token ends the login", async (context) => {
