@@ -3,13 +3,19 @@ package dev.throng.loadtest.check;
 import dev.throng.loadtest.history.HistoryRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What the histories say about one bot's avatar. Times are on the run's axis. */
 final class Avatar {
     static final long NEVER = Long.MAX_VALUE;
 
+    private static final Route UNKNOWN_ROUTE = new Route(0, 0, -1, -1);
+
     /** The servers of the avatar and its session from {@code startUs} on. */
     record Route(long startUs, int regionId, int ownerNodeId, int gatewayNodeId) {}
+
+    /** A teleport that moved the avatar, and when its client learnt of it. */
+    record Teleport(long timeUs, ActionKey action) {}
 
     /** One login attempt. */
     static final class Login {
@@ -42,7 +48,7 @@ final class Avatar {
     final boolean slowReader;
     final List<Login> logins = new ArrayList<>();
     final List<Route> routes = new ArrayList<>();
-    final List<Long> recentTeleportTimesUs = new ArrayList<>();
+    final List<Teleport> recentTeleports = new ArrayList<>();
     long lastResetUs = Long.MIN_VALUE;
     long groupId;
     boolean absent;
@@ -66,7 +72,18 @@ final class Avatar {
     }
 
     boolean wasTeleported(long startUs, long endUs) {
-        return recentTeleportTimesUs.stream().anyMatch(timeUs -> timeUs >= startUs && timeUs <= endUs);
+        return findTeleports(startUs, endUs).findAny().isPresent();
+    }
+
+    /** Returns whether a teleport in the interval moved this avatar and not {@code other}. */
+    boolean wasTeleportedWithout(Avatar other, long startUs, long endUs) {
+        return findTeleports(startUs, endUs)
+                .anyMatch(teleport -> other.recentTeleports.reversed().stream()
+                        .noneMatch(shared -> shared.action.equals(teleport.action)));
+    }
+
+    private Stream<Teleport> findTeleports(long startUs, long endUs) {
+        return recentTeleports.stream().filter(teleport -> teleport.timeUs >= startUs && teleport.timeUs <= endUs);
     }
 
     /** Returns whether one session was open from {@code startUs} to {@code endUs}. */
@@ -83,11 +100,20 @@ final class Avatar {
 
     /** Returns the owner that the client knew at {@code timeUs}, or -1. */
     int findOwnerNodeId(long timeUs) {
+        return findRoute(timeUs).ownerNodeId;
+    }
+
+    /** Returns the region that the client knew at {@code timeUs}, or 0. */
+    int findRegionId(long timeUs) {
+        return findRoute(timeUs).regionId;
+    }
+
+    private Route findRoute(long timeUs) {
         for (int routeIndex = routes.size() - 1; routeIndex >= 0; routeIndex--) {
             if (routes.get(routeIndex).startUs <= timeUs) {
-                return routes.get(routeIndex).ownerNodeId;
+                return routes.get(routeIndex);
             }
         }
-        return -1;
+        return UNKNOWN_ROUTE;
     }
 }

@@ -122,8 +122,8 @@ final class AvatarRegistry {
                 get(avatarId).absenceChangedUs = timeUs;
             }
             case HistoryRecord.RouteChanged route -> onRouteChanged(route, timeUs);
-            case HistoryRecord.OwnEvent(long avatarId, long _, EntityEvent.Teleported _) ->
-                onTeleported(get(avatarId), timeUs);
+            case HistoryRecord.OwnEvent(long avatarId, long _, EntityEvent.Teleported event) ->
+                onTeleported(get(avatarId), event, timeUs);
             case HistoryRecord.OwnEvent(long avatarId, long _, EntityEvent.GroupChanged(Roster roster)) ->
                 setGroup(get(avatarId), roster, timeUs);
             default -> {}
@@ -171,9 +171,9 @@ final class AvatarRegistry {
         }
     }
 
-    private static void onTeleported(Avatar avatar, long timeUs) {
-        avatar.recentTeleportTimesUs.removeIf(earlierUs -> earlierUs < timeUs - RETAINED_TELEPORT_US);
-        avatar.recentTeleportTimesUs.add(timeUs);
+    private static void onTeleported(Avatar avatar, EntityEvent.Teleported event, long timeUs) {
+        avatar.recentTeleports.removeIf(earlier -> earlier.timeUs() < timeUs - RETAINED_TELEPORT_US);
+        avatar.recentTeleports.add(new Avatar.Teleport(timeUs, new ActionKey(event.actorId(), event.actorSequence())));
     }
 
     private void onRouteChanged(HistoryRecord.RouteChanged change, long timeUs) {

@@ -3,7 +3,6 @@ package dev.throng.loadtest.check;
 import dev.throng.loadtest.check.AvatarRegistry.Group;
 import dev.throng.loadtest.history.Promise;
 import dev.throng.protocol.game.Limits;
-import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -31,27 +30,39 @@ final class GroupCheck implements Check {
         this.run = run;
     }
 
-    /** Returns the members who certainly stood with {@code avatar} until shortly before it moved at {@code timeUs}. */
+    /** Returns the other members who certainly stood with {@code avatar} until shortly before it moved at {@code timeUs}. */
     static List<Avatar> findStandingWith(Run run, Avatar avatar, long timeUs) {
         long endUs = timeUs - Run.SECOND_US / 2;
         long startUs = endUs - TOGETHER_US - Run.SECOND_US / 2;
         Group group = run.avatars.findGroup(avatar.groupId);
-        if (group == null
-                || group.changedUs > startUs
-                || !run.plan.timingChecked()
-                || run.faults.isDuringFailover(startUs, timeUs)
-                || run.faults.isOutage(startUs, timeUs)) {
+        if (group == null || group.changedUs > startUs) {
             return List.of();
         }
-        List<Avatar> standing = new ArrayList<>(group.members);
-        for (Snapshot snapshot : run.positions.getSnapshots(startUs, endUs)) {
-            Avatar anchor = findAnchor(group, snapshot);
-            if (anchor == null || !isTogether(snapshot, anchor, avatar)) {
-                return List.of();
-            }
-            standing.removeIf(member -> !isTogether(snapshot, anchor, member) || !isTogether(snapshot, avatar, member));
+        List<Snapshot> snapshots = run.positions.getSnapshots(startUs, endUs);
+        Avatar anchor = findAnchor(group, snapshots.getLast());
+        if (anchor == null || snapshots.stream().anyMatch(snapshot -> findAnchor(group, snapshot) != anchor)) {
+            return List.of();
         }
-        return standing;
+        // A fault can delay the gathering. Members that already share a region move as a unit whatever the faults.
+        boolean gatheringDue = run.plan.timingChecked()
+                ? !run.faults.isDuringFailover(startUs, timeUs) && !run.faults.isOutage(startUs, timeUs)
+                : !run.faults.isDuringFault(startUs, timeUs);
+        List<Avatar> standing = group.members.stream()
+                .filter(member -> snapshots.stream().allMatch(snapshot -> isTogether(snapshot, anchor, member)))
+                .filter(member -> gatheringDue || member.findRegionId(endUs) == anchor.findRegionId(endUs))
+                .toList();
+        if (!standing.contains(avatar) || wereSeparated(avatar, anchor, endUs, timeUs)) {
+            return List.of();
+        }
+        return standing.stream()
+                .filter(member -> member != avatar && !wereSeparated(avatar, member, endUs, timeUs))
+                .toList();
+    }
+
+    /** Returns whether an earlier teleport moved only one of the two, after {@code startUs} and before {@code actor}'s own. */
+    private static boolean wereSeparated(Avatar actor, Avatar member, long startUs, long teleportUs) {
+        return actor.wasTeleportedWithout(member, startUs, teleportUs - 1)
+                || member.wasTeleportedWithout(actor, startUs, teleportUs + ViewCheck.MAX_LEAD_US);
     }
 
     @Override

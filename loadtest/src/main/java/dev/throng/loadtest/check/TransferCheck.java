@@ -199,8 +199,11 @@ final class TransferCheck implements Check {
         run.countEvidence("teleports", 1);
         judgeOutcome(key, transfer, key.avatarId());
         for (Avatar member : transfer.travellers) {
-            if (transfer.effects.stream().noneMatch(effect -> effect.avatarId() == member.id)
-                    && sawAllVersions(member.id, transfer)) {
+            if (!sawAllVersions(member.id, transfer)) {
+                continue;
+            }
+            run.countEvidence("groupTeleportMembers", 1);
+            if (transfer.effects.stream().noneMatch(effect -> effect.avatarId() == member.id)) {
                 report(
                         Promise.P6,
                         transfer,

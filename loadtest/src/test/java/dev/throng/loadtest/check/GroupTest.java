@@ -3,6 +3,7 @@ package dev.throng.loadtest.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.client.ClientListener.CloseReason;
+import dev.throng.loadtest.history.FaultKind;
 import dev.throng.loadtest.history.Promise;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
@@ -44,7 +45,38 @@ class GroupTest extends SyntheticRunTestBase {
     }
 
     @Test
-    void rejectsTeleportOfPartOfGroup() {
+    void rejectsTeleportOfPartOfGroupWithOneOwnerDuringFault() {
+        run.timingChecked = false;
+        run.injectFault(FaultKind.PAUSE, 4_000, 6_000, 5);
+        run.send(1, 100, TELEPORT, ActionStatus.OK, new Teleported(1, 100, 999_900, 0, 0));
+        assertViolates(Promise.P6, "left out avatar 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void excusesMemberWithAnotherOwnerOnlyDuringFault(boolean faulted) {
+        run.timingChecked = false;
+        run.ownerByAvatarAndTick = (avatarId, _) -> avatarId;
+        run.send(1, 100, TELEPORT, ActionStatus.OK, new Teleported(1, 100, 999_900, 0, 0));
+        if (faulted) {
+            run.injectFault(FaultKind.PAUSE, 4_000, 6_000, 5);
+            assertPasses();
+        } else {
+            assertViolates(Promise.P6, "left out avatar 2");
+        }
+    }
+
+    @Test
+    void acceptsGroupTeleportWithoutMemberThatHasJustTeleportedAlone() {
+        run.send(2, 98, LOCAL_TELEPORT, ActionStatus.OK, new Teleported(2, 98, 4_800, 0, 0));
+        run.send(1, 100, TELEPORT, ActionStatus.OK, new Teleported(1, 100, 999_900, 0, 0));
+        assertPasses();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsTeleportOfPartOfGroup(boolean timingChecked) {
+        run.timingChecked = timingChecked;
         run.send(1, 100, TELEPORT, ActionStatus.OK, new Teleported(1, 100, 999_900, 0, 0));
         assertViolates(Promise.P6, "left out avatar 2");
     }
