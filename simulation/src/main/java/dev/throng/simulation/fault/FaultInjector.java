@@ -67,12 +67,16 @@ public final class FaultInjector {
         return activeCount == 0;
     }
 
+    void countFault(String name) {
+        faultCounts.merge(name, 1L, Long::sum);
+    }
+
     /** Injects a fault now. {@code onEnded} runs once its nodes have restarted, resumed or healed. */
     void injectFault(FaultType type, List<SimulatedNode> nodes, long durationNs, String trigger, Runnable onEnded) {
         List<Integer> nodeIds = nodes.stream().map(SimulatedNode::getNodeId).toList();
         faultLog.add("%.3f s: %s nodeIds=%s durationMs=%d trigger=%s"
                 .formatted((loop.nanoTime() - startNs) / 1e9, type, nodeIds, durationNs / 1_000_000, trigger));
-        faultCounts.merge(Fault.formatName(type), 1L, Long::sum);
+        countFault(Fault.formatName(type));
         FaultKind kind = type.getRecordedKind();
         int faultId = kind == null ? 0 : recorder.recordFaultStart(kind, nodeIds);
         activeCount++;

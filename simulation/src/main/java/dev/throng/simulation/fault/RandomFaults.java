@@ -92,6 +92,9 @@ public final class RandomFaults {
             if (profile.aimProbability() > 0) {
                 faults.sampleCounters();
             }
+            if (random.nextBoolean()) {
+                DelayedLogins.scheduleCopies(faults.endNs, cluster, injector, random);
+            }
         }
     }
 

@@ -9,7 +9,9 @@ import dev.throng.simulation.runtime.Latency;
 import dev.throng.simulation.runtime.Pipe;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -32,11 +34,17 @@ public final class PeerNetwork {
         void receiveMessage(int senderNodeId, Service service, byte[] message);
     }
 
+    /** Sees each delivered message, with an action that delivers it once more. */
+    public interface DeliveryObserver {
+        void onDelivered(byte[] message, Runnable redelivery);
+    }
+
     private final EventLoop loop;
     private final RandomGenerator random;
     private final Latency latency;
     private final Int2ObjectHashMap<Receiver> receivers = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>();
+    private final Map<Service, DeliveryObserver> observers = new EnumMap<>(Service.class);
 
     public PeerNetwork(EventLoop loop, RandomGenerator random, Latency latency) {
         this.loop = loop;
@@ -53,6 +61,10 @@ public final class PeerNetwork {
             Limits.requireRange("targetNodeId", targetNodeId, 1, ShardIds.MAX_NODE_ID);
             getLink(nodeId, targetNodeId).send(service, message);
         };
+    }
+
+    public void observeDeliveries(Service service, DeliveryObserver observer) {
+        observers.put(service, observer);
     }
 
     /** Obstructs one direction, and returns the action that ends the obstruction. Obstructions may overlap. */
@@ -112,6 +124,10 @@ public final class PeerNetwork {
                 Receiver receiver = receivers.get(targetNodeId);
                 if (receiver != null && !drawLoss()) {
                     receiver.receiveMessage(sourceNodeId, service, message);
+                    DeliveryObserver observer = observers.get(service);
+                    if (observer != null) {
+                        observer.onDelivered(message, () -> receiver.receiveMessage(sourceNodeId, service, message));
+                    }
                 }
             });
         }
