@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param failures violated invariants, missing progress and the checker's findings; empty if the run passed
  * @param report the checker's report, or null if the run ended early
  * @param handoffCount completed handoffs between regions
+ * @param counters the nodes' counters, and the checker's evidence counts with the prefix {@code judged.}
  * @param traceHash equal in any two runs of the same spec on the same code
  */
 public record SeedResult(

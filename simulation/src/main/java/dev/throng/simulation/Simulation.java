@@ -172,13 +172,17 @@ public final class Simulation {
     }
 
     private SeedResult createResult() {
+        Map<String, Long> counters = cluster.sumCounters();
+        if (report != null) {
+            report.evidence().forEach((name, count) -> counters.put("judged." + name, count));
+        }
         return new SeedResult(
                 spec.scenario().seed(),
                 spec.scenario().name(),
                 List.copyOf(failures),
                 report,
                 cluster.getSingleOwnership().getHandoffCount(),
-                cluster.sumCounters(),
+                counters,
                 injector == null ? Map.of() : injector.getFaultCounts(),
                 injector == null ? List.of() : injector.getFaultLog(),
                 loop.nanoTime() / 1e9,
