@@ -30,6 +30,7 @@ import dev.throng.server.registry.NodeRegistry;
 import dev.throng.server.security.Credentials;
 import dev.throng.server.security.TlsContexts;
 import dev.throng.world.WorldNode;
+import dev.throng.world.shard.WorldTiming;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -159,7 +160,8 @@ final class Node {
                         ShardHosts.createFactory(
                                 storage, ReplicationLimits.DEFAULT, Duration.ofMillis(options.failureTimeoutMs)),
                         new StreamPublisher(environment),
-                        rules),
+                        rules,
+                        WorldTiming.DEFAULT),
                 network.getWorldTransport()::flush);
         network.startAccepting();
         var _ = new WebSocketServer(

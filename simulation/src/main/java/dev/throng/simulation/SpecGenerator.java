@@ -11,6 +11,7 @@ import dev.throng.simulation.cluster.ClusterProfile;
 import dev.throng.simulation.fault.FaultType;
 import dev.throng.simulation.fault.RandomFaults;
 import dev.throng.simulation.runtime.Latency;
+import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,6 +36,9 @@ public final class SpecGenerator {
 
     private static final int SEEDS_PER_LARGE_CLUSTER = 8;
     private static final int SEEDS_PER_LAST_COPY_PROFILE = 8;
+
+    /** These shorten the least merge window from 70 s to between 7 s and 1 s, except in one seed in six. */
+    private static final List<Integer> DEMAND_TIME_SPEEDUPS = List.of(1, 10, 20, 35, 70, 70);
 
     private final long seed;
     private final Random random;
@@ -62,7 +66,8 @@ public final class SpecGenerator {
                 Latency.ofMicros(random.nextInt(50, 1_000), random.nextInt(20, 1_500)),
                 Latency.ofMicros(random.nextInt(200, 5_000), random.nextInt(100, 10_000)),
                 TimeUnit.MICROSECONDS.toNanos(random.nextInt(300, 10_000)),
-                ReplicationLimits.SMALL);
+                ReplicationLimits.SMALL,
+                new WorldTiming(drawElement(DEMAND_TIME_SPEEDUPS)));
         int seatCount = nodeCount * capacity;
         Scenario scenario = switch (workload) {
             case SURGE -> drawSurge(capacity);

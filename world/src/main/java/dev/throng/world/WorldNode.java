@@ -33,6 +33,7 @@ import dev.throng.world.shard.Outbox;
 import dev.throng.world.shard.ShardReplica;
 import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldMetrics;
+import dev.throng.world.shard.WorldTiming;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -64,8 +65,9 @@ public final class WorldNode implements Component {
             ClusterDefinition cluster,
             ShardHost.Factory hostFactory,
             RegionStreams streams,
-            GameRules rules) {
-        this.context = new NodeContext(environment, node, cluster);
+            GameRules rules,
+            WorldTiming timing) {
+        this.context = new NodeContext(environment, node, cluster, timing);
         this.nodeLoad = new NodeLoad(context);
         this.streams = streams;
         this.rules = rules;

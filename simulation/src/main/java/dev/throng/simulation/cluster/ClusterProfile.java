@@ -4,6 +4,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.ReplicationLimits;
 import dev.throng.simulation.runtime.Latency;
+import dev.throng.world.shard.WorldTiming;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,7 +20,8 @@ public record ClusterProfile(
         Latency peerLatency,
         Latency clientLatency,
         long maxDiskLatencyNs,
-        ReplicationLimits replicationLimits) {
+        ReplicationLimits replicationLimits,
+        WorldTiming worldTiming) {
     public static final int REPLICA_COUNT = 5;
 
     public ClusterProfile {
@@ -35,6 +37,7 @@ public record ClusterProfile(
                 Latency.ofMicros(100, 100),
                 Latency.ofMicros(200, 100),
                 TimeUnit.MILLISECONDS.toNanos(2),
-                ReplicationLimits.SMALL);
+                ReplicationLimits.SMALL,
+                WorldTiming.DEFAULT);
     }
 }

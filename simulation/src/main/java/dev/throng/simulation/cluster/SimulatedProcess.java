@@ -40,7 +40,8 @@ public final class SimulatedProcess {
                 cluster.getDefinition(),
                 cluster.getLogAgreement().observeHosts(hosts),
                 cluster.getSingleOwnership().observeStreams(new StreamPublisher(worldEnvironment)),
-                GameRules.NONE);
+                GameRules.NONE,
+                cluster.getProfile().worldTiming());
         gateway =
                 new Gateway(gatewayEnvironment, cluster.getDefinition(), cluster.getTokens(), GatewayOptions.DEFAULTS);
         worldThread = new SimulatedThread("world of nodeId=" + nodeId, cluster.getLoop(), node.getClock(), world);

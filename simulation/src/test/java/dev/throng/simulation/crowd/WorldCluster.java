@@ -20,6 +20,7 @@ import dev.throng.simulation.runtime.EventLoop;
 import dev.throng.simulation.runtime.Latency;
 import dev.throng.simulation.runtime.SimulatedThread;
 import dev.throng.world.WorldNode;
+import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -113,7 +114,8 @@ final class WorldCluster {
                     definition,
                     ShardHosts.createFactory(storage, REPLICATION_LIMITS),
                     streams,
-                    GameRules.NONE);
+                    GameRules.NONE,
+                    WorldTiming.DEFAULT);
             thread = new SimulatedThread("nodeId=" + nodeId, loop, clock, this);
             running = true;
         }

@@ -29,15 +29,15 @@ final class DemandHistory {
     }
 
     void record(int demand) {
-        peak.record(context.nanoTime(), demand);
-        recentPeak.record(context.nanoTime(), demand);
+        peak.record(context.getDemandTimeNs(), demand);
+        recentPeak.record(context.getDemandTimeNs(), demand);
     }
 
     int getPeak(Area area) {
         int windowMs = area.mergeWindowMs();
         long recent = recentPeak.getPeak(
-                context.nanoTime(), TimeUnit.MILLISECONDS.toNanos(Math.min(windowMs, MAX_EMPTY_WINDOW_MS)));
-        long whole = peak.getPeak(context.nanoTime(), TimeUnit.MILLISECONDS.toNanos(windowMs));
+                context.getDemandTimeNs(), TimeUnit.MILLISECONDS.toNanos(Math.min(windowMs, MAX_EMPTY_WINDOW_MS)));
+        long whole = peak.getPeak(context.getDemandTimeNs(), TimeUnit.MILLISECONDS.toNanos(windowMs));
         return (int) (recent < whole && isFragment(recent) && !isCrowdNear(area) ? recent : whole);
     }
 
@@ -51,7 +51,7 @@ final class DemandHistory {
     void onMerged(Rectangle bounds) {
         removeExpiredMerges();
         if (Area.isCrowdLeaf(bounds)) {
-            merges.add(new Merge(bounds, context.nanoTime()));
+            merges.add(new Merge(bounds, context.getDemandTimeNs()));
         }
     }
 
@@ -69,7 +69,7 @@ final class DemandHistory {
 
     private void removeExpiredMerges() {
         merges.removeIf(
-                merge -> context.nanoTime() - merge.timeNs > TimeUnit.MILLISECONDS.toNanos(MAX_MERGE_WINDOW_MS));
+                merge -> context.getDemandTimeNs() - merge.timeNs > TimeUnit.MILLISECONDS.toNanos(MAX_MERGE_WINDOW_MS));
     }
 
     private boolean isCrowdNear(Area area) {

@@ -13,11 +13,14 @@ import java.util.random.RandomGenerator;
 public final class NodeContext {
     private final NodeEnvironment environment;
     private final NodeDescriptor node;
+    private final WorldTiming timing;
     private final Directory directory;
     private final ClusterLoad clusterLoad;
     private final WorldMetrics metrics;
 
-    public NodeContext(NodeEnvironment environment, NodeDescriptor node, ClusterDefinition cluster) {
+    public NodeContext(
+            NodeEnvironment environment, NodeDescriptor node, ClusterDefinition cluster, WorldTiming timing) {
+        this.timing = timing;
         this.environment = environment;
         this.node = node;
         this.directory = new Directory(cluster, environment.clock());
@@ -39,6 +42,11 @@ public final class NodeContext {
 
     public long nanoTime() {
         return environment.clock().nanoTime();
+    }
+
+    /** Returns the time by which a region's demand ages. */
+    public long getDemandTimeNs() {
+        return nanoTime() * timing.demandTimeSpeedup();
     }
 
     public RandomGenerator getRandom() {

@@ -64,7 +64,8 @@ final class TestWorld {
         context = new NodeContext(
                 new NodeEnvironment(1, () -> nowNs, new SplittableRandom(1), (_, _, _) -> {}),
                 founders.getFirst(),
-                cluster);
+                cluster,
+                WorldTiming.DEFAULT);
         List<Integer> shardIds = new ArrayList<>(REGION_IDS);
         IntStream.range(0, cluster.getHomeCount()).forEach(index -> shardIds.add(cluster.getHomeShardId(index)));
         shardIds.forEach(shardId -> shards.put(shardId, new TestShard(context, shardId, new PacketLink(shardId))));
