@@ -9,12 +9,14 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
 import dev.throng.replication.storage.MemoryStorage;
+import dev.throng.replication.storage.ObservedStorage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** A machine: its disk, and the host that currently runs on it, if any. */
 final class SimulatedNode {
@@ -54,7 +56,8 @@ final class SimulatedNode {
                 clock,
                 cluster.random.split(),
                 (targetId, _, message) -> cluster.sendMessage(nodeId, targetId, message));
-        var storage = new ObservedStorage(disk, bytes -> cluster.ledger.recordDurable(nodeId, bytes));
+        Consumer<byte[]> observer = bytes -> cluster.ledger.recordDurable(nodeId, bytes);
+        var storage = new ObservedStorage(disk, observer, observer);
         host = ShardHosts.createFactory(storage, cluster.limits, Duration.ofMillis(cluster.failureTimeoutMs))
                 .start(environment, descriptor, directory, replica -> {
                     var machine = new CheckedStateMachine(replica, cluster.ledger, cluster.snapshotChunkCount);

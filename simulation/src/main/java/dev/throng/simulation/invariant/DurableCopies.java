@@ -3,6 +3,7 @@ package dev.throng.simulation.invariant;
 import dev.throng.replication.Replica;
 import dev.throng.replication.ShardHost;
 import dev.throng.replication.StateMachine;
+import dev.throng.replication.storage.ObservedStorage;
 import dev.throng.replication.storage.Storage;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -36,7 +37,8 @@ public final class DurableCopies {
 
     /** Returns a view of the disk of {@code nodeId} that reports to this invariant. */
     public Storage observeStorage(int nodeId, Storage disk) {
-        return new ObservedStorage(nodeId, disk);
+        // A checkpoint holds only entries that the log has fsynced before, so the segments show every copy.
+        return new ObservedStorage(disk, bytes -> recordDurable(nodeId, bytes), _ -> {});
     }
 
     byte[] addTrailer(byte[] entry) {
@@ -114,73 +116,6 @@ public final class DurableCopies {
         @Override
         public void apply(byte[] entry) {
             super.apply(checkCopies(shardId, entry));
-        }
-    }
-
-    /** A checkpoint holds only entries that the log has fsynced before, so the segments show every copy. */
-    private final class ObservedStorage implements Storage {
-        private final int nodeId;
-        private final Storage disk;
-
-        ObservedStorage(int nodeId, Storage disk) {
-            this.nodeId = nodeId;
-            this.disk = disk;
-        }
-
-        @Override
-        public void writeSegment(long segmentNumber, int offset, byte[] bytes, Runnable onDurable) {
-            disk.writeSegment(segmentNumber, offset, bytes, () -> {
-                recordDurable(nodeId, bytes);
-                onDurable.run();
-            });
-        }
-
-        /** Finds the writes that completed while the previous process ended. */
-        @Override
-        public byte[] readSegment(long segmentNumber) {
-            byte[] bytes = disk.readSegment(segmentNumber);
-            recordDurable(nodeId, bytes);
-            return bytes;
-        }
-
-        @Override
-        public List<Long> listSegments() {
-            return disk.listSegments();
-        }
-
-        @Override
-        public List<Integer> listCheckpoints() {
-            return disk.listCheckpoints();
-        }
-
-        @Override
-        public byte[] readCheckpoint(int shardId) {
-            return disk.readCheckpoint(shardId);
-        }
-
-        @Override
-        public void writeCheckpoint(int shardId, List<byte[]> parts, Runnable onDurable) {
-            disk.writeCheckpoint(shardId, parts, onDurable);
-        }
-
-        @Override
-        public void deleteSegment(long segmentNumber) {
-            disk.deleteSegment(segmentNumber);
-        }
-
-        @Override
-        public void deleteCheckpoint(int shardId, Runnable onDurable) {
-            disk.deleteCheckpoint(shardId, onDurable);
-        }
-
-        @Override
-        public void poll() {
-            disk.poll();
-        }
-
-        @Override
-        public long getNextCompletionNs() {
-            return disk.getNextCompletionNs();
         }
     }
 }

@@ -1,11 +1,11 @@
-package dev.throng.replication;
+package dev.throng.replication.storage;
 
-import dev.throng.replication.storage.Storage;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Reports the bytes that are durable on {@code disk} to {@code observer}. */
-record ObservedStorage(Storage disk, Consumer<byte[]> observer) implements Storage {
+/** Reports the bytes that are durable on {@code disk} to an observer. Reads find the writes that completed during a crash. */
+public record ObservedStorage(Storage disk, Consumer<byte[]> segmentObserver, Consumer<byte[]> checkpointObserver)
+        implements Storage {
     @Override
     public List<Long> listSegments() {
         return disk.listSegments();
@@ -13,7 +13,7 @@ record ObservedStorage(Storage disk, Consumer<byte[]> observer) implements Stora
 
     @Override
     public byte[] readSegment(long segmentNumber) {
-        return observeBytes(disk.readSegment(segmentNumber));
+        return observeBytes(disk.readSegment(segmentNumber), segmentObserver);
     }
 
     @Override
@@ -23,13 +23,13 @@ record ObservedStorage(Storage disk, Consumer<byte[]> observer) implements Stora
 
     @Override
     public byte[] readCheckpoint(int shardId) {
-        return observeBytes(disk.readCheckpoint(shardId));
+        return observeBytes(disk.readCheckpoint(shardId), checkpointObserver);
     }
 
     @Override
     public void writeSegment(long segmentNumber, int offset, byte[] bytes, Runnable onDurable) {
         disk.writeSegment(segmentNumber, offset, bytes, () -> {
-            observer.accept(bytes);
+            segmentObserver.accept(bytes);
             onDurable.run();
         });
     }
@@ -37,7 +37,7 @@ record ObservedStorage(Storage disk, Consumer<byte[]> observer) implements Stora
     @Override
     public void writeCheckpoint(int shardId, List<byte[]> parts, Runnable onDurable) {
         disk.writeCheckpoint(shardId, parts, () -> {
-            parts.forEach(observer);
+            parts.forEach(checkpointObserver);
             onDurable.run();
         });
     }
@@ -62,7 +62,7 @@ record ObservedStorage(Storage disk, Consumer<byte[]> observer) implements Stora
         return disk.getNextCompletionNs();
     }
 
-    private byte[] observeBytes(byte[] bytes) {
+    private static byte[] observeBytes(byte[] bytes, Consumer<byte[]> observer) {
         observer.accept(bytes);
         return bytes;
     }
