@@ -8,6 +8,7 @@ import {
   gatewayMessage,
   type GatewayMessage,
   VIEW_FRAME_TAG,
+  WELCOME_TAG,
 } from "../protocol/messages";
 import type { Random } from "../random";
 import { AdaptiveTimeouts } from "./adaptive-timeouts";
@@ -34,7 +35,6 @@ interface Connection {
   unansweredSinceMs: number;
 }
 
-const WELCOME_TAG = 1;
 const VOICE_TAG = 10;
 const STANDBY_COUNT = 2;
 /** Idle connections beyond the standbys are kept up to this count, which saves the audit process TLS handshakes. */

@@ -18,6 +18,7 @@ import {
 
 export const TICK_MS = 50;
 export const VIEW_FRAME_TAG = 0;
+export const WELCOME_TAG = 1;
 export const FIRST_OBJECT_ID = 2 ** 52;
 export const MAX_GROUP_SIZE = 50;
 export const CloseCode = {
@@ -155,7 +156,6 @@ export type Status = Decoded<typeof status>;
 export type Position = Decoded<typeof position>;
 export type Endpoint = Decoded<typeof endpoint>;
 export type Roster = Decoded<typeof roster>;
-export type Trade = Decoded<typeof trade>;
 export type AvatarState = Decoded<typeof avatarState>;
 export type Action = Decoded<typeof action>;
 export type EntityEvent = Decoded<typeof entityEvent>;

@@ -2,7 +2,7 @@
 import { randomBytes, randomInt } from "node:crypto";
 import { type Environment, RecordedSocket } from "../client/recorded-socket";
 import { encode } from "../protocol/codec";
-import { clientMessage, type ClientMessage, CloseCode, type Input } from "../protocol/messages";
+import { clientMessage, type ClientMessage, CloseCode, type Input, WELCOME_TAG } from "../protocol/messages";
 
 export interface Probe {
   name: string;
@@ -12,7 +12,6 @@ export interface Probe {
   messages: (Buffer | string)[];
 }
 
-const WELCOME_TAG = 1;
 const ATTACHED_TAG = 3;
 const PROBE_TIMEOUT_MS = 10_000;
 const SPAWN = { x: 50_000, y: 50_000, z: 0 };
