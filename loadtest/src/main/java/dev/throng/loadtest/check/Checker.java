@@ -1,9 +1,7 @@
 package dev.throng.loadtest.check;
 
-import dev.throng.loadtest.history.HistoryFile;
 import dev.throng.loadtest.history.HistorySource;
 import dev.throng.loadtest.history.RunPlan;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -46,19 +44,6 @@ public final class Checker {
                 new ServerCheck(run),
                 partition,
                 latency);
-    }
-
-    /**
-     * Checks all histories in {@code directories}.
-     *
-     * @throws HistoryException if a directory has no history, or a history is unreadable or from another run
-     */
-    public static Report checkDirectories(List<Path> directories) {
-        return check(directories.stream()
-                .flatMap(directory ->
-                        HistoryFile.findAll(directory.toAbsolutePath().normalize()).stream())
-                .distinct()
-                .toList());
     }
 
     /**

@@ -3,8 +3,8 @@ package dev.throng.loadtest.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.throng.loadtest.check.Checker;
 import dev.throng.loadtest.check.Verdict;
+import dev.throng.loadtest.run.RunReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +47,9 @@ class HistoryFileTest {
         }
         assertThat(faultIds).hasSize(FAULT_COUNT);
         assertThat(timesUs).isSorted();
-        assertThat(Checker.checkDirectories(List.of(directory, directory)).verdict())
+        assertThat(RunReport.check(List.of(directory, directory), List.of())
+                        .checkerReport()
+                        .verdict())
                 .isEqualTo(Verdict.PASS);
     }
 
@@ -55,7 +57,10 @@ class HistoryFileTest {
     void voidsTruncatedHistory() throws IOException {
         byte[] bytes = Files.readAllBytes(path);
         Files.write(path, Arrays.copyOf(bytes, bytes.length - 1));
-        assertThat(Checker.checkDirectories(List.of(directory)).verdict()).isEqualTo(Verdict.VOID);
+        assertThat(RunReport.check(List.of(directory), List.of())
+                        .checkerReport()
+                        .verdict())
+                .isEqualTo(Verdict.VOID);
     }
 
     @Test
@@ -105,7 +110,7 @@ class HistoryFileTest {
     }
 
     private void assertRefused(String expectedText) {
-        assertThatThrownBy(() -> Checker.checkDirectories(List.of(directory)))
+        assertThatThrownBy(() -> RunReport.check(List.of(directory), List.of()).checkerReport())
                 .isInstanceOf(HistoryException.class)
                 .hasMessageContaining(expectedText);
     }
