@@ -2,6 +2,7 @@ package dev.throng.cli;
 
 import dev.throng.loadtest.cluster.ClusterManifest;
 import dev.throng.loadtest.cluster.ClusterOptions;
+import dev.throng.loadtest.cluster.CpuList;
 import dev.throng.loadtest.cluster.LocalCluster;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.admin.AdminClient;
@@ -75,7 +76,7 @@ final class ClusterCommand {
                     state.directory,
                     nodeCount,
                     nodeCapacity,
-                    cpuList,
+                    CpuList.parseOptional("--server-cpus", cpuList),
                     tls,
                     rulesJar,
                     basePort,

@@ -2,6 +2,7 @@ package dev.throng.cli;
 
 import dev.throng.loadtest.cluster.ClusterOptions;
 import dev.throng.loadtest.cluster.LocalCluster;
+import dev.throng.loadtest.run.CpuAssignment;
 import dev.throng.loadtest.run.LocalRun;
 import dev.throng.loadtest.run.RunJournal;
 import dev.throng.loadtest.run.RunReport;
@@ -51,14 +52,16 @@ final class DemoCommand implements Callable<Integer> {
         reportOption.prepareDirectory();
 
         RunDirectory directory = RunDirectory.create(RunDirectory.DEFAULT_PARENT);
-        var options = ClusterOptions.forLoadTest(directory.getClusterDirectory(), nodeCount, nodeCapacity);
+        var cpus = CpuAssignment.complete(null, null);
+        var options =
+                ClusterOptions.forLoadTest(directory.getClusterDirectory(), nodeCount, nodeCapacity, cpus.serverCpus());
         RunReport report;
         try (LocalCluster cluster = RunCommand.startCluster(options, source.load())) {
             System.out.printf(
                     "For %.0f s, teleports and short pauses warm up the JVMs; latency is judged after that.%n"
                             + "Then the fans surge onto the field, lose their busiest node and go home, and the regions merge.%n",
                     source.load().warmupSeconds());
-            var run = new LocalRun(cluster, source, null, System.out);
+            var run = new LocalRun(cluster, source, cpus.botCpus(), System.out);
             List<RunJournal.Event> events = run.play(directory.getHistoryDirectory());
             report = RunReport.check(directory.getHistoryDirectory(), events);
             reportOption.publishReport(report, directory.getReportFile());

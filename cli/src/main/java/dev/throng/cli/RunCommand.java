@@ -3,6 +3,7 @@ package dev.throng.cli;
 import dev.throng.loadtest.cluster.ClusterOptions;
 import dev.throng.loadtest.cluster.CpuList;
 import dev.throng.loadtest.cluster.LocalCluster;
+import dev.throng.loadtest.run.CpuAssignment;
 import dev.throng.loadtest.run.LocalRun;
 import dev.throng.loadtest.run.RunJournal;
 import dev.throng.loadtest.run.RunReport;
@@ -38,7 +39,10 @@ final class RunCommand implements Callable<Integer> {
     @Option(names = "--node-capacity", paramLabel = "AVATARS", description = "The most avatars that a node is given.")
     int nodeCapacity = ClusterOptions.DEFAULT_NODE_CAPACITY;
 
-    @Option(names = "--server-cpus", paramLabel = "LIST", description = "The CPUs of the nodes, such as 0-9.")
+    @Option(
+            names = "--server-cpus",
+            paramLabel = "LIST",
+            description = "The CPUs of the nodes, such as 0-9. By default they and the bots get half each.")
     @Nullable
     String serverCpus;
 
@@ -59,16 +63,18 @@ final class RunCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         ScenarioSource source = scenarioOptions.readSource();
         Scenario scenario = source.load();
-        CpuList botCpus = scenarioOptions.parseBotCpus();
+        var cpus = CpuAssignment.complete(
+                CpuList.parseOptional("--server-cpus", serverCpus), scenarioOptions.parseBotCpus());
         // Validates the options before anything is created.
-        var _ = createClusterOptions(outputDirectory);
+        var _ = createClusterOptions(outputDirectory, cpus);
         LocalRun.requireFaultTargets(scenario, nodeCount);
         reportOption.prepareDirectory();
 
         RunDirectory directory = RunDirectory.create(outputDirectory);
         List<RunJournal.Event> events;
-        try (LocalCluster cluster = startCluster(createClusterOptions(directory.getClusterDirectory()), scenario)) {
-            events = new LocalRun(cluster, source, botCpus, System.out).play(directory.getHistoryDirectory());
+        try (LocalCluster cluster =
+                startCluster(createClusterOptions(directory.getClusterDirectory(), cpus), scenario)) {
+            events = new LocalRun(cluster, source, cpus.botCpus(), System.out).play(directory.getHistoryDirectory());
         }
         RunReport report = RunReport.check(directory.getHistoryDirectory(), events);
         reportOption.publishReport(report, directory.getReportFile());
@@ -97,10 +103,8 @@ final class RunCommand implements Callable<Integer> {
         System.out.println("Console: " + cluster.getConsoleUrl());
     }
 
-    private ClusterOptions createClusterOptions(Path stateDirectory) {
-        String cpuList = serverCpus == null
-                ? null
-                : CpuList.parse("--server-cpus", serverCpus).text();
-        return new ClusterOptions(stateDirectory, nodeCount, nodeCapacity, cpuList, tls, rulesJar, 0, true, null);
+    private ClusterOptions createClusterOptions(Path stateDirectory, CpuAssignment cpus) {
+        return new ClusterOptions(
+                stateDirectory, nodeCount, nodeCapacity, cpus.serverCpus(), tls, rulesJar, 0, true, null);
     }
 }

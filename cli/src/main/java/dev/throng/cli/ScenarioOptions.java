@@ -38,6 +38,6 @@ final class ScenarioOptions {
 
     @Nullable
     CpuList parseBotCpus() {
-        return botCpus == null ? null : CpuList.parse("--bot-cpus", botCpus);
+        return CpuList.parseOptional("--bot-cpus", botCpus);
     }
 }

@@ -54,7 +54,7 @@ class ClusterOperationsTest {
     @Test
     void grantedItemSurvivesWipeDrainPowerCutAndRestore() throws Exception {
         Path original = directory.resolve("original");
-        try (LocalCluster cluster = LocalCluster.start(ClusterOptions.forLoadTest(original, 5, 100))) {
+        try (LocalCluster cluster = LocalCluster.start(ClusterOptions.forLoadTest(original, 5, 100, null))) {
             cluster.getAdminClient().grantItem(cluster.getAdminAddress(1), AVATAR_ID, ITEM_ID);
             cluster.getAdminClient().grantItem(cluster.getAdminAddress(2), AVATAR_ID, ITEM_ID);
             waitForOneGrantedItem(cluster);
@@ -83,7 +83,7 @@ class ClusterOperationsTest {
         for (int nodeId = 1; nodeId <= 5; nodeId++) {
             Files.createFile(restored.resolve("node-%d/data/zookeeper".formatted(nodeId)));
         }
-        try (LocalCluster cluster = LocalCluster.start(ClusterOptions.forLoadTest(restored, 6, 100))) {
+        try (LocalCluster cluster = LocalCluster.start(ClusterOptions.forLoadTest(restored, 6, 100, null))) {
             waitForOneGrantedItem(cluster);
             assertThat(cluster.fetchStatuses())
                     .hasSize(6)

@@ -28,7 +28,7 @@ class DiskFailureTest {
 
     @Test
     void nodeThatCannotWriteHaltsWithCauseAndLosesNothing() throws Exception {
-        try (LocalCluster cluster = LocalCluster.start(ClusterOptions.forLoadTest(directory, 5, 100));
+        try (LocalCluster cluster = LocalCluster.start(ClusterOptions.forLoadTest(directory, 5, 100, null));
                 var clients = new TestPlayers(cluster)) {
             TestPlayers.Player player = clients.logIn(AVATAR_ID, new Position(1000, 1000, 0));
             long itemId = Ids.getStarterItemId(AVATAR_ID, 0);

@@ -30,7 +30,7 @@ class LauncherTest {
     void failedStartReportsNodeLogAndLeavesNoProcess() throws IOException {
         Files.createDirectories(directory.resolve("node-3"));
         Files.writeString(directory.resolve("node-3/data"), "not a directory");
-        assertThatThrownBy(() -> LocalCluster.start(ClusterOptions.forLoadTest(directory, 5, 100)))
+        assertThatThrownBy(() -> LocalCluster.start(ClusterOptions.forLoadTest(directory, 5, 100, null)))
                 .hasMessageContainingAll("node 3 exited", "--data-directory");
         assertThat(LocalCluster.listRunningNodeIds(directory)).isEmpty();
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The settings of a {@link LocalCluster}.
  *
  * @param stateDirectory holds the credentials, and each node's data directory and log; an existing world is resumed
- * @param cpuList the CPUs of all nodes in the format of {@code taskset -c}, or null for all
+ * @param cpus the CPUs of all nodes, or null for any
  * @param basePort the first of 8 consecutive ports per node, or 0 for a free range
  * @param faultInjection enables the admin endpoints that partitions and clock skew need
  * @param zooKeeper the connect string of an external ensemble, or null to embed one in nodes 1..5
@@ -19,7 +19,7 @@ public record ClusterOptions(
         Path stateDirectory,
         int nodeCount,
         int nodeCapacity,
-        @Nullable String cpuList,
+        @Nullable CpuList cpus,
         boolean tls,
         @Nullable Path rulesJar,
         int basePort,
@@ -37,9 +37,6 @@ public record ClusterOptions(
         if (basePort != 0) {
             UsageException.requireRange("--base-port", basePort, 1024, 65_536 - nodeCount * PortLayout.PORTS_PER_NODE);
         }
-        if (cpuList != null) {
-            var _ = CpuList.parse("--server-cpus", cpuList);
-        }
         if (rulesJar != null && !Files.isRegularFile(rulesJar)) {
             throw new UsageException("--rules=%s is not a file".formatted(rulesJar));
         }
@@ -47,17 +44,16 @@ public record ClusterOptions(
 
     /**
      * Returns whether C2's code repays its compilation: with a CPU per node, or with half of one and large nodes. Without
-     * {@code cpuList}, half of the CPUs count as the clients'.
+     * {@code cpus}, half of the CPUs count as the clients'.
      */
     boolean benefitsFromC2() {
-        int cpuCount = cpuList == null
-                ? Runtime.getRuntime().availableProcessors() / 2
-                : CpuList.parse("--server-cpus", cpuList).count();
+        int cpuCount = cpus == null ? Runtime.getRuntime().availableProcessors() / 2 : cpus.count();
         return cpuCount * (nodeCapacity >= LARGE_NODE_CAPACITY ? 2 : 1) >= nodeCount;
     }
 
-    /** Returns the options of a load test: free ports, all CPUs, plaintext, no rules jar, and fault injection. */
-    public static ClusterOptions forLoadTest(Path stateDirectory, int nodeCount, int nodeCapacity) {
-        return new ClusterOptions(stateDirectory, nodeCount, nodeCapacity, null, false, null, 0, true, null);
+    /** Returns the options of a load test: free ports, plaintext, no rules jar, and fault injection. */
+    public static ClusterOptions forLoadTest(
+            Path stateDirectory, int nodeCount, int nodeCapacity, @Nullable CpuList cpus) {
+        return new ClusterOptions(stateDirectory, nodeCount, nodeCapacity, cpus, false, null, 0, true, null);
     }
 }

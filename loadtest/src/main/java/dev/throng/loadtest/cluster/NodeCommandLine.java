@@ -18,8 +18,8 @@ final class NodeCommandLine {
     static List<String> create(ClusterOptions options, ClusterManifest manifest, int nodeId, Path dataDirectory)
             throws IOException {
         List<String> command = new ArrayList<>();
-        if (options.cpuList() != null) {
-            command.addAll(List.of("taskset", "-c", options.cpuList()));
+        if (options.cpus() != null) {
+            command.addAll(List.of("taskset", "-c", options.cpus().text()));
         }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         if (!options.benefitsFromC2()) {
