@@ -20,6 +20,20 @@ and every reservation expires. A request that must wait counts as demand, so the
 The first rule also counted reservations. A teleporting avatar is then counted at both ends, so a large teleport could be refused in a cluster that
 was 60% full. Letting the last group pass a node's limit seemed harmless, and filled a cluster to 89% in a burst; now only a node below 70% may.
 
+## How long a refusal lasts
+
+Members log in separately, so a group is refused whole only if the refusal reaches logins that arrive later. But a stale refusal turns a member
+away although seats have become free.
+
+| Rule | Result |
+| --- | --- |
+| 6 s in the leader's memory | Six `OVERLOAD` seeds of 1,900 admitted a group in part, after a fault had delayed one member |
+| Committed, and covering one login of each member for 60 s | No partial group, but a friend who logged in a minute late was refused once by an empty cluster |
+| **Committed, and covering the logins that had started by 1 s after it** | Both cases are right (`GroupVerdictTest`) |
+
+Only the client knows when its login started, since it may have tried several gateways, so `Login` carries its age. A request that a partition held
+back understates that age. The repeats behind it correct it, so a late member's first login waits 300 ms before it can overturn a refusal.
+
 ## A rush
 
 `flash-mob.json` at full scale on 24 nodes; a second hop is a further handoff within 5 s of the teleport, which costs the client a second reconnect.

@@ -73,7 +73,7 @@ in the presence of repeated teleports or duplicate logins.
 
 ## Outcome
 
-All nine are implemented. The older gap below is still open.
+All nine are implemented, and the older gap below is closed.
 
 | Rule | Doctored history | Note |
 | --- | --- | --- |
@@ -88,7 +88,11 @@ All nine are implemented. The older gap below is still open.
 
 ## An older gap
 
-The rule that a group teleport moves every member is listed as safety, but `GroupCheck.findStandingWith` skips untimed runs, failovers
-and outages. So of the simulator's workloads only `RECOVERY` judges it. It also requires 29 m to the actor, which the contract does not.
-The stricter rule needs only the distance to the lowest-id online member, in any run in which the members' positions are up to date.
-[guarantees.md](../docs/guarantees.md) now states these limits, and the rules as they are.
+The rule that a group teleport moves every member is listed as safety, but `GroupCheck.findStandingWith` skipped untimed runs, failovers
+and outages. So of the simulator's workloads only `RECOVERY` judged it. It also required 29 m to the actor, which the contract does not.
+That hid a bug: the product measured from the actor too, and left behind a member on the far side of the lowest-id one (`FriendGroupTest`).
+
+The rule now measures from the lowest-id online member only, and applies in every run: to members that share its region under any fault,
+and to the others when no fault can have delayed their gathering. It has two new exemptions, which are not part of the review above. One is
+for a member that another teleport separated from the actor after the last position sample. The other is for a change of the lowest-id
+online member within the 2.5 s that are sampled.

@@ -48,11 +48,11 @@ and a worst-window p99 of 92 ms.
 | 3, 4, 5 | A pickup of an existing object in reach, even in the actor's own region, was `NOT_FOUND` when it was resent just after a migration or a restart | Fixed; not seen since |
 | 1 | The documented staleness timer let its clock offset creep by 1/64, so after 10 s without reading it showed versions 300 ms old unmarked | Already being fixed; none with the new timer |
 | 1, 3, 4 | Crowd summaries were 1.3 s apart after a migration | Already being fixed |
-| 6, 8, 18, 20, 24 | A crowd summary lacked a party of 48 that was in handoff | Rarer since a fix, but still one or two summaries in some runs |
-| 8, 18 | A group stood together for 8 s with two owners, because its lowest member in a region was disconnected | Fixed, except for a disconnected member that is alone in its region |
+| 6, 8, 18, 20, 24 | A crowd summary lacked a party of 48 that was in handoff | A region reported only its latest frame's departures, so a handoff of more than a tick was in no answer. It now reports 2 s of them, which count until the target reports their frame. Reproduced in `ViewTiersTest`; the audit has not been repeated |
+| 8, 18 | A group stood together for 8 s with two owners, because its lowest member in a region was disconnected | Fixed. Each view now asks for every member, since a disconnected one has no view |
 | 14 | After 34 s away, a resume kept a picked-up object, marked stale, for 20 s instead of resetting | Fixed; not seen since, but it was rare |
-| 22 | After two nodes failed, a new roster reached one member 6 s after the join, so the new member was missing from its view for 155 ms | Open; seen once |
-| 6 | Healing a 25 s partition stalled every region for 700 to 980 ms | Not reproduced in virtual time, on six quiet CPUs or in seed 16. CPU starvation is the likely cause, but unproven |
+| 22 | After two nodes failed, a new roster reached one member 6 s after the join, so the new member was missing from its view for 155 ms | Seen once, and unexplained. In 60 seeds of `RosterDeliveryTest` (two wiped nodes, teleporting members) no member was more than 100 ms behind the first |
+| 6 | Healing a 25 s partition stalled every region for 700 to 980 ms | Not reproduced on six quiet CPUs, in seed 16, or in 10 simulated runs with a 25 s partition and pause (the longest input delay at healing was 104 ms; `HealingTest` keeps one). Reading found no path by which a returning node stops a healthy leader. The nodes shared three CPUs and one disk, which the simulator does not model. That is the likely cause, but unproven |
 
 ## Findings in the documents
 

@@ -7,8 +7,8 @@ one at a time. A bug counts as caught only if the failing seed passes without it
 
 ## Results
 
-The simulator caught 15 of 16. Seeds take all workloads in rotation, except where `OVERLOAD` is named. The last three rows
-were run a few commits before `4f833d9`, where the seeds differ.
+The simulator has caught all 16. Seeds take all workloads in rotation, except where `OVERLOAD` is named. `accept-delayed-login` was
+run at `773ee34`, the last three rows a few commits before `4f833d9`, and the others at `4f833d9`. Seeds differ between commits.
 
 | Bug | First failing seed | Caught by |
 | --- | --- | --- |
@@ -23,7 +23,7 @@ were run a few commits before `4f833d9`, where the seeds differ.
 | `reject-message-in-handoff` | 1 | P5: a push is `NOT_FOUND` while its target is online |
 | `pick-up-object-twice` | 1 | P2: an object is picked up twice |
 | `snapshot-omits-id-counter` | 1 | invariant: replicas publish different frames |
-| `accept-delayed-login` | none of 48 `OVERLOAD` | only `LoginTest` covers it |
+| `accept-delayed-login` | 3 | invariant: a replaced session takes its avatar back |
 | `vote-for-shorter-log` | 1 | a leader overwrites a committed entry |
 | `admit-group-in-part` | 2 `OVERLOAD` | P6: one member is refused and another admitted |
 | `vote-after-wipe` | 11 `OVERLOAD` | a leader lacks a committed entry |
@@ -38,7 +38,9 @@ were run a few commits before `4f833d9`, where the seeds differ.
   disks, and one seed in eight has only that combination.
 - `accept-delayed-login` survived 60 seeds. Clients cannot tell a stale fence from a legitimate one, so an invariant on the
   replicated session was added. It then survived 48 more: the invariant needs a login that is held back while its session
-  attaches elsewhere and is replaced by a third. A fault that holds single messages would reach that more often.
+  attaches elsewhere and is replaced by a third. Partitions almost never do that, because a login is redirected to its
+  owner's node and so attaches over no link. `DelayedLogins` now delivers each `Attach` again up to 3 s later, as a gateway that was cut
+  off would. A longer delay could outlast the 8 ended sessions that an avatar remembers.
 
 ## Wrong guesses
 
