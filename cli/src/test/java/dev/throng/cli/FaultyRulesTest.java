@@ -10,14 +10,10 @@ import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.rules.GameRules;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,7 +28,6 @@ class FaultyRulesTest {
     @TempDir
     Path directory;
 
-    /** Nodes inherit the tests' class path, so the jar only has to name this class. */
     public static final class FaultyRules implements GameRules {
         @Override
         public Optional<byte[]> applyAction(Actor actor, byte[] payload) {
@@ -49,8 +44,8 @@ class FaultyRulesTest {
 
     @Test
     void failuresRejectTheActionAndNondeterminismIsReported() throws Exception {
-        var options =
-                new ClusterOptions(directory.resolve("cluster"), 5, 100, null, false, writeRulesJar(), 0, false, null);
+        Path rulesJar = TestRulesJars.writeJar(directory, FaultyRules.class);
+        var options = new ClusterOptions(directory.resolve("cluster"), 5, 100, null, false, rulesJar, 0, false, null);
         try (LocalCluster cluster = LocalCluster.start(options);
                 var clients = new TestPlayers(cluster)) {
             TestPlayers.Player player = clients.logIn(1, new Position(1000, 1000, 0));
@@ -70,15 +65,6 @@ class FaultyRulesTest {
                                     .content()
                                     .contains("the game rules are not deterministic")));
         }
-    }
-
-    private Path writeRulesJar() throws IOException {
-        Path file = directory.resolve("rules.jar");
-        try (var jar = new JarOutputStream(Files.newOutputStream(file))) {
-            jar.putNextEntry(new JarEntry("META-INF/services/" + GameRules.class.getName()));
-            jar.write(FaultyRules.class.getName().getBytes(StandardCharsets.UTF_8));
-        }
-        return file;
     }
 
     private static List<Integer> listDivergedNodeIds(LocalCluster cluster) {

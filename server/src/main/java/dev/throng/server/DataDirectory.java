@@ -82,9 +82,21 @@ public final class DataDirectory implements AutoCloseable {
         writeDurably(DEFINITION_FILE, DefinitionFormat.encode(definition));
     }
 
+    Path getRulesJar(long rulesId) {
+        return directory.resolve(formatRulesJarName(rulesId));
+    }
+
+    void writeRulesJar(long rulesId, byte[] bytes) throws IOException {
+        writeDurably(formatRulesJarName(rulesId), bytes);
+    }
+
     @Override
     public void close() throws IOException {
         lockChannel.close();
+    }
+
+    private static String formatRulesJarName(long rulesId) {
+        return "rules-%016x.jar".formatted(rulesId);
     }
 
     private void claim(int nodeId) throws IOException {

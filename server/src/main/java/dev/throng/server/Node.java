@@ -11,12 +11,12 @@ import dev.throng.protocol.node.Transport;
 import dev.throng.replication.ReplicationLimits;
 import dev.throng.replication.ShardHosts;
 import dev.throng.replication.storage.FileStorage;
-import dev.throng.rules.GameRules;
 import dev.throng.server.admin.AdminApi;
 import dev.throng.server.admin.AdminServer;
 import dev.throng.server.admin.ApiException;
 import dev.throng.server.fault.NetworkPartition;
 import dev.throng.server.fault.SkewedClock;
+import dev.throng.server.net.ClusterIdentity;
 import dev.throng.server.net.ComponentLoop;
 import dev.throng.server.net.NetworkCounters;
 import dev.throng.server.net.PeerAddresses;
@@ -55,7 +55,8 @@ final class Node {
 
     private final NodeOptions options;
     private final Credentials credentials;
-    private final GameRules rules;
+    private final long rulesId;
+    private final VersionedRules rules;
     private final NodeDescriptor descriptor;
     private final InetAddress bindAddress;
     private final Sockets sockets;
@@ -76,11 +77,15 @@ final class Node {
         tokens = new JwtTokens(credentials.readTokenKey(), clock);
         descriptor = options.createDescriptor();
         bindAddress = options.resolveBindAddress();
-        rules = RulesLoader.load(options.rulesJar);
+        // An invalid jar fails here, before it is archived.
+        var _ = RulesLoader.load(options.rulesJar);
         sockets = new Sockets(
                 options.isTlsEnabled() ? TlsContexts.create(credentials) : null,
                 options.faultInjection ? new NetworkPartition() : null);
         data = DataDirectory.open(options.getDataDirectory(), options.nodeId);
+        var archive = new RulesArchive(data);
+        rulesId = archive.addJar(options.rulesJar);
+        rules = new VersionedRules(rulesId, archive::getRules);
         worldLoop = new ComponentLoop("world", clock, failureHandler);
         gatewayLoop = new ComponentLoop("gateway", clock, failureHandler);
         network = new PeerNetwork(
@@ -143,7 +148,7 @@ final class Node {
     private void startComponents(ClusterDefinition definition) {
         definition.founders().forEach(addresses::update);
         addresses.update(descriptor);
-        network.setClusterId(definition.clusterId());
+        network.setIdentity(new ClusterIdentity(definition.clusterId(), rulesId));
         FileStorage storage = FileStorage.open(
                 DataDirectory.getReplicaDirectory(options.getDataDirectory()), worldLoop::requestCycle);
         var gatewayOptions = new GatewayOptions(options.maxConnectionCount, options.helloTimeoutMs);
@@ -157,8 +162,8 @@ final class Node {
                         environment,
                         descriptor,
                         definition,
-                        ShardHosts.createFactory(
-                                storage, ReplicationLimits.DEFAULT, Duration.ofMillis(options.failureTimeoutMs)),
+                        rules.wrapFactory(ShardHosts.createFactory(
+                                storage, ReplicationLimits.DEFAULT, Duration.ofMillis(options.failureTimeoutMs))),
                         new StreamPublisher(environment),
                         rules,
                         WorldTiming.DEFAULT),

@@ -11,9 +11,9 @@ import io.netty.buffer.ByteBuf;
  * @param connectionNumber grows with each connection that one run of the sender's thread opens
  */
 record PeerHandshake(
-        long clusterId, int targetNodeId, NodeDescriptor sender, boolean fromGateway, long connectionNumber) {
+        ClusterIdentity identity, int targetNodeId, NodeDescriptor sender, boolean fromGateway, long connectionNumber) {
     /** The version of the framing and of every message between nodes. */
-    static final int VERSION = 1;
+    static final int VERSION = 2;
 
     static final int HEADER_BYTES = 5;
     static final int MAX_BYTES = 4096;

@@ -127,8 +127,8 @@ final class PeerLink {
     private void onConnected(Channel created) {
         connected = true;
         context.counters().peerConnects.increment();
-        var handshake = new PeerHandshake(
-                context.clusterId().getAsLong(), nodeId, context.node(), fromGateway, ++connectionNumber);
+        var handshake =
+                new PeerHandshake(context.identity().get(), nodeId, context.node(), fromGateway, ++connectionNumber);
         var _ = created.write(PeerHandshake.writeFrame(
                 created.alloc().directBuffer(), PeerHandshake.VERSION, PeerHandshake.CODEC.encode(handshake)));
         writeBatch(created);

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The connections between a node's two components and those of other nodes.
@@ -22,7 +22,7 @@ public final class PeerNetwork {
     /** What the connections of one node share. */
     record Context(
             NodeDescriptor node,
-            LongSupplier clusterId,
+            Supplier<ClusterIdentity> identity,
             Sockets sockets,
             PeerAddresses addresses,
             NetworkCounters counters) {}
@@ -30,7 +30,7 @@ public final class PeerNetwork {
     private final PeerTransport worldTransport;
     private final PeerTransport gatewayTransport;
     private final List<Channel> listeners = new ArrayList<>();
-    private volatile long clusterId;
+    private volatile ClusterIdentity identity = new ClusterIdentity(0, 0);
 
     /** Binds {@code bindAddress} and the next port. Connections wait in the backlog until {@link #startAccepting}. */
     public PeerNetwork(
@@ -41,7 +41,7 @@ public final class PeerNetwork {
             NetworkCounters counters,
             ComponentLoop worldLoop,
             ComponentLoop gatewayLoop) {
-        var context = new Context(node, () -> clusterId, sockets, addresses, counters);
+        var context = new Context(node, () -> identity, sockets, addresses, counters);
         worldTransport = new PeerTransport(context, false, worldLoop, gatewayLoop);
         gatewayTransport = new PeerTransport(context, true, worldLoop, gatewayLoop);
         for (boolean gateway : new boolean[] {false, true}) {
@@ -59,8 +59,8 @@ public final class PeerNetwork {
     }
 
     /** Call it before either transport is used. */
-    public void setClusterId(long clusterId) {
-        this.clusterId = clusterId;
+    public void setIdentity(ClusterIdentity identity) {
+        this.identity = identity;
     }
 
     /** Call it once both components have started. */

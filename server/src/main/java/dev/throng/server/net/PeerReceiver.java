@@ -117,12 +117,18 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void acceptHandshake(PeerHandshake received) {
-        long clusterId = network.clusterId().getAsLong();
+        ClusterIdentity own = network.identity().get();
+        ClusterIdentity other = received.identity();
         int nodeId = network.node().nodeId();
-        if (received.clusterId() != clusterId || received.targetNodeId() != nodeId) {
+        if (other.clusterId() != own.clusterId() || received.targetNodeId() != nodeId) {
             throw new MalformedMessageException(
                     "it addressed clusterId=%d nodeId=%d, but this is clusterId=%d nodeId=%d"
-                            .formatted(received.clusterId(), received.targetNodeId(), clusterId, nodeId));
+                            .formatted(other.clusterId(), received.targetNodeId(), own.clusterId(), nodeId));
+        }
+        if (other.rulesId() != own.rulesId()) {
+            throw new MalformedMessageException(
+                    "nodeId=%d has rulesId=%016x, but this node has rulesId=%016x; --rules must be the same jar"
+                            .formatted(received.sender().nodeId(), other.rulesId(), own.rulesId()));
         }
         Limits.requireRange("sender nodeId", received.sender().nodeId(), 1, ShardIds.MAX_NODE_ID);
         // Only the sender's newest connection delivers; bytes left in an older one would arrive out of order.

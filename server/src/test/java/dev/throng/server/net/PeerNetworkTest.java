@@ -39,7 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerNetworkTest {
-    private static final long CLUSTER_ID = 7;
+    private static final ClusterIdentity IDENTITY = new ClusterIdentity(7, 1);
 
     private record Received(int senderNodeId, Service service, byte[] message, String threadName) {}
 
@@ -60,13 +60,13 @@ class PeerNetworkTest {
         final PeerNetwork network;
         final int port;
 
-        TestNode(int nodeId, long clusterId, @Nullable TlsContexts tls, int port) {
+        TestNode(int nodeId, ClusterIdentity identity, @Nullable TlsContexts tls, int port) {
             this.port = port;
             descriptor = new NodeDescriptor(nodeId, nodes.size() + 1, "domain", "127.0.0.1:" + port, "", "", 100);
             var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
             network = new PeerNetwork(
                     descriptor, address, new Sockets(tls, partition), addresses, counters, worldLoop, gatewayLoop);
-            network.setClusterId(clusterId);
+            network.setIdentity(identity);
             worldLoop.start(() -> this, network.getWorldTransport()::flush);
             gatewayLoop.start(() -> this, network.getGatewayTransport()::flush);
             network.startAccepting();
@@ -152,7 +152,7 @@ class PeerNetworkTest {
         sender.send(2, Service.WORLD, new byte[] {1});
         first.take();
         first.stop();
-        var second = new TestNode(2, CLUSTER_ID, null, first.port);
+        var second = new TestNode(2, IDENTITY, null, first.port);
         await().until(() -> {
             sender.send(2, Service.WORLD, new byte[] {2});
             return !second.received.isEmpty();
@@ -194,7 +194,13 @@ class PeerNetworkTest {
     @Test
     void refusesPeerOfAnotherCluster() {
         TestNode receiver = startNode(2, null);
-        assertRefused(new TestNode(1, CLUSTER_ID + 1, null, FreePorts.findRange(2)), receiver);
+        assertRefused(new TestNode(1, new ClusterIdentity(8, 1), null, FreePorts.findRange(2)), receiver);
+    }
+
+    @Test
+    void refusesPeerWithOtherRules() {
+        TestNode receiver = startNode(2, null);
+        assertRefused(new TestNode(1, new ClusterIdentity(7, 2), null, FreePorts.findRange(2)), receiver);
     }
 
     @Test
@@ -253,7 +259,7 @@ class PeerNetworkTest {
         PeerHandshake.writeFrame(
                 bytes,
                 PeerHandshake.VERSION,
-                PeerHandshake.CODEC.encode(new PeerHandshake(CLUSTER_ID, 2, sender, false, connectionNumber)));
+                PeerHandshake.CODEC.encode(new PeerHandshake(IDENTITY, 2, sender, false, connectionNumber)));
         PeerHandshake.writeFrame(bytes, 0, new byte[] {(byte) connectionNumber});
         socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));
     }
@@ -265,7 +271,7 @@ class PeerNetworkTest {
     }
 
     private TestNode startNode(int nodeId, @Nullable TlsContexts tls) {
-        return new TestNode(nodeId, CLUSTER_ID, tls, FreePorts.findRange(2));
+        return new TestNode(nodeId, IDENTITY, tls, FreePorts.findRange(2));
     }
 
     private TlsContexts createTls(String name) throws IOException {

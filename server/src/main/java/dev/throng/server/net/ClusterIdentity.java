@@ -1,0 +1,8 @@
+package dev.throng.server.net;
+
+/**
+ * What two nodes must have in common to connect.
+ *
+ * @param rulesId identifies the rules jar, or is 0 without one
+ */
+public record ClusterIdentity(long clusterId, long rulesId) {}
