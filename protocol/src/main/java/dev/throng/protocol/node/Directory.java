@@ -91,12 +91,22 @@ public final class Directory {
         return nodes.values().stream().map(NodeEntry::advertisement).toList();
     }
 
+    /** Returns the node if it is live and not draining. */
+    public Advertisement.@Nullable Node findAvailableNode(int nodeId) {
+        NodeEntry entry = nodes.get(nodeId);
+        return entry != null && isAvailable(entry) ? entry.advertisement : null;
+    }
+
     /** Returns the live nodes that are not draining. */
     public List<Advertisement.Node> listAvailableNodes() {
         return nodes.values().stream()
-                .filter(entry -> !entry.advertisement.draining() && isLive(entry))
+                .filter(this::isAvailable)
                 .map(NodeEntry::advertisement)
                 .toList();
+    }
+
+    private boolean isAvailable(NodeEntry entry) {
+        return !entry.advertisement.draining() && isLive(entry);
     }
 
     private boolean isLive(NodeEntry entry) {

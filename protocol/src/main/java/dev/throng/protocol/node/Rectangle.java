@@ -7,8 +7,14 @@ import dev.throng.protocol.game.Position;
 public record Rectangle(int minX, int minY, int maxX, int maxY) {
     public static final Rectangle WORLD = new Rectangle(0, 0, Limits.WORLD_SIZE + 1, Limits.WORLD_SIZE + 1);
 
+    public static final Rectangle EMPTY = new Rectangle(0, 0, 0, 0);
+
     public boolean contains(int x, int y) {
         return x >= minX && x < maxX && y >= minY && y < maxY;
+    }
+
+    public boolean isEmpty() {
+        return minX >= maxX || minY >= maxY;
     }
 
     public boolean intersects(Rectangle other) {
