@@ -29,25 +29,33 @@ final class LeaderBalancer {
     private static final double MIN_DEMAND = Capacity.SPLIT - Capacity.MOVE;
 
     private final NodeContext context;
+    private final RegionParking parking;
     /** The led shards whose preferred node has been unavailable meanwhile. */
     private final Set<Integer> takenOverShardIds = new HashSet<>();
+
+    /** The led regions whose transfer to their host has been counted. */
+    private final Set<Integer> parkingRegionIds = new HashSet<>();
 
     private int transferredShardId;
     private long transferDeadlineNs;
 
-    LeaderBalancer(NodeContext context) {
+    LeaderBalancer(NodeContext context, RegionParking parking) {
         this.context = context;
+        this.parking = parking;
         this.transferDeadlineNs = context.nanoTime() - MIN_TENURE_NS;
     }
 
     void returnToPreferredNodes(Collection<Leadership> leaderships) {
-        takenOverShardIds.retainAll(
-                leaderships.stream().map(Leadership::getShardId).collect(Collectors.toSet()));
+        Set<Integer> ledShardIds =
+                leaderships.stream().map(Leadership::getShardId).collect(Collectors.toSet());
+        takenOverShardIds.retainAll(ledShardIds);
+        parkingRegionIds.retainAll(ledShardIds);
         for (Leadership leadership : leaderships) {
             if (findAvailableNode(ShardIds.getPreferredNodeId(leadership.getShardId())) == null) {
                 takenOverShardIds.add(leadership.getShardId());
             }
-            if (leadership.getShardId() != transferredShardId || !isTransferring()) {
+            boolean parked = leadership.getLeader() instanceof RegionLeader region && region.isParked();
+            if (!parked && (leadership.getShardId() != transferredShardId || !isTransferring())) {
                 int nodeId = context.nanoTime() - leadership.getStartNs() >= MIN_TENURE_NS
                         ? chooseLeaderNodeId(leadership)
                         : 0;
@@ -92,6 +100,7 @@ final class LeaderBalancer {
         double minDemand = context.getCapacity() * MIN_DEMAND;
         for (Leadership leadership : leaderships) {
             if (leadership.getLeader() instanceof RegionLeader region
+                    && !region.isParked()
                     && region.getDemand() >= minDemand
                     && overload.demand() - region.getDemand() >= minDemand) {
                 int forecast = (int) ((long) region.getDemand() * overload.forecast() / overload.demand());
@@ -116,8 +125,7 @@ final class LeaderBalancer {
      * Returns the node that should lead the shard, or 0 to leave it here.
      *
      * <p>A populated region returns only to an idle node that has been away, since its sessions follow it. An emptied one
-     * waits for its merge. One that a crowd has walked out of cannot merge while its children hold that crowd, so it joins
-     * its parent's node, which frees its own.
+     * waits for its merge. One that cannot merge, since it lies on a route or has children, is parked.
      */
     private int chooseLeaderNodeId(Leadership leadership) {
         int preferredId = ShardIds.getPreferredNodeId(leadership.getShardId());
@@ -130,9 +138,8 @@ final class LeaderBalancer {
         // The next leader starts from the advertised peak, and would keep it for a whole merge window.
         Advertisement.Shard advertised = context.getDirectory().findShard(region.getRegionId());
         boolean idle = region.getDemand() <= fragment && advertised != null && advertised.peakLoad() <= fragment;
-        if (idle && area.isCutFromCrowd()) {
-            int parentNodeId = context.getDirectory().findLeaderNodeId(area.parentId());
-            return area.listChildren().isEmpty() || findAvailableNode(parentNodeId) == null ? 0 : parentNodeId;
+        if (area.isCutFromCrowd() && (idle || region.getOccupancy().isVacant())) {
+            return region.getOccupancy().isVacant() || !area.listChildren().isEmpty() ? chooseHostNodeId(region) : 0;
         }
         boolean returns = preferred != null
                 && (idle
@@ -141,6 +148,20 @@ final class LeaderBalancer {
                                 && preferred.peakLoad() <= fragment
                                 && region.getDemand() <= Capacity.countFreeSeats(preferred, Capacity.SPLIT)));
         return returns ? preferredId : 0;
+    }
+
+    private int chooseHostNodeId(RegionLeader region) {
+        Advertisement.Node host = findAvailableNode(parking.findHostNodeId(region.getArea()));
+        if (host == null
+                || host.descriptor().nodeId() == context.getNodeId()
+                || region.countAvatars() > Math.max(0, Capacity.countFreeSeats(host, Capacity.HOTSPOT_ENTRY))) {
+            return 0;
+        }
+        if (parkingRegionIds.add(region.getRegionId())) {
+            context.getMetrics().increment("regionsParked");
+            context.getMetrics().add(WorldStatus.REPARTITION_MOVES, region.countAvatars());
+        }
+        return host.descriptor().nodeId();
     }
 
     private boolean isTransferring() {
@@ -153,7 +174,6 @@ final class LeaderBalancer {
     }
 
     private Advertisement.@Nullable Node findAvailableNode(int nodeId) {
-        Advertisement.Node node = context.getDirectory().findNode(nodeId);
-        return node == null || node.draining() || !context.getDirectory().isLive(nodeId) ? null : node;
+        return context.getDirectory().findAvailableNode(nodeId);
     }
 }

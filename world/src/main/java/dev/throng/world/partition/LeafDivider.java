@@ -75,7 +75,7 @@ final class LeafDivider {
                 new Rectangle(box.maxX(), outer.minY(), outer.maxX(), outer.maxY()),
                 new Rectangle(box.minX(), outer.minY(), box.maxX(), box.minY()),
                 new Rectangle(box.minX(), box.maxY(), box.maxX(), outer.maxY()))) {
-            if (side.minX() < side.maxX() && side.minY() < side.maxY()) {
+            if (!side.isEmpty()) {
                 confined.add(new Leaf(side, leaf.regionId()));
             }
         }

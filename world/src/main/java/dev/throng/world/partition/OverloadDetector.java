@@ -1,6 +1,7 @@
 package dev.throng.world.partition;
 
 import dev.throng.protocol.game.Limits;
+import dev.throng.world.region.Area;
 import dev.throng.world.region.NodeLoad;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.NodeContext;
@@ -26,7 +27,7 @@ final class OverloadDetector {
     private static final double MAX_THRESHOLD = 1.1;
     private static final int HISTORY_DELAY_SAMPLES = 60 * SAMPLES_PER_SECOND;
     private static final int SUSTAINED_SAMPLES = 20 * SAMPLES_PER_SECOND;
-    private static final long HISTORY_WINDOW_NS = TimeUnit.MINUTES.toNanos(10);
+    private static final long HISTORY_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(Area.MIN_ROUTE_WINDOW_MS);
 
     /** Load counts as arriving by entries while they bring this fraction of capacity in 10 s. */
     private static final double ENTERING_FRACTION = 0.01;
@@ -48,7 +49,7 @@ final class OverloadDetector {
     private final NodeContext context;
     private final NodeLoad nodeLoad;
     private final IntArrayQueue recentDemands = new IntArrayQueue();
-    private final PeakWindow earlierPeak = new PeakWindow(TimeUnit.SECONDS.toNanos(1));
+    private final PeakWindow earlierPeak = new PeakWindow(TimeUnit.SECONDS.toNanos(5));
 
     /** A ring of {@link NodeLoad#getEntryCount} at each sample. */
     private final long[] entryCounts = new long[ENTRY_WINDOW_SAMPLES + 1];

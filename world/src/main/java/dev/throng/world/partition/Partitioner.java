@@ -21,6 +21,8 @@ public final class Partitioner {
     private final SplitPlanner splits;
     private final MergePlanner merges;
     private final LeaderBalancer balancer;
+    private final RegionParking parking;
+    private final VacancyTrimmer trimmer;
     private long tickCount;
 
     public Partitioner(NodeContext context, NodeLoad nodeLoad) {
@@ -28,7 +30,9 @@ public final class Partitioner {
         this.detector = new OverloadDetector(context, nodeLoad);
         this.splits = new SplitPlanner(context, nodeLoad);
         this.merges = new MergePlanner(context, nodeLoad);
-        this.balancer = new LeaderBalancer(context);
+        this.parking = new RegionParking(context);
+        this.trimmer = new VacancyTrimmer(context, nodeLoad, parking);
+        this.balancer = new LeaderBalancer(context, parking);
     }
 
     public SplitPlanner getSplitPlanner() {
@@ -39,8 +43,15 @@ public final class Partitioner {
         tickCount++;
         if (tickCount % OverloadDetector.INTERVAL_TICKS == 0) {
             Overload overload = detector.measure();
-            if (!splits.advancePlan() && overload != null && !balancer.relieve(leaderships, overload)) {
-                splits.relieve(overload);
+            parking.update(leaderships, overload != null);
+            if (!splits.advancePlan() && !parking.isReturningRegions()) {
+                if (overload != null) {
+                    if (!balancer.relieve(leaderships, overload)) {
+                        splits.relieve(overload);
+                    }
+                } else if (tickCount % MERGE_INTERVAL_TICKS == 0 && !draining) {
+                    trimmer.trimVacantPart();
+                }
             }
         }
         if (tickCount % MERGE_INTERVAL_TICKS == 1) {

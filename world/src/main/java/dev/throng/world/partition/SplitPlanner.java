@@ -103,7 +103,7 @@ public final class SplitPlanner {
                                 region -> ShardIds.getPreferredNodeId(region.getRegionId()) == context.getNodeId()))
                         .orElse(null);
         if (spare != null) {
-            spare.promise(request.seatCount());
+            spare.promise(request.seatCount(), request.formerCrowd());
         }
         context.sendToNode(
                 senderNodeId, new WorldMessage.ClaimReply(request.claimId(), spare == null ? 0 : spare.getRegionId()));
@@ -191,7 +191,13 @@ public final class SplitPlanner {
                     new Claim(
                             (double) seatCount * overload.demand() / overload.forecast(),
                             node.capacity() * maxFraction - candidate.load));
-            context.sendToNode(node.nodeId(), new WorldMessage.ClaimRequest(plan.claimId, seatCount, maxLoad));
+            context.sendToNode(
+                    node.nodeId(),
+                    new WorldMessage.ClaimRequest(
+                            plan.claimId,
+                            seatCount,
+                            maxLoad,
+                            overload.recurring() ? region.getOccupancy().getFormerCrowd() : Rectangle.EMPTY));
         }
         return true;
     }

@@ -11,10 +11,13 @@ import java.util.Optional;
  * A region's node of the split tree: the rectangle that its parent assigned, cut into leaves that it owns and leaves
  * that its children own. A spare region has no leaves.
  *
- * @param mergeWindowMs how long demand must stay low before a merge
+ * @param mergeWindowMs how long demand must stay low before a merge; above the minimum, the area lies on a route
  */
 public record Area(int regionId, int parentId, List<Leaf> leaves, int mergeWindowMs) {
     public static final int MIN_MERGE_WINDOW_MS = 70_000;
+
+    /** The least time for which an area waits for a crowd that has left it on foot. */
+    public static final int MIN_ROUTE_WINDOW_MS = 1_800_000;
 
     /** A larger rectangle was not cut from a crowd. */
     private static final int MAX_CROWD_LEAF_SIZE = 200_000;
@@ -27,11 +30,23 @@ public record Area(int regionId, int parentId, List<Leaf> leaves, int mergeWindo
 
     /** Returns whether the area is a part of the box around a crowd. */
     public boolean isCutFromCrowd() {
-        return findBounds().filter(Area::isCrowdLeaf).isPresent();
+        return isCutFromCrowd(leaves);
+    }
+
+    public static boolean isCutFromCrowd(List<Leaf> leaves) {
+        return findBounds(leaves).filter(Area::isCrowdLeaf).isPresent();
+    }
+
+    public int getRouteWindowMs() {
+        return Math.max(MIN_ROUTE_WINDOW_MS, mergeWindowMs);
     }
 
     /** Returns the assigned rectangle, unless the region is spare. */
     Optional<Rectangle> findBounds() {
+        return findBounds(leaves);
+    }
+
+    private static Optional<Rectangle> findBounds(List<Leaf> leaves) {
         return leaves.stream().map(Leaf::bounds).reduce(Rectangle::union);
     }
 

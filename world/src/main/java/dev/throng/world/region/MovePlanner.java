@@ -41,12 +41,18 @@ final class MovePlanner {
     private final GroupUnits units;
     private final Long2ObjectHashMap<Gathering> gatherings = new Long2ObjectHashMap<>();
     private int releaseCount;
+    private long walkedOutCount;
 
     MovePlanner(NodeContext context, RegionState state) {
         this.context = context;
         this.state = state;
         this.units = new GroupUnits(state.getEntities());
         this.seats = new SeatClient(context, state.getRegionId());
+    }
+
+    /** Returns the total of the avatars that have left across a border that stood still. */
+    long getWalkedOutCount() {
+        return walkedOutCount;
     }
 
     void onSeatReply(WorldMessage.SeatReply reply) {
@@ -112,6 +118,7 @@ final class MovePlanner {
         if (target != null) {
             commands.add(new Command.Release(entityIds, target, seat.key()));
             releaseCount += entityIds.size();
+            walkedOutCount += kind == Seat.Kind.CROSSING && !anchor.displaced ? seatCount : 0;
             if (gatherings.remove(anchor.id()) != null) {
                 context.getMetrics().increment("groupGatherings");
             }

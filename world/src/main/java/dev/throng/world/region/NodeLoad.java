@@ -2,6 +2,7 @@ package dev.throng.world.region;
 
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
+import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.PeakWindow;
 import java.util.Collection;
@@ -65,7 +66,9 @@ public final class NodeLoad {
     /** Measures the demand of each region, and returns the sum. */
     public int measureDemand() {
         leaders.values().forEach(RegionLeader::measureDemand);
-        int demand = leaders.values().stream().mapToInt(RegionLeader::getDemand).sum();
+        int demand = leaders.values().stream()
+                .mapToInt(RegionLeader::getDemandOnNode)
+                .sum();
         peakLoad.record(context.nanoTime(), demand);
         return demand;
     }
@@ -120,7 +123,7 @@ public final class NodeLoad {
 
     void remove(RegionLeader leader) {
         leaders.remove(leader.getRegionId());
-        if (leader.countAvatars() > 0) {
+        if (leader.countAvatars() > context.getCapacity() * Capacity.FRAGMENT) {
             onAreaShed();
         }
     }

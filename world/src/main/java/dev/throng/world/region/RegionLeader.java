@@ -38,10 +38,13 @@ public final class RegionLeader implements ShardLeader {
     private final List<Entry.InputBatch> inputs = new ArrayList<>();
     private final ByteWriter deferredInputs = new ByteWriter();
     private final List<Command> treeCommands = new ArrayList<>();
+    private final int previousNodeId;
+    private Occupancy occupancy;
     private String treeChangeReason = "";
     private int inputBytes;
     private float demand;
     private int promisedSeatCount;
+    private Rectangle promisedFormerCrowd = Rectangle.EMPTY;
     private long promiseExpiryNs;
 
     private boolean treeCommandInFlight;
@@ -55,11 +58,16 @@ public final class RegionLeader implements ShardLeader {
         this.attachments = new Attachments(context, state);
         this.promiseExpiryNs = context.nanoTime();
         Advertisement.Shard previous = context.getDirectory().findShard(state.getRegionId());
-        // Without the previous leader's history, the peak is unknown for one merge window.
-        boolean hasHistory =
-                previous != null && previous.parentId() == getArea().parentId();
+        this.previousNodeId = previous == null ? 0 : previous.leaderNodeId();
+        this.occupancy = new Occupancy(context, false, Rectangle.EMPTY);
         this.history = new DemandHistory(context);
-        history.record(previous != null && hasHistory ? previous.peakLoad() : context.getCapacity());
+        if (previous != null && previous.parentId() == getArea().parentId()) {
+            // An advertisement does not say how demand has left, so a peak that is far above the present may be that of
+            // a route.
+            history.reset(getArea(), previous.peakLoad(), previous.peakLoad() > 2 * countAvatars());
+        } else {
+            resetHistory();
+        }
         state.setLeader(new Observer());
         nodeLoad.add(this);
     }
@@ -169,8 +177,10 @@ public final class RegionLeader implements ShardLeader {
         return getArea().leaves().isEmpty() && state.getEntities().getAll().isEmpty() && getLoad() == 0;
     }
 
-    /** Counts {@code seatCount} as load until the split that claimed this region has filled it. */
-    public void promise(int seatCount) {
+    /** Counts {@code seatCount} as load until the split that claimed this region has filled it. The new area's
+     * history starts with {@code formerCrowd}. */
+    public void promise(int seatCount, Rectangle formerCrowd) {
+        promisedFormerCrowd = formerCrowd;
         promisedSeatCount = Math.max(1, seatCount);
         promiseExpiryNs = context.nanoTime() + PROMISE_LIFETIME_NS;
     }
@@ -205,7 +215,11 @@ public final class RegionLeader implements ShardLeader {
     public void measureDemand() {
         demand = 0;
         forEachDemand((_, _, weight) -> demand += weight, false);
-        history.record(Math.max(getDemand(), state.getEntities().getAvatarCount()));
+        history.record(
+                getArea(),
+                Math.max(getDemand(), countAvatars()),
+                ledger.getWalkedInCount() - moves.getWalkedOutCount());
+        occupancy.measure(getDemand(), sink -> forEachDemand(sink, false));
         flow.measure(state.getEntities(), context.nanoTime());
     }
 
@@ -215,6 +229,24 @@ public final class RegionLeader implements ShardLeader {
 
     public int getPeakDemand() {
         return history.getPeak(getArea());
+    }
+
+    public Occupancy getOccupancy() {
+        return occupancy;
+    }
+
+    /** Returns the node that led the region before this leader, or 0. */
+    public int getPreviousNodeId() {
+        return previousNodeId;
+    }
+
+    public boolean isParked() {
+        return ledger.isParked();
+    }
+
+    /** While the region is parked, crossings into it wait. They count as its demand, but not as its node's. */
+    public void setParked(boolean parked) {
+        ledger.setParked(parked);
     }
 
     public Flow getFlow() {
@@ -277,11 +309,21 @@ public final class RegionLeader implements ShardLeader {
 
     int getLoad() {
         return Math.max(
-                Math.max(countSeats(), getDemand()), context.nanoTime() - promiseExpiryNs < 0 ? promisedSeatCount : 0);
+                Math.max(countSeats(), getDemandOnNode()),
+                context.nanoTime() - promiseExpiryNs < 0 ? promisedSeatCount : 0);
+    }
+
+    int getDemandOnNode() {
+        return isParked() ? countSeats() : getDemand();
     }
 
     List<Entity> getEntities() {
         return state.getEntities().getAll();
+    }
+
+    /** Assumes the greatest peak for an area without history, which keeps it from merging within one window. */
+    private void resetHistory() {
+        history.reset(getArea(), context.getCapacity(), getArea().mergeWindowMs() > Area.MIN_MERGE_WINDOW_MS);
     }
 
     private final class Observer implements RegionObserver {
@@ -314,14 +356,20 @@ public final class RegionLeader implements ShardLeader {
 
         @Override
         public void onAssigned() {
-            // A new child has no history, which also keeps it from merging within one window of its split.
-            history.record(context.getCapacity());
-            nodeLoad.onAreaAssigned();
+            resetHistory();
+            // Only a vacant part is assigned within one node.
+            boolean trimmed = nodeLoad.findLeader(getArea().parentId()) != null;
+            occupancy = new Occupancy(context, trimmed, promisedFormerCrowd);
+            if (!trimmed) {
+                nodeLoad.onAreaAssigned();
+            }
         }
 
         @Override
         public void onSplit(Leaf child) {
-            nodeLoad.onAreaShed();
+            if (nodeLoad.findLeader(child.regionId()) == null) {
+                nodeLoad.onAreaShed();
+            }
             context.getMetrics().recordTreeChange(false, getRegionId(), child, treeChangeReason);
         }
 

@@ -1,5 +1,6 @@
 package dev.throng.world.region;
 
+import dev.throng.protocol.node.Advertisement;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.ClusterLoad;
 import dev.throng.world.shard.NodeContext;
@@ -48,6 +49,8 @@ final class SeatLedger {
     private int reservedCount;
     private int grantedInTickCount;
     private long lastCommitNs;
+    private long walkedInCount;
+    private boolean parked;
 
     SeatLedger(NodeContext context, NodeLoad nodeLoad, RegionState state) {
         this.context = context;
@@ -58,6 +61,19 @@ final class SeatLedger {
 
     int getReservedCount() {
         return reservedCount;
+    }
+
+    /** Returns the total of the avatars that have arrived on the reservation for a crossing. */
+    long getWalkedInCount() {
+        return walkedInCount;
+    }
+
+    boolean isParked() {
+        return parked;
+    }
+
+    void setParked(boolean parked) {
+        this.parked = parked;
     }
 
     boolean hasDeferredRequests() {
@@ -88,6 +104,7 @@ final class SeatLedger {
         Claim reservation = reservations.get(seatKey);
         if (reservation != null && reservation.remainingCount > 0) {
             reservedCount--;
+            walkedInCount += reservation.seat.kind() == Seat.Kind.CROSSING ? 1 : 0;
             if (--reservation.remainingCount == 0) {
                 reservations.remove(seatKey);
             }
@@ -113,6 +130,7 @@ final class SeatLedger {
         List<Long> grantedKeys = new ArrayList<>();
         List<Long> refusedKeys = new ArrayList<>();
         int otherSeatCount = nodeLoad.countSeats() - reservedCount;
+        boolean crossingsPaused = parked && !mayEnterParkedRegion(request.sourceShardId());
         for (Seat seat : request.seats()) {
             if (!seat.anywhere() && !state.getTerritory().contains(seat.x(), seat.y())) {
                 continue;
@@ -129,7 +147,8 @@ final class SeatLedger {
                 nodeLoad.recordEntries(seat.count());
             }
             boolean paced = (seat.kind() != Seat.Kind.STRAGGLER && grantedInTickCount >= MAX_SEATS_PER_TICK)
-                    || (entersHere && nodeLoad.areEntriesPaused());
+                    || (entersHere && nodeLoad.areEntriesPaused())
+                    || (crossingsPaused && seat.kind() == Seat.Kind.CROSSING && seat.count() > 0);
             if (!paced && hasRoom(seat, otherSeatCount + reservedCount)) {
                 long lifetimeNs = seat.key() < 0 ? GROUP_RESERVATION_LIFETIME_NS : RESERVATION_LIFETIME_NS;
                 reservations.put(seat.key(), new Claim(seat, context.nanoTime() + lifetimeNs));
@@ -144,6 +163,14 @@ final class SeatLedger {
             context.sendToShard(new WorldMessage.SeatReply(
                     request.sourceShardId(), state.getLatestFrame(), grantedKeys, refusedKeys));
         }
+    }
+
+    /** Avatars that are parked already may move on, and so may those of a region that has returned its area. */
+    private boolean mayEnterParkedRegion(int sourceRegionId) {
+        RegionLeader local = nodeLoad.findLeader(sourceRegionId);
+        Advertisement.Shard source = context.getDirectory().findShard(sourceRegionId);
+        return (local != null && local.isParked())
+                || (source != null && source.leaves().isEmpty());
     }
 
     /** A hotspot closes first, so that the last seats of the cluster remain for the rest of the world. */

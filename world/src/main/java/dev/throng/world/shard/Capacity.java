@@ -19,6 +19,9 @@ public final class Capacity {
     /** A region below this is a fragment, which merges into a busy parent too. */
     public static final double FRAGMENT = 0.05;
 
+    /** A region that stays at or below this is vacant, and gives its node back. */
+    public static final double VACANT = 0.025;
+
     /** Logins and teleports into a dense crowd wait above this on a node, and are refused above it in the cluster. */
     public static final double HOTSPOT_ENTRY = 0.85;
 

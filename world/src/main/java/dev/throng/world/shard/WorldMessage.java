@@ -6,6 +6,7 @@ import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.FrameReference;
+import dev.throng.protocol.node.Rectangle;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.channel.Channels;
 import java.util.List;
@@ -88,9 +89,13 @@ public sealed interface WorldMessage {
             int shardId, long avatarId, long sessionId, boolean admitted, Roster roster, int regionId, boolean counted)
             implements ForShard {}
 
-    /** Asks a node for a spare region, provided that its load is at most {@code maxLoad}. */
+    /**
+     * Asks a node for a spare region, provided that its load is at most {@code maxLoad}.
+     *
+     * @param formerCrowd where a crowd that is on foot has stood in the area to be split; otherwise empty
+     */
     @Tag(8)
-    record ClaimRequest(long claimId, int seatCount, int maxLoad) implements WorldMessage {}
+    record ClaimRequest(long claimId, int seatCount, int maxLoad, Rectangle formerCrowd) implements WorldMessage {}
 
     /** {@code spareRegionId} 0 declines. */
     @Tag(9)

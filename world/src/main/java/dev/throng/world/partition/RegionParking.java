@@ -1,0 +1,122 @@
+package dev.throng.world.partition;
+
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.replication.Replica;
+import dev.throng.world.region.Area;
+import dev.throng.world.region.RegionLeader;
+import dev.throng.world.shard.Capacity;
+import dev.throng.world.shard.Leadership;
+import dev.throng.world.shard.NodeContext;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Frees the nodes of a place that a crowd has left, and keeps its cuts. The vacant regions within the box around a crowd
+ * are parked: one host node leads them all. A parked region returns to its previous node when a crowd comes back. It
+ * holds back crossings until then, so neither transfer moves that crowd.
+ */
+final class RegionParking {
+    private static final long RETURN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+    /** An overloaded host returns its populated regions if together they have this fraction of its capacity. */
+    private static final double MIN_RELIEF = Capacity.SPLIT - Capacity.MOVE;
+
+    private static final class Parked {
+        final int returnNodeId;
+        boolean returning;
+        long returnDeadlineNs;
+
+        Parked(int returnNodeId) {
+            this.returnNodeId = returnNodeId;
+        }
+    }
+
+    private final NodeContext context;
+    private final Map<RegionLeader, Parked> parkedByRegion = new LinkedHashMap<>();
+    private Set<RegionLeader> knownRegions = Set.of();
+
+    RegionParking(NodeContext context) {
+        this.context = context;
+    }
+
+    /** Notes the regions that have arrived to be parked, and starts the return of those that a crowd is entering. */
+    void update(Collection<Leadership> leaderships, boolean overloaded) {
+        boolean relieving = overloaded
+                && parkedByRegion.keySet().stream()
+                                .mapToInt(RegionLeader::countAvatars)
+                                .sum()
+                        >= context.getCapacity() * MIN_RELIEF;
+        Set<RegionLeader> regions = new HashSet<>();
+        for (Leadership leadership : leaderships) {
+            if (leadership.getLeader() instanceof RegionLeader region) {
+                regions.add(region);
+                if (!knownRegions.contains(region) && hasArrivedAtHost(region)) {
+                    parkedByRegion.put(region, new Parked(region.getPreviousNodeId()));
+                    region.setParked(true);
+                }
+                Parked parked = parkedByRegion.get(region);
+                if (parked != null) {
+                    updateParked(region, parked, leadership.getReplica(), relieving);
+                }
+            }
+        }
+        parkedByRegion.keySet().retainAll(regions);
+        knownRegions = regions;
+    }
+
+    boolean isReturningRegions() {
+        return parkedByRegion.values().stream().anyMatch(parked -> parked.returning);
+    }
+
+    /** Returns the node that parks the vacant regions of the box of {@code area}, or 0: that of the region around the box. */
+    int findHostNodeId(Area area) {
+        if (!area.isCutFromCrowd()) {
+            return 0;
+        }
+        Directory directory = context.getDirectory();
+        Advertisement.Shard ancestor = directory.findShard(area.parentId());
+        // Stale advertisements can form a cycle.
+        for (int depth = 0; ancestor != null && depth < directory.getShards().size(); depth++) {
+            if (!ancestor.leaves().isEmpty() && !Area.isCutFromCrowd(ancestor.leaves())) {
+                return ancestor.leaderNodeId();
+            }
+            ancestor = directory.findShard(ancestor.parentId());
+        }
+        return 0;
+    }
+
+    private boolean hasArrivedAtHost(RegionLeader region) {
+        return region.getPreviousNodeId() != 0
+                && region.getPreviousNodeId() != context.getNodeId()
+                && region.countAvatars() <= context.getCapacity() * Capacity.FRAGMENT
+                && findHostNodeId(region.getArea()) == context.getNodeId();
+    }
+
+    private void updateParked(RegionLeader region, Parked parked, Replica replica, boolean relieving) {
+        boolean crowded = region.getDemand() > context.getCapacity() * Capacity.FRAGMENT;
+        if (!parked.returning && (crowded || (relieving && region.countAvatars() > 0))) {
+            parked.returning = true;
+            parked.returnDeadlineNs = context.nanoTime() + RETURN_TIMEOUT_NS;
+            context.getMetrics().increment("parkedRegionReturns");
+            context.getMetrics().add(WorldStatus.REPARTITION_MOVES, region.countAvatars());
+        }
+        Advertisement.Node node = context.getDirectory().findAvailableNode(parked.returnNodeId);
+        boolean stays = parked.returning
+                && (node == null
+                        || Capacity.countFreeSeats(node, Capacity.CROSSING) <= 0
+                        || context.nanoTime() - parked.returnDeadlineNs >= 0);
+        if (stays || !region.getArea().isCutFromCrowd()) {
+            parkedByRegion.remove(region);
+            region.setParked(false);
+            replica.setPreferredLeader(0);
+        } else if (parked.returning) {
+            replica.setPreferredLeader(parked.returnNodeId);
+        }
+    }
+}
