@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * A scenario on world components alone, sampled once a second: an instrument for placement policy that is about a hundred
@@ -27,6 +29,7 @@ final class CrowdRun {
             List<Integer> avatarCounts,
             int regionCount,
             int misplacedCount,
+            Map<Rectangle, Integer> avatarCountByVenue,
             Map<String, Long> counters,
             long maxSkewMicros,
             List<WorldStatus> statuses) {
@@ -59,10 +62,10 @@ final class CrowdRun {
     final SyntheticCrowd crowd;
     final WorldCluster cluster;
     final List<Sample> samples = new ArrayList<>();
-    private final Scenario scenario;
+    private final RunPlan plan;
 
     CrowdRun(Scenario scenario, int nodeCount, int nodeCapacity) {
-        this.scenario = scenario;
+        plan = RunPlans.create(scenario, 0, 1, 0, true);
         crowd = new SyntheticCrowd(loop, Plan.create(scenario));
         cluster = new WorldCluster(loop, nodeCount, nodeCapacity, scenario.seed(), crowd, crowd::onNotice);
         loop.runFor(TimeUnit.SECONDS.toNanos(4));
@@ -80,6 +83,7 @@ final class CrowdRun {
         Scenario scenario = ScenarioSource.read(Path.of(arguments[0]), Double.parseDouble(arguments[2]), seed)
                 .load();
         var run = new CrowdRun(scenario, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[3]));
+        run.crowd.minStep = Integer.getInteger("minStep", 1);
         int endSecond = arguments.length > 5 ? Integer.parseInt(arguments[5]) : (int) scenario.durationSeconds();
 
         int intervalSeconds = Integer.getInteger("intervalSeconds", 10);
@@ -105,12 +109,25 @@ final class CrowdRun {
     }
 
     Sample runToEnd() {
-        return runUntil((int) scenario.durationSeconds());
+        return runUntil((int) (plan.durationMs() / 1000));
     }
 
     List<Rectangle> listVenues() {
-        return RunPlans.create(scenario, 0, 1, 0, true).venues().stream()
-                .map(RunPlan.Venue::bounds)
+        return plan.venues().stream().map(RunPlan.Venue::bounds).toList();
+    }
+
+    /** Returns {@link Stability#findMaxMovedFraction} for each oscillation. */
+    List<Double> listMovedFractions() {
+        return plan.oscillations().stream()
+                .map(oscillation -> Stability.findMaxMovedFraction(samples, oscillation))
+                .toList();
+    }
+
+    /** Returns {@link Stability#findMaxReleaseSeconds} for each venue that has emptied. */
+    List<Integer> listReleaseSeconds() {
+        return listVenues().stream()
+                .flatMapToInt(venue -> Stability.findMaxReleaseSeconds(samples, venue).stream())
+                .boxed()
                 .toList();
     }
 
@@ -142,6 +159,7 @@ final class CrowdRun {
                         .toList(),
                 areaByRegionId.size(),
                 crowd.countMisplaced(areaByRegionId),
+                listVenues().stream().collect(Collectors.toMap(Function.identity(), crowd::countInside)),
                 cluster.sumCounters(),
                 statuses.stream()
                         .mapToLong(WorldStatus::maxNeighbourSkewMicros)
@@ -183,7 +201,7 @@ final class CrowdRun {
     private String formatSummary() {
         Sample last = samples.getLast();
         return ("summary: handoffs=%d moves=%d splits=%d merges=%d meanNodes=%.1f maxOnNode=%d maxMisplaced=%d refused=%d partlyRefused=%d"
-                        + " loginMs=%.0f/%d teleportMs=%.0f/%d secondHops=%d/%d maxInputDelayMs=%d%n%s%n%s")
+                        + " loginMs=%.0f/%d teleportMs=%.0f/%d secondHops=%d/%d maxInputDelayMs=%d regions=%d movedFractions=%s releaseSeconds=%s%n%s%n%s")
                 .formatted(
                         crowd.handoffCount,
                         last.getCounter(WorldStatus.REPARTITION_MOVES),
@@ -204,6 +222,9 @@ final class CrowdRun {
                         crowd.secondHopCount,
                         crowd.teleportedAvatarCount,
                         crowd.maxInputDelayNs / 1_000_000,
+                        last.regionCount,
+                        listMovedFractions(),
+                        listReleaseSeconds(),
                         last.avatarCounts.subList(0, Math.min(64, last.avatarCounts.size())),
                         last.counters);
     }

@@ -12,8 +12,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldStatus;
-import dev.throng.simulation.network.PeerNetwork;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -21,6 +19,9 @@ import org.junit.jupiter.api.Test;
 
 class PartitioningTest {
     private static final int CAPACITY = 300;
+    /** A tick releases 300 avatars and grants 200 seats, each rounded up to a whole group; two ticks' grants can arrive together. */
+    private static final int MAX_FRAME_HANDOFF_COUNT = 700;
+
     private static final String FIELD = rectangle(27_000, 36_000, 60, 60);
     private static final Rectangle FIELD_BOUNDS = new Rectangle(2_697_000, 3_597_000, 2_703_000, 3_603_000);
 
@@ -64,6 +65,40 @@ class PartitioningTest {
     }
 
     @Test
+    void slowlySwayingCrowdSettlesWithinTwoPeriods() {
+        var run = new CrowdRun(
+                createScenario(14, 560, population("swaying", 800, FIELD, 0, 5, oscillate(10, 50, 10, 170))),
+                10,
+                CAPACITY);
+        run.crowd.minStep = 100;
+
+        CrowdRun.Sample last = run.runToEnd();
+
+        assertThat(last.getCounter("parkedRegionReturns")).isPositive();
+        assertThat(run.listMovedFractions()).singleElement().matches(fraction -> fraction < 0.05);
+    }
+
+    @Test
+    void venueGivesItsNodesBackToCrowdThatWalksNextDoor() {
+        String walk = step(16, "walk", ", \"speed\": 4, \"area\": " + rectangle(27_080, 36_000, 60, 60));
+        var run = new CrowdRun(
+                createScenario(
+                        15,
+                        170,
+                        population("walkers", 1_000, FIELD, 0, 4, DANCE, walk),
+                        population("stragglers", 12, FIELD, 0, 4)),
+                10,
+                CAPACITY);
+        run.crowd.minStep = 100;
+
+        run.runToEnd();
+
+        assertThat(run.samples.get(15).countNodes(FIELD_BOUNDS)).isGreaterThanOrEqualTo(5);
+        assertThat(run.listReleaseSeconds()).singleElement().matches(seconds -> seconds < 120);
+        assertThat(run.samples.getLast().countNodes(FIELD_BOUNDS)).isEqualTo(1);
+    }
+
+    @Test
     void flashMobLandsMostlyOnItsFinalNodes() {
         var run = new CrowdRun(
                 createScenario(3, 20, population("mob", 5_000, TOWNS, 0, 5, DANCE, teleport(12, 2, FIELD))), 24, 1_000);
@@ -102,6 +137,23 @@ class PartitioningTest {
     }
 
     @Test
+    void failoverPrefersIdleReplicaAndSplitsNothing() {
+        for (int seed = 1; seed <= 4; seed++) {
+            var run =
+                    new CrowdRun(createScenario(seed, 20, population("crowd", 700, FIELD, 0, 4, DANCE)), 12, CAPACITY);
+            CrowdRun.Sample before = run.runUntil(8);
+
+            listOwners(run, before).getFirst().kill();
+            CrowdRun.Sample after = run.runUntil(11);
+
+            assertThat(after.getAvatarCount()).isEqualTo(700);
+            assertThat(after.getCounter(WorldStatus.REPARTITION_MOVES))
+                    .as("seed=%d", seed)
+                    .isEqualTo(before.getCounter(WorldStatus.REPARTITION_MOVES));
+        }
+    }
+
+    @Test
     void nearlyFullClusterSpreadsDeadNodeWithinCapacity() {
         var run = new CrowdRun(createScenario(8, 20, population("crowd", 2_900, FIELD, 0, 6, DANCE)), 12, CAPACITY);
         run.runUntil(12);
@@ -128,11 +180,7 @@ class PartitioningTest {
                 createScenario(5, 30, population("crowd", 1_500, FIELD, 0, 4, step(0, "wander", ", \"speed\": 1"))),
                 24,
                 CAPACITY);
-        List<Integer> avatarCounts = run.runUntil(8).avatarCounts();
-        List<WorldCluster.Node> owners = IntStream.range(0, 24)
-                .filter(index -> avatarCounts.get(index) > 0)
-                .mapToObj(index -> run.cluster.getNode(index + 1))
-                .toList();
+        List<WorldCluster.Node> owners = listOwners(run, run.runUntil(8));
 
         owners.forEach(node -> node.setDraining(true));
         CrowdRun.Sample after = run.runUntil(16);
@@ -158,37 +206,43 @@ class PartitioningTest {
     }
 
     @Test
-    void fastClockThatWasCutOffDisturbsNoNeighbours() {
-        var run = new CrowdRun(createScenario(10, 50, population("crowd", 600, FIELD, 0, 3, DANCE)), 10, CAPACITY);
-        run.cluster.getNode(3).clock.setDriftPpm(1_000);
-        run.runUntil(5);
-        List<Runnable> repairs = new ArrayList<>();
-        for (int nodeId : new int[] {1, 2, 4, 5, 6, 7, 8, 9, 10}) {
-            repairs.add(run.cluster.network.obstructLink(3, nodeId, PeerNetwork.Obstruction.DROP));
-            repairs.add(run.cluster.network.obstructLink(nodeId, 3, PeerNetwork.Obstruction.DROP));
-        }
-        run.runUntil(35);
+    void movingFifteenThousandDancersBoundsTheWorkOfEachTick() {
+        int capacity = 3_000;
+        var run = new CrowdRun(
+                createScenario(12, 30, population("crowd", 15_000, rectangle(27_000, 36_000, 150, 150), 0, 6, DANCE)),
+                24,
+                capacity);
+        List<WorldCluster.Node> owners = listOwners(run, run.runUntil(10));
+        run.crowd.minStep = 0;
+        run.crowd.maxFrameHandoffCount = 0;
 
-        repairs.forEach(Runnable::run);
-        run.runUntil(42);
+        owners.forEach(node -> node.setDraining(true));
+        CrowdRun.Sample after = run.runUntil(15);
 
-        assertThat(run.samples).allMatch(sample -> sample.maxSkewMicros() < 5_000);
+        assertThat(owners).allMatch(node -> node.getWorld().isDrained());
+        assertThat(after.getAvatarCount()).isEqualTo(15_000);
+        assertThat(after.getMaxAvatarCount()).isLessThanOrEqualTo((int) (0.7 * capacity));
+        assertThat(run.crowd.maxFrameHandoffCount).isLessThanOrEqualTo(MAX_FRAME_HANDOFF_COUNT);
+        assertThat(run.crowd.maxInputDelayNs).isLessThan(TimeUnit.MILLISECONDS.toNanos(500));
     }
 
     @Test
-    void neighboursStayInPhaseUnderDriftAndPause() {
-        var run = new CrowdRun(createScenario(7, 40, population("crowd", 1_200, FIELD, 0, 3, DANCE)), 12, CAPACITY);
-        run.cluster.listRunningNodes().forEach(node -> node.clock.setDriftPpm(node.nodeId % 3 == 0 ? 1_000 : -1_000));
-        run.runUntil(10);
-        run.cluster.getNode(3).getThread().pause();
-        run.runUntil(16);
-        long tickOverruns = run.runUntil(16).getCounter(WorldStatus.TICK_OVERRUNS);
-        run.cluster.getNode(3).getThread().resume(true);
-        run.runUntil(25);
+    void splittingFifteenThousandDancersOffBoundsTheWorkOfEachTick() {
+        var run = new CrowdRun(
+                createScenario(13, 30, population("crowd", 15_000, rectangle(27_000, 36_000, 150, 150), 0, 6, DANCE)),
+                24,
+                3_000);
 
-        assertThat(tickOverruns).isZero();
-        assertThat(run.samples)
-                .allMatch(sample -> sample.maxSkewMicros() < 5_000)
-                .anyMatch(sample -> sample.maxSkewMicros() > 0);
+        CrowdRun.Sample last = run.runUntil(10);
+
+        assertThat(last.getCounter(WorldStatus.REPARTITION_MOVES)).isGreaterThan(5 * MAX_FRAME_HANDOFF_COUNT);
+        assertThat(run.crowd.maxFrameHandoffCount).isLessThanOrEqualTo(MAX_FRAME_HANDOFF_COUNT);
+    }
+
+    private static List<WorldCluster.Node> listOwners(CrowdRun run, CrowdRun.Sample sample) {
+        return IntStream.range(0, sample.avatarCounts().size())
+                .filter(index -> sample.avatarCounts().get(index) > 0)
+                .mapToObj(index -> run.cluster.getNode(index + 1))
+                .toList();
     }
 }

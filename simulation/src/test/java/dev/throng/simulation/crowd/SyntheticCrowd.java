@@ -26,6 +26,7 @@ import dev.throng.protocol.node.WorldNotice;
 import dev.throng.simulation.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -33,7 +34,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +45,8 @@ final class SyntheticCrowd implements RegionStreams {
     private static final int LOGIN_REPEAT_TICKS = 5;
     private static final int KEEP_ALIVE_TICKS = 200;
     private static final double MAX_STEP = Limits.MAX_STEP - 1;
+
+    private record Frame(long number, int ownerNodeId, long timeNs) {}
 
     private static final class Member {
         final Group group;
@@ -101,6 +103,12 @@ final class SyntheticCrowd implements RegionStreams {
     /** The longest time from sending an input until it was applied. */
     long maxInputDelayNs;
 
+    /** The most avatars that one frame has installed and released. */
+    long maxFrameHandoffCount;
+
+    /** The longest time between two frames of each region. */
+    final Map<Integer, Long> maxFrameIntervalNsByRegionId = new HashMap<>();
+
     long handoffCount;
     long teleportedAvatarCount;
     /** Handoffs of avatars within 5 s of their teleport, apart from the one that the teleport itself needed. */
@@ -108,13 +116,15 @@ final class SyntheticCrowd implements RegionStreams {
 
     long refusedGroupCount;
 
+    /** An avatar sends an input once it is this many centimetres behind its path: every tick at 0, like a dancer. */
+    int minStep = 1;
+
     private final EventLoop loop;
     private final Plan plan;
     private final SplittableRandom random;
     private final List<Group> groups = new ArrayList<>();
     private final List<Member> members = new ArrayList<>();
-    private final Int2IntHashMap frameNumberByRegionId = new Int2IntHashMap(0);
-    private final Int2IntHashMap ownerNodeIdByRegionId = new Int2IntHashMap(0);
+    private final Int2ObjectHashMap<Frame> latestFrameByRegionId = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<ByteWriter> inputsByRegionId = new Int2ObjectHashMap<>();
     private long startNs;
     private long tick;
@@ -188,11 +198,7 @@ final class SyntheticCrowd implements RegionStreams {
             @Override
             public void publishFrame(
                     long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
-                if (frameNumber > frameNumberByRegionId.get(regionId)) {
-                    frameNumberByRegionId.put(regionId, (int) frameNumber);
-                    ownerNodeIdByRegionId.put(regionId, ownerNodeId);
-                    changedEntities.forEach(entity -> onChanged(regionId, entity));
-                }
+                onFrame(regionId, new Frame(frameNumber, ownerNodeId, loop.nanoTime()), changedEntities);
             }
 
             @Override
@@ -221,6 +227,22 @@ final class SyntheticCrowd implements RegionStreams {
 
     private Population getPopulation(Group group) {
         return plan.getScenario().populations().get(group.planned.populationIndex());
+    }
+
+    /** Every replica publishes each frame; the first counts. */
+    private void onFrame(int regionId, Frame frame, List<? extends PublishedEntity> changedEntities) {
+        Frame previous = latestFrameByRegionId.get(regionId);
+        if (previous != null && frame.number <= previous.number) {
+            return;
+        }
+        latestFrameByRegionId.put(regionId, frame);
+        maxFrameIntervalNsByRegionId.merge(regionId, previous == null ? 0 : frame.timeNs - previous.timeNs, Math::max);
+        maxFrameHandoffCount = Math.max(
+                maxFrameHandoffCount,
+                changedEntities.stream()
+                        .filter(entity -> entity.arrival() != null || entity.departure() != null)
+                        .count());
+        changedEntities.forEach(entity -> onChanged(regionId, entity));
     }
 
     private void onChanged(int regionId, PublishedEntity entity) {
@@ -285,7 +307,8 @@ final class SyntheticCrowd implements RegionStreams {
         }
         inputsByRegionId.forEach((regionId, inputs) -> {
             if (inputs.size() > 0) {
-                cluster.findRunningNode(Math.max(1, ownerNodeIdByRegionId.get((int) regionId)))
+                Frame latest = latestFrameByRegionId.get((int) regionId);
+                cluster.findRunningNode(latest == null ? 1 : Math.max(1, latest.ownerNodeId))
                         .sendRequest(new GatewayRequest.Inputs(regionId, inputs.toByteArray()));
                 inputs.clear();
             }
@@ -337,7 +360,9 @@ final class SyntheticCrowd implements RegionStreams {
         double dy = Math.clamp(group.path.getY() + member.offsetY, 0, Limits.WORLD_SIZE) - member.y;
         double factor = Math.min(1, MAX_STEP / Math.max(1, Math.sqrt(dx * dx + dy * dy)));
         Action action = chooseAction(member);
-        if (action != null || (int) dx != 0 || (int) dy != 0 || (tick + member.id) % KEEP_ALIVE_TICKS == 0) {
+        if (action != null
+                || Math.max(Math.abs(dx), Math.abs(dy)) >= minStep
+                || (tick + member.id) % KEEP_ALIVE_TICKS == 0) {
             var input = new Input((int) (dx * factor), (int) (dy * factor), 0, 0, action);
             ByteWriter inputs = inputsByRegionId.computeIfAbsent(member.regionId, (int _) -> new ByteWriter());
             InputRecords.write(inputs, member.id, 0, member.sequence + 1, input, 0);

@@ -45,6 +45,9 @@ final class WorldCluster {
         long sentMessageCount;
         long sentBytes;
         long computeNs;
+        /** When the node last ticked, in the time of the event loop. */
+        long lastTickNs;
+
         boolean running;
         final MemoryStorage storage;
         private final Transport transport;
@@ -126,7 +129,10 @@ final class WorldCluster {
                 sentMessageCount++;
                 sentBytes += message.length;
             }
-            if (service != Service.WORLD_NOTICE || targetNodeId != nodeId || isLoginNotice(message)) {
+            boolean ownNotice = service == Service.WORLD_NOTICE && targetNodeId == nodeId;
+            if (ownNotice && message[0] == TICK_PHASE_TAG) {
+                lastTickNs = loop.nanoTime();
+            } else if (!ownNotice || message[0] == LOGIN_REFUSED_TAG) {
                 transport.send(targetNodeId, service, message);
             }
         }
@@ -142,6 +148,7 @@ final class WorldCluster {
 
     private static final ReplicationLimits REPLICATION_LIMITS = new ReplicationLimits(1 << 20, 256 << 10, 256 << 10);
     private static final byte LOGIN_REFUSED_TAG = WorldNotice.CODEC.encode(new WorldNotice.LoginRefused(1))[0];
+    private static final byte TICK_PHASE_TAG = WorldNotice.CODEC.encode(new WorldNotice.TickPhase(0))[0];
 
     final EventLoop loop;
     final PeerNetwork network;
@@ -204,10 +211,6 @@ final class WorldCluster {
                 .forEach(node ->
                         node.getWorld().getCounters().forEach((name, value) -> totals.merge(name, value, Long::sum)));
         return totals;
-    }
-
-    private static boolean isLoginNotice(byte[] message) {
-        return message[0] == LOGIN_REFUSED_TAG;
     }
 
     private NodeDescriptor createDescriptor(int nodeId) {
