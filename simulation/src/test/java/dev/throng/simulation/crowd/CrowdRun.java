@@ -67,7 +67,8 @@ final class CrowdRun {
     CrowdRun(Scenario scenario, int nodeCount, int nodeCapacity) {
         plan = RunPlans.create(scenario, 0, 1, 0, true);
         crowd = new SyntheticCrowd(loop, Plan.create(scenario));
-        cluster = new WorldCluster(loop, nodeCount, nodeCapacity, scenario.seed(), crowd, crowd::onNotice);
+        cluster = new WorldCluster(
+                loop, nodeCount, nodeCapacity, scenario.seed(), crowd.createStreams(), crowd::onNotice);
         loop.runFor(TimeUnit.SECONDS.toNanos(4));
         if (!cluster.listStatuses().stream().allMatch(WorldStatus::ready)) {
             throw new IllegalStateException(

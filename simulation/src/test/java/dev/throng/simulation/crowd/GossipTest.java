@@ -78,7 +78,7 @@ class GossipTest {
 
     private WorldCluster startCluster(int nodeCount) {
         var crowd = new SyntheticCrowd(loop, Plan.create(CrowdRun.loadScenario("field", 0.001, 1)));
-        var cluster = new WorldCluster(loop, nodeCount, 100, 1, crowd, crowd::onNotice);
+        var cluster = new WorldCluster(loop, nodeCount, 100, 1, crowd.createStreams(), crowd::onNotice);
         runSeconds(4);
         return cluster;
     }

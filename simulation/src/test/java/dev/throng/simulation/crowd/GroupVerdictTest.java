@@ -30,7 +30,7 @@ class GroupVerdictTest {
             5,
             CAPACITY,
             1,
-            new SyntheticCrowd(loop, Plan.create(CrowdRun.loadScenario("field", 0.001, 1))),
+            new SyntheticCrowd(loop, Plan.create(CrowdRun.loadScenario("field", 0.001, 1))).createStreams(),
             notice -> {
                 if (notice instanceof WorldNotice.LoginRefused refused) {
                     refusedAvatarIds.add(refused.avatarId());

@@ -16,7 +16,7 @@ class NewShardTest {
     void entersServiceOnlyWithAllFiveReplicas() {
         var loop = new EventLoop();
         var crowd = new SyntheticCrowd(loop, Plan.create(CrowdRun.loadScenario("field", 0.001, 1)));
-        var cluster = new WorldCluster(loop, 5, 100, 1, crowd, crowd::onNotice);
+        var cluster = new WorldCluster(loop, 5, 100, 1, crowd.createStreams(), crowd::onNotice);
         List<Runnable> heals = IntStream.range(1, 5)
                 .mapToObj(nodeId -> cluster.network.obstructLink(5, nodeId, PeerNetwork.Obstruction.DROP))
                 .toList();

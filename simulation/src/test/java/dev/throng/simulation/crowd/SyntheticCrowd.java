@@ -20,12 +20,11 @@ import dev.throng.protocol.node.InputRecords;
 import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.RegionStreams;
-import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.node.UnretainedStreams;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.simulation.runtime.EventLoop;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -41,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * Plays a scenario's logins, movement, teleports and action rates without clients, gateways or views. It reads the
  * regions' committed frames, and sends each owner the next input of each avatar that moves. Every action is an emote.
  */
-final class SyntheticCrowd implements RegionStreams {
+final class SyntheticCrowd {
     private static final int LOGIN_REPEAT_TICKS = 5;
     private static final int KEEP_ALIVE_TICKS = 200;
     private static final double MAX_STEP = Limits.MAX_STEP - 1;
@@ -192,37 +191,9 @@ final class SyntheticCrowd implements RegionStreams {
         }
     }
 
-    @Override
-    public Stream openStream(int regionId, Collection<? extends PublishedEntity> entities) {
-        return new Stream() {
-            @Override
-            public void publishFrame(
-                    long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
-                onFrame(regionId, new Frame(frameNumber, ownerNodeId, loop.nanoTime()), changedEntities);
-            }
-
-            @Override
-            public void setLeader(boolean leader) {}
-
-            @Override
-            public List<byte[]> exportFrames() {
-                return List.of();
-            }
-
-            @Override
-            public void importFrames(long frameNumber, List<byte[]> frames) {}
-
-            @Override
-            public void close() {}
-        };
-    }
-
-    @Override
-    public void onMessage(int senderNodeId, Service service, byte[] message) {}
-
-    @Override
-    public long poll() {
-        return Long.MAX_VALUE;
+    RegionStreams createStreams() {
+        return new UnretainedStreams((regionId, _) -> (frameNumber, ownerNodeId, changedEntities) ->
+                onFrame(regionId, new Frame(frameNumber, ownerNodeId, loop.nanoTime()), changedEntities));
     }
 
     private Population getPopulation(Group group) {

@@ -6,9 +6,8 @@ import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.node.PublishedEntity;
-import dev.throng.protocol.node.RegionStreams;
-import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.node.UnretainedStreams;
 import dev.throng.replication.Replica;
 import dev.throng.replication.channel.ChannelPump;
 import dev.throng.rules.GameRules;
@@ -84,7 +83,7 @@ final class TestShard {
         pump = new ChannelPump(shardId, leader.outbox.getChannels(), link);
     }
 
-    private final class TestReplica implements Replica, RegionStreams, RegionStreams.Stream, ShardReplica.Listener {
+    private final class TestReplica implements Replica, ShardReplica.Listener {
         final Outbox outbox = new Outbox(shardId, context.getCluster());
         final ShardReplica machine;
         Collection<? extends PublishedEntity> entities = List.of();
@@ -94,7 +93,11 @@ final class TestShard {
         TestReplica() {
             ShardState state = ShardIds.isHome(shardId)
                     ? new HomeState(outbox, GameRules.NONE, context.getMetrics())
-                    : new RegionState(Area.createSpare(shardId), outbox, this, GameRules.NONE);
+                    : new RegionState(
+                            Area.createSpare(shardId),
+                            outbox,
+                            new UnretainedStreams(this::createListener),
+                            GameRules.NONE);
             machine = new ShardReplica(
                     context,
                     this,
@@ -110,14 +113,13 @@ final class TestShard {
             return encodedFrame.toByteArray();
         }
 
-        @Override
-        public Stream openStream(int regionId, Collection<? extends PublishedEntity> liveEntities) {
+        private UnretainedStreams.FrameListener createListener(
+                int regionId, Collection<? extends PublishedEntity> liveEntities) {
             entities = liveEntities;
-            return this;
+            return (frameNumber, _, changedEntities) -> recordFrame(frameNumber, changedEntities);
         }
 
-        @Override
-        public void publishFrame(long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
+        private void recordFrame(long frameNumber, List<? extends PublishedEntity> changedEntities) {
             encodedFrame.clear();
             encodedFrame.writeVarint(frameNumber);
             changedEntities.forEach(entity -> ((Entity) entity).write(encodedFrame));
@@ -152,28 +154,6 @@ final class TestShard {
         public List<Integer> getHealthyNodeIds() {
             return List.of();
         }
-
-        @Override
-        public void onMessage(int senderNodeId, Service service, byte[] message) {}
-
-        @Override
-        public long poll() {
-            return Long.MAX_VALUE;
-        }
-
-        @Override
-        public void setLeader(boolean leading) {}
-
-        @Override
-        public List<byte[]> exportFrames() {
-            return List.of();
-        }
-
-        @Override
-        public void importFrames(long frameNumber, List<byte[]> frames) {}
-
-        @Override
-        public void close() {}
 
         @Override
         public void onNewShardLed(ShardReplica replica) {}
