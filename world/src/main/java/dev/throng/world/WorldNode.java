@@ -230,10 +230,10 @@ public final class WorldNode implements Component {
             }
             case WorldMessage.ForGossip forGossip -> gossip.onMessage(senderNodeId, forGossip);
             case WorldMessage.ClaimRequest request -> {
-                partitioner.getSplitPlanner().onClaimRequest(senderNodeId, request, advertiser.isDraining());
+                partitioner.onClaimRequest(senderNodeId, request, advertiser.isDraining());
                 advertiser.advertiseNode();
             }
-            case WorldMessage.ClaimReply reply -> partitioner.getSplitPlanner().onClaimReply(senderNodeId, reply);
+            case WorldMessage.ClaimReply reply -> partitioner.onClaimReply(senderNodeId, reply);
             case WorldMessage.CreateShard create -> host.createShard(create.definition());
             case WorldMessage.GrantReply reply -> itemGrants.onReply(reply);
         }

@@ -9,6 +9,11 @@ public record Rectangle(int minX, int minY, int maxX, int maxY) {
 
     public static final Rectangle EMPTY = new Rectangle(0, 0, 0, 0);
 
+    /** Returns the rectangle that contains only this point. */
+    public static Rectangle ofPoint(int x, int y) {
+        return new Rectangle(x, y, x + 1, y + 1);
+    }
+
     public boolean contains(int x, int y) {
         return x >= minX && x < maxX && y >= minY && y < maxY;
     }

@@ -131,7 +131,6 @@ public final class Advertiser {
     }
 
     private int countSpares() {
-        return (int)
-                nodeLoad.getLeaders().stream().filter(RegionLeader::isSpare).count();
+        return nodeLoad.listSpares().size();
     }
 }

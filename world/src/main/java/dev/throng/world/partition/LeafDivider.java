@@ -2,6 +2,7 @@ package dev.throng.world.partition;
 
 import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.world.region.CellGrid;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,9 +15,7 @@ import java.util.TreeMap;
  */
 final class LeafDivider {
     /** Points in adjacent cells of 164 m belong to one crowd. */
-    private static final int CELL_BITS = 14;
-
-    private static final int CELL_ROW_LENGTH = 1 << 10;
+    private static final CellGrid GRID = new CellGrid(14);
 
     /** The box leaves a crowd room to grow and move: its own extent, or at least this much. */
     private static final int MIN_MARGIN = 30_000;
@@ -109,7 +108,7 @@ final class LeafDivider {
 
     private static Rectangle getBounds(List<CutPlanner.Point> points) {
         return points.stream()
-                .map(point -> new Rectangle(point.x(), point.y(), point.x() + 1, point.y() + 1))
+                .map(point -> Rectangle.ofPoint(point.x(), point.y()))
                 .reduce(Rectangle::union)
                 .orElseThrow();
     }
@@ -118,8 +117,7 @@ final class LeafDivider {
     private static List<List<CutPlanner.Point>> listCrowds(List<CutPlanner.Point> points) {
         var unvisited = new TreeMap<Integer, List<CutPlanner.Point>>();
         points.forEach(point -> unvisited
-                .computeIfAbsent(
-                        (point.y() >> CELL_BITS) * CELL_ROW_LENGTH + (point.x() >> CELL_BITS), _ -> new ArrayList<>())
+                .computeIfAbsent(GRID.getCell(point.x(), point.y()), _ -> new ArrayList<>())
                 .add(point));
         List<List<CutPlanner.Point>> crowds = new ArrayList<>();
         while (!unvisited.isEmpty()) {
@@ -130,9 +128,7 @@ final class LeafDivider {
                 List<CutPlanner.Point> members = unvisited.remove(cell);
                 if (members != null) {
                     crowd.addAll(members);
-                    for (int neighbour = 0; neighbour < 9; neighbour++) {
-                        frontier.add(cell + (neighbour / 3 - 1) * CELL_ROW_LENGTH + neighbour % 3 - 1);
-                    }
+                    GRID.listNeighbourhood(cell).forEach(frontier::add);
                 }
             }
             crowds.add(crowd);

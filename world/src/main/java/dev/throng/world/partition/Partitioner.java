@@ -1,7 +1,5 @@
 package dev.throng.world.partition;
 
-import dev.throng.protocol.node.Advertisement;
-import dev.throng.protocol.node.ShardIds;
 import dev.throng.world.region.NodeLoad;
 import dev.throng.world.shard.Leadership;
 import dev.throng.world.shard.NodeContext;
@@ -11,12 +9,11 @@ import java.util.Collection;
 /** Runs a node's placement policy. It uses soft state only, and acts by log commands and leadership transfers. */
 public final class Partitioner {
     private static final int MERGE_INTERVAL_TICKS = 20;
-    private static final int MIN_SPARE_COUNT = 2;
 
     /** Time for a restarted node to learn which regions it has. */
     private static final int FIRST_SPARE_REQUEST_TICK = 100;
 
-    private final NodeContext context;
+    private final SparePool spares;
     private final OverloadDetector detector;
     private final SplitPlanner splits;
     private final MergePlanner merges;
@@ -26,7 +23,7 @@ public final class Partitioner {
     private long tickCount;
 
     public Partitioner(NodeContext context, NodeLoad nodeLoad) {
-        this.context = context;
+        this.spares = new SparePool(context, nodeLoad);
         this.detector = new OverloadDetector(context, nodeLoad);
         this.splits = new SplitPlanner(context, nodeLoad);
         this.merges = new MergePlanner(context, nodeLoad);
@@ -35,8 +32,12 @@ public final class Partitioner {
         this.balancer = new LeaderBalancer(context, parking);
     }
 
-    public SplitPlanner getSplitPlanner() {
-        return splits;
+    public void onClaimRequest(int senderNodeId, WorldMessage.ClaimRequest request, boolean draining) {
+        spares.onClaimRequest(senderNodeId, request, draining);
+    }
+
+    public void onClaimReply(int senderNodeId, WorldMessage.ClaimReply reply) {
+        splits.onClaimReply(senderNodeId, reply);
     }
 
     public void onTick(Collection<Leadership> leaderships, boolean draining) {
@@ -62,24 +63,8 @@ public final class Partitioner {
                 balancer.returnToPreferredNodes(leaderships);
             }
             if (tickCount >= FIRST_SPARE_REQUEST_TICK) {
-                replenishSpares();
+                spares.replenishSpares();
             }
-        }
-    }
-
-    private void replenishSpares() {
-        int spareCount = 0;
-        int knownShardId = 0;
-        for (int slot = ShardIds.HOME_SLOT + 1; slot < ShardIds.SLOT_COUNT; slot++) {
-            Advertisement.Shard shard = context.getDirectory().findShard(ShardIds.of(context.getNodeId(), slot));
-            if (shard != null) {
-                spareCount += shard.coverage().isEmpty() && shard.leaves().isEmpty() ? 1 : 0;
-                knownShardId = shard.shardId();
-            }
-        }
-        if (spareCount < MIN_SPARE_COUNT) {
-            context.sendToShard(
-                    new WorldMessage.SpareRequest(context.getCluster().getHomeShardId(0), knownShardId));
         }
     }
 }

@@ -4,7 +4,6 @@ import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Rectangle;
-import dev.throng.protocol.node.ShardIds;
 import dev.throng.world.region.Area;
 import dev.throng.world.region.NodeLoad;
 import dev.throng.world.region.RegionLeader;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Divide the busiest leaf by the granted shares, and propose that. Ordinary handoffs then move the avatars.
  * </ol>
  */
-public final class SplitPlanner {
+final class SplitPlanner {
     private static final int MAX_CHILDREN_PER_SPLIT = 31;
 
     /** How long to wait for the remaining claims once one is granted, and for the first grant. */
@@ -94,22 +93,7 @@ public final class SplitPlanner {
         this.nodeLoad = nodeLoad;
     }
 
-    public void onClaimRequest(int senderNodeId, WorldMessage.ClaimRequest request, boolean draining) {
-        RegionLeader spare = draining || nodeLoad.getLoad() > request.maxLoad()
-                ? null
-                : nodeLoad.getLeaders().stream()
-                        .filter(RegionLeader::isSpare)
-                        .max(Comparator.comparing(
-                                region -> ShardIds.getPreferredNodeId(region.getRegionId()) == context.getNodeId()))
-                        .orElse(null);
-        if (spare != null) {
-            spare.promise(request.seatCount(), request.formerCrowd());
-        }
-        context.sendToNode(
-                senderNodeId, new WorldMessage.ClaimReply(request.claimId(), spare == null ? 0 : spare.getRegionId()));
-    }
-
-    public void onClaimReply(int senderNodeId, WorldMessage.ClaimReply reply) {
+    void onClaimReply(int senderNodeId, WorldMessage.ClaimReply reply) {
         skippedUntilNsByNodeId.remove(senderNodeId);
         if (plan == null || plan.claimId != reply.claimId()) {
             return;

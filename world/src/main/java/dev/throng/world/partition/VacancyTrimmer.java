@@ -78,8 +78,7 @@ final class VacancyTrimmer {
 
     /** Leaves a spare region for the splits of other nodes. */
     private void proposeCut(RegionLeader region, VacantPart part) {
-        List<RegionLeader> spares =
-                nodeLoad.getLeaders().stream().filter(RegionLeader::isSpare).toList();
+        List<RegionLeader> spares = nodeLoad.listSpares();
         if (spares.size() < 2) {
             return;
         }

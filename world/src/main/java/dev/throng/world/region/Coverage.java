@@ -43,7 +43,7 @@ final class Coverage {
     /** Returns the bounding box of the entities in each cell of the finest grid that needs few boxes. */
     static List<Rectangle> computeBoxes(List<Entity> entities) {
         List<Rectangle> boxes = entities.stream()
-                .map(entity -> new Rectangle(entity.x(), entity.y(), entity.x() + 1, entity.y() + 1))
+                .map(entity -> Rectangle.ofPoint(entity.x(), entity.y()))
                 .toList();
         int cellBits = MIN_CELL_BITS;
         do {

@@ -1,43 +1,39 @@
 package dev.throng.world.region;
 
-import dev.throng.world.entity.Avatar;
-import dev.throng.world.entity.Entity;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.PeakWindow;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The regions that one node leads, and their load. */
 public final class NodeLoad {
-    /** A point is in a hotspot if the node's avatars in the 3 by 3 cells of 328 m around it fill this much of the node. */
-    private static final double HOTSPOT_FRACTION = 0.25;
-
-    private static final int CELL_BITS = 15;
-    private static final int CELL_ROW_LENGTH = 1 << 10;
-    private static final long MAX_CELL_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long PEAK_WINDOW_NS = TimeUnit.SECONDS.toNanos(120);
 
     private final NodeContext context;
     private final Map<Integer, RegionLeader> leaders = new TreeMap<>();
-    private final Int2IntHashMap avatarCountByCell = new Int2IntHashMap(0);
+    private final HotspotMap hotspots;
     private final PeakWindow peakLoad = new PeakWindow(TimeUnit.SECONDS.toNanos(1));
-    private long cellsCountedNs;
+
     private long entryCount;
     private long assignmentCount;
     private boolean entriesPaused;
 
     public NodeLoad(NodeContext context) {
         this.context = context;
-        this.cellsCountedNs = context.nanoTime() - MAX_CELL_AGE_NS;
+        this.hotspots = new HotspotMap(context, leaders.values());
     }
 
     public Collection<RegionLeader> getLeaders() {
         return leaders.values();
+    }
+
+    public List<RegionLeader> listSpares() {
+        return leaders.values().stream().filter(RegionLeader::isSpare).toList();
     }
 
     public @Nullable RegionLeader findLeader(int regionId) {
@@ -105,16 +101,7 @@ public final class NodeLoad {
     }
 
     boolean isHotspot(int x, int y) {
-        if (context.nanoTime() - cellsCountedNs >= MAX_CELL_AGE_NS) {
-            countCells();
-        }
-        int nearbyCount = 0;
-        for (int row = -1; row <= 1; row++) {
-            for (int column = -1; column <= 1; column++) {
-                nearbyCount += avatarCountByCell.get(getCell(x, y) + row * CELL_ROW_LENGTH + column);
-            }
-        }
-        return nearbyCount >= context.getCapacity() * HOTSPOT_FRACTION;
+        return hotspots.isHotspot(x, y);
     }
 
     void add(RegionLeader leader) {
@@ -126,22 +113,5 @@ public final class NodeLoad {
         if (leader.countAvatars() > context.getCapacity() * Capacity.FRAGMENT) {
             onAreaShed();
         }
-    }
-
-    private void countCells() {
-        cellsCountedNs = context.nanoTime();
-        avatarCountByCell.clear();
-        for (RegionLeader leader : leaders.values()) {
-            for (Entity entity : leader.getEntities()) {
-                if (entity instanceof Avatar) {
-                    int cell = getCell(entity.x(), entity.y());
-                    avatarCountByCell.put(cell, avatarCountByCell.get(cell) + 1);
-                }
-            }
-        }
-    }
-
-    private static int getCell(int x, int y) {
-        return (y >> CELL_BITS) * CELL_ROW_LENGTH + (x >> CELL_BITS);
     }
 }

@@ -112,8 +112,7 @@ public final class Occupancy {
                 new Sample(context.getDemandTimeNs(), new Rectangle(xs[first], ys[first], xs[last] + 1, ys[last] + 1)));
         if (xs.length > context.getCapacity() * Capacity.FRAGMENT) {
             int middle = xs.length / 2;
-            crowdedBounds =
-                    extend(crowdedBounds, new Rectangle(xs[middle], ys[middle], xs[middle] + 1, ys[middle] + 1));
+            crowdedBounds = extend(crowdedBounds, Rectangle.ofPoint(xs[middle], ys[middle]));
             formerCrowd = extend(formerCrowd, getBounds());
         }
     }
