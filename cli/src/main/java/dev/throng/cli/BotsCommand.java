@@ -1,6 +1,5 @@
 package dev.throng.cli;
 
-import dev.throng.loadtest.cluster.ClusterManifest;
 import dev.throng.loadtest.run.BotSettings;
 import dev.throng.loadtest.run.RemoteRun;
 import dev.throng.server.UsageException;
@@ -51,8 +50,7 @@ final class BotsCommand implements Callable<Integer> {
             names = "--credentials",
             paramLabel = "DIRECTORY",
             description = "Holds token.key and ca.pem, and admin.token for --admin.")
-    Path credentialsDirectory =
-            ClusterManifest.getCredentials(new StateDirectoryOption().directory).directory();
+    Path credentialsDirectory = CredentialsOption.DEFAULT_DIRECTORY;
 
     @Option(
             names = "--start-at",

@@ -8,7 +8,6 @@ import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.admin.AdminClient;
 import dev.throng.server.admin.NodeStatus;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,25 +33,12 @@ final class ClusterCommand {
         @Mixin
         StateDirectoryOption state = new StateDirectoryOption();
 
-        @Option(names = "--nodes", paramLabel = "N", description = "The node count.")
-        int nodeCount = ClusterOptions.MIN_NODE_COUNT;
-
-        @Option(
-                names = "--node-capacity",
-                paramLabel = "AVATARS",
-                description = "The most avatars that a node is given.")
-        int nodeCapacity = ClusterOptions.DEFAULT_NODE_CAPACITY;
+        @Mixin
+        LocalNodeOptions nodes = new LocalNodeOptions();
 
         @Option(names = "--server-cpus", paramLabel = "LIST", description = "The CPUs of the nodes, such as 0-3,8.")
         @Nullable
         String cpuList;
-
-        @Option(names = "--tls", description = "Uses TLS on every connection.")
-        boolean tls;
-
-        @Option(names = "--rules", paramLabel = "JAR", description = "A jar that provides GameRules.")
-        @Nullable
-        Path rulesJar;
 
         @Option(
                 names = "--base-port",
@@ -74,16 +60,16 @@ final class ClusterCommand {
         public Integer call() throws IOException {
             LocalCluster cluster = LocalCluster.start(new ClusterOptions(
                     state.directory,
-                    nodeCount,
-                    nodeCapacity,
+                    nodes.count,
+                    nodes.capacity,
                     CpuList.parseOptional("--server-cpus", cpuList),
-                    tls,
-                    rulesJar,
+                    nodes.tls,
+                    nodes.rulesJar,
                     basePort,
                     faultInjection,
                     zooKeeper));
             cluster.detach();
-            System.out.printf("%d nodes accept logins.%n", nodeCount);
+            System.out.printf("%d nodes accept logins.%n", nodes.count);
             System.out.println("Clients:     " + String.join(",", cluster.getClientAddresses()));
             System.out.println("Viewer:      " + cluster.getViewerUrl());
             System.out.println("Console:     " + cluster.getConsoleUrl());
@@ -130,16 +116,13 @@ final class ClusterCommand {
 
         private static void printRow(NodeStatus status) {
             WorldStatus world = status.world();
-            List<WorldStatus.ShardStatus> regions =
-                    world.shards().stream().filter(shard -> !shard.home()).toList();
+
             System.out.printf(
                     ROW_FORMAT,
                     world.node().nodeId(),
                     describeState(status),
-                    regions.stream().filter(region -> !region.area().isEmpty()).count(),
-                    regions.stream()
-                            .mapToInt(WorldStatus.ShardStatus::avatarCount)
-                            .sum(),
+                    world.countAreaRegions(),
+                    world.countAvatars(),
                     status.sessionCount(),
                     "%.1f".formatted(status.cpuSeconds()),
                     status.residentBytes() >> 20,

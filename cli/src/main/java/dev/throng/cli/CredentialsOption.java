@@ -7,12 +7,14 @@ import picocli.CommandLine.Option;
 
 /** The option that selects a cluster's credentials. */
 final class CredentialsOption {
+    static final Path DEFAULT_DIRECTORY = ClusterManifest.getCredentials(StateDirectoryOption.DEFAULT_DIRECTORY)
+            .directory();
+
     @Option(
             names = "--credentials",
             paramLabel = "DIRECTORY",
             description = "The cluster's credentials. Default: the local cluster's, ${DEFAULT-VALUE}.")
-    Path directory = ClusterManifest.getCredentials(StateDirectoryOption.DEFAULT_DIRECTORY)
-            .directory();
+    Path directory = DEFAULT_DIRECTORY;
 
     Credentials getCredentials() {
         return new Credentials(directory);

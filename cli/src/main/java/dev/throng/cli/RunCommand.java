@@ -33,11 +33,8 @@ final class RunCommand implements Callable<Integer> {
     @Mixin
     ReportOption reportOption = new ReportOption();
 
-    @Option(names = "--nodes", paramLabel = "N", description = "The node count.")
-    int nodeCount = ClusterOptions.MIN_NODE_COUNT;
-
-    @Option(names = "--node-capacity", paramLabel = "AVATARS", description = "The most avatars that a node is given.")
-    int nodeCapacity = ClusterOptions.DEFAULT_NODE_CAPACITY;
+    @Mixin
+    LocalNodeOptions nodes = new LocalNodeOptions();
 
     @Option(
             names = "--server-cpus",
@@ -45,13 +42,6 @@ final class RunCommand implements Callable<Integer> {
             description = "The CPUs of the nodes, such as 0-9. By default they and the bots get half each.")
     @Nullable
     String serverCpus;
-
-    @Option(names = "--tls", description = "Uses TLS on every connection.")
-    boolean tls;
-
-    @Option(names = "--rules", paramLabel = "JAR", description = "A jar that provides GameRules.")
-    @Nullable
-    Path rulesJar;
 
     @Option(
             names = "--output-directory",
@@ -67,7 +57,7 @@ final class RunCommand implements Callable<Integer> {
                 CpuList.parseOptional("--server-cpus", serverCpus), scenarioOptions.parseBotCpus());
         // Validates the options before anything is created.
         var _ = createClusterOptions(outputDirectory, cpus);
-        LocalRun.requireFaultTargets(scenario, nodeCount);
+        LocalRun.requireFaultTargets(scenario, nodes.count);
         reportOption.prepareDirectory();
 
         RunDirectory directory = RunDirectory.create(outputDirectory);
@@ -105,6 +95,14 @@ final class RunCommand implements Callable<Integer> {
 
     private ClusterOptions createClusterOptions(Path stateDirectory, CpuAssignment cpus) {
         return new ClusterOptions(
-                stateDirectory, nodeCount, nodeCapacity, cpus.serverCpus(), tls, rulesJar, 0, true, null);
+                stateDirectory,
+                nodes.count,
+                nodes.capacity,
+                cpus.serverCpus(),
+                nodes.tls,
+                nodes.rulesJar,
+                0,
+                true,
+                null);
     }
 }

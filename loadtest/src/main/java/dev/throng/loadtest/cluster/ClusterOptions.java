@@ -2,6 +2,7 @@ package dev.throng.loadtest.cluster;
 
 import dev.throng.server.NodeOptions;
 import dev.throng.server.UsageException;
+import dev.throng.server.registry.NodeRegistry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ public record ClusterOptions(
         int basePort,
         boolean faultInjection,
         @Nullable String zooKeeper) {
-    public static final int MIN_NODE_COUNT = 5;
+    public static final int MIN_NODE_COUNT = NodeRegistry.MIN_FAILURE_DOMAIN_COUNT;
     public static final int MAX_NODE_COUNT = 1000;
     public static final int DEFAULT_NODE_CAPACITY = NodeOptions.DEFAULT_CAPACITY;
     private static final int LARGE_NODE_CAPACITY = 1000;

@@ -56,18 +56,14 @@ final class FaultTargets {
     private static Stream<Integer> listReplicas(NodeStatus status) {
         return Stream.concat(
                 Stream.of(getNodeId(status)),
-                listRegions(status).max(Comparator.comparingInt(WorldStatus.ShardStatus::avatarCount)).stream()
+                status.world().listRegions().stream()
+                        .max(Comparator.comparingInt(WorldStatus.ShardStatus::avatarCount))
+                        .stream()
                         .flatMap(region -> region.healthyNodeIds().stream()));
     }
 
     private static int countAvatars(NodeStatus status) {
-        return listRegions(status)
-                .mapToInt(WorldStatus.ShardStatus::avatarCount)
-                .sum();
-    }
-
-    private static Stream<WorldStatus.ShardStatus> listRegions(NodeStatus status) {
-        return status.world().shards().stream().filter(shard -> !shard.home());
+        return status.world().countAvatars();
     }
 
     private static int getNodeId(NodeStatus status) {

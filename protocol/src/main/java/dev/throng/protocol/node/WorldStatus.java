@@ -34,6 +34,21 @@ public record WorldStatus(
     public static final String REFUSALS = "refusals";
     public static final String STATE_DIVERGENCES = "stateDivergences";
 
+    /** Returns the regions that the node leads, spares included. */
+    public List<ShardStatus> listRegions() {
+        return shards.stream().filter(shard -> !shard.home()).toList();
+    }
+
+    /** Returns the number of led regions that have an area. */
+    public int countAreaRegions() {
+        return (int) shards.stream().filter(shard -> !shard.area().isEmpty()).count();
+    }
+
+    /** Returns the number of online avatars that the node owns. */
+    public int countAvatars() {
+        return listRegions().stream().mapToInt(ShardStatus::avatarCount).sum();
+    }
+
     /**
      * A shard that the node leads.
      *

@@ -1,7 +1,7 @@
 package dev.throng.server.admin;
 
 import dev.throng.protocol.node.WorldStatus;
-import dev.throng.server.registry.NodeRegistry;
+import dev.throng.replication.log.Membership;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -53,7 +53,7 @@ final class Metrics {
 
     private static MetricSnapshots convert(NodeStatus status) {
         WorldStatus world = status.world();
-        List<WorldStatus.ShardStatus> shards = world.shards();
+
         List<MetricSnapshot> metrics = new ArrayList<>(List.of(
                 createGauge("ready", "1 if every shard has a known leader", world.ready() ? 1 : 0),
                 createGauge("draining", "1 if the node is draining", world.draining() ? 1 : 0),
@@ -62,23 +62,14 @@ final class Metrics {
                         "The most avatars that the node is given",
                         world.node().capacity()),
                 createGauge("load_avatars", "Owned avatars and reserved seats", world.load()),
-                createGauge(
-                        "avatars",
-                        "Avatars in the regions that the node leads",
-                        shards.stream()
-                                .filter(shard -> !shard.home())
-                                .mapToInt(WorldStatus.ShardStatus::avatarCount)
-                                .sum()),
-                createGauge(
-                        "regions",
-                        "Led regions that have an area",
-                        shards.stream().filter(shard -> !shard.area().isEmpty()).count()),
+                createGauge("avatars", "Avatars in the regions that the node leads", world.countAvatars()),
+                createGauge("regions", "Led regions that have an area", world.countAreaRegions()),
                 createGauge("sessions", "Client sessions", status.sessionCount()),
                 createGauge(
                         "under_replicated_shards",
                         "Led shards with fewer than five healthy replicas",
-                        shards.stream()
-                                .filter(shard -> shard.healthyNodeIds().size() < NodeRegistry.MIN_FAILURE_DOMAIN_COUNT)
+                        world.shards().stream()
+                                .filter(shard -> shard.healthyNodeIds().size() < Membership.VOTER_COUNT)
                                 .count()),
                 createGauge("tick_max_seconds", "The longest recent tick", world.maxTickMicros() / 1e6),
                 createGauge(

@@ -3,6 +3,7 @@ package dev.throng.server.registry;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.replication.log.Membership;
 import dev.throng.server.Json;
 import dev.throng.server.UsageException;
 import java.io.IOException;
@@ -38,7 +39,7 @@ import org.slf4j.event.Level;
  * it before it registers, so one surviving founder prevents a second cluster even if ZooKeeper has lost everything.
  */
 public final class NodeRegistry implements AutoCloseable {
-    public static final int MIN_FAILURE_DOMAIN_COUNT = 5;
+    public static final int MIN_FAILURE_DOMAIN_COUNT = Membership.VOTER_COUNT;
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeRegistry.class);
     private static final String DEFINITION_PATH = "/throng/definition";
