@@ -1,5 +1,6 @@
 package dev.throng.server;
 
+import dev.throng.replication.storage.FileStorage;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,11 +74,11 @@ public final class Backup {
             }
             try (Stream<Path> paths = Files.walk(staging)) {
                 for (Path path : paths.toList()) {
-                    DataDirectory.syncPath(path);
+                    FileStorage.syncPath(path);
                 }
             }
             Files.move(staging, directory, StandardCopyOption.ATOMIC_MOVE);
-            DataDirectory.syncPath(parent);
+            FileStorage.syncPath(parent);
         } catch (ZipException | NoSuchFileException e) {
             throw new UsageException("archive=%s is missing or damaged: %s".formatted(archive, e.getMessage()));
         } finally {
@@ -96,9 +97,9 @@ public final class Backup {
                     Files.copy(file, zip);
                 }
             }
-            DataDirectory.syncPath(temporary);
+            FileStorage.syncPath(temporary);
             Files.move(temporary, archive);
-            DataDirectory.syncPath(parent);
+            FileStorage.syncPath(parent);
         } finally {
             Files.deleteIfExists(temporary);
         }

@@ -1,14 +1,13 @@
 package dev.throng.server;
 
 import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.replication.storage.FileStorage;
 import dev.throng.server.registry.DefinitionFormat;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
 /** A node's data directory, locked while it is open. */
@@ -53,23 +52,11 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Locks an existing directory, and refuses one whose node is running. */
     static DataDirectory lock(Path directory) throws IOException {
-        FileChannel channel =
-                FileChannel.open(directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        try {
-            if (channel.tryLock() != null) {
-                return new DataDirectory(directory, channel);
-            }
-        } catch (OverlappingFileLockException _) {
-            // This process holds the lock.
+        FileChannel channel = FileStorage.tryLockFile(directory.resolve(LOCK_FILE));
+        if (channel == null) {
+            throw new UsageException("data directory=%s is in use by a running node".formatted(directory));
         }
-        channel.close();
-        throw new UsageException("data directory=%s is in use by a running node".formatted(directory));
-    }
-
-    static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
+        return new DataDirectory(directory, channel);
     }
 
     @Nullable
@@ -104,7 +91,7 @@ public final class DataDirectory implements AutoCloseable {
         var expected = new Identity(FORMAT_VERSION, nodeId);
         if (!Files.exists(file)) {
             writeDurably(IDENTITY_FILE, Json.MAPPER.writeValueAsBytes(expected));
-            syncPath(directory.toRealPath().resolve(".."));
+            FileStorage.syncPath(directory.toRealPath().resolve(".."));
             return;
         }
         Identity stored = Json.MAPPER.readValue(file.toFile(), Identity.class);
@@ -117,8 +104,8 @@ public final class DataDirectory implements AutoCloseable {
 
     private void writeDurably(String name, byte[] bytes) throws IOException {
         Path temporary = Files.write(directory.resolve(name + ".tmp"), bytes);
-        syncPath(temporary);
+        FileStorage.syncPath(temporary);
         Files.move(temporary, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-        syncPath(directory);
+        FileStorage.syncPath(directory);
     }
 }

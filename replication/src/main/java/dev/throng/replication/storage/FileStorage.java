@@ -118,6 +118,29 @@ public final class FileStorage implements Storage, AutoCloseable {
         }
     }
 
+    /** Fsyncs a file or a directory, with its metadata. */
+    public static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, READ)) {
+            channel.force(true);
+        }
+    }
+
+    /** Returns a channel that locks {@code file} until it is closed, or null if any process holds the lock. */
+    public static @Nullable FileChannel tryLockFile(Path file) throws IOException {
+        FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE);
+        boolean locked = false;
+        try {
+            locked = channel.tryLock() != null;
+        } catch (OverlappingFileLockException _) {
+            // This process holds the lock.
+        } finally {
+            if (!locked) {
+                channel.close();
+            }
+        }
+        return locked ? channel : null;
+    }
+
     @Override
     public List<Long> listSegments() {
         return listNumbers(directory, SEGMENT_SUFFIX);
@@ -284,18 +307,8 @@ public final class FileStorage implements Storage, AutoCloseable {
     }
 
     private static FileChannel lockDirectory(Path directory) throws IOException {
-        FileChannel channel = FileChannel.open(directory.resolve(LOCK_FILE), CREATE, READ, WRITE);
-        boolean locked = false;
-        try {
-            locked = channel.tryLock() != null;
-        } catch (OverlappingFileLockException _) {
-            // This process holds the lock, which is reported below.
-        } finally {
-            if (!locked) {
-                channel.close();
-            }
-        }
-        if (!locked) {
+        FileChannel channel = tryLockFile(directory.resolve(LOCK_FILE));
+        if (channel == null) {
             throw new StorageException("directory=%s is in use by another node".formatted(directory));
         }
         return channel;
@@ -324,12 +337,6 @@ public final class FileStorage implements Storage, AutoCloseable {
             return Files.readAllBytes(file);
         } catch (IOException e) {
             throw describeFailure("read " + file.getFileName(), directory, e);
-        }
-    }
-
-    private static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, READ)) {
-            channel.force(true);
         }
     }
 
