@@ -47,11 +47,6 @@ public final class AdminClient implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns the status of every node that the node at {@code address} knows. */
-    public AdminMessages.ClusterStatus fetchClusterStatus(String address) throws IOException {
-        return Json.MAPPER.readValue(send(createRequest(address, "/api/cluster")), AdminMessages.ClusterStatus.class);
-    }
-
     /** Starts or cancels a drain, and returns at once; {@link NodeStatus#drained()} reports its end. */
     public void setDraining(String address, boolean draining) throws IOException {
         post(address, draining ? "/api/drain" : "/api/undrain", Map.of());

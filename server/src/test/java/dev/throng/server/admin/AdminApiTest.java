@@ -214,11 +214,10 @@ class AdminApiTest {
     void clusterStatusListsUnreachableNodes() throws Exception {
         var stopped = new NodeDescriptor(2, 1, "domain", "", "", "https://127.0.0.1:" + FreePorts.findRange(1), 3000);
         control.knownNodes = List.of(new NodeDescriptor(1, 1, "domain", "", "", getAddress(), 3000), stopped);
-        try (var client = new AdminClient(credentials)) {
-            AdminMessages.ClusterStatus status = client.fetchClusterStatus(getAddress());
-            assertThat(status.nodes()).containsExactly(control.getStatus());
-            assertThat(status.unreachableNodes()).containsExactly(stopped);
-        }
+        AdminMessages.ClusterStatus status =
+                Json.MAPPER.readValue(sendAsAdmin("GET /api/cluster", "").body(), AdminMessages.ClusterStatus.class);
+        assertThat(status.nodes()).containsExactly(control.getStatus());
+        assertThat(status.unreachableNodes()).containsExactly(stopped);
     }
 
     @Test
