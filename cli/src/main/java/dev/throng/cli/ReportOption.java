@@ -17,8 +17,12 @@ final class ReportOption {
     @Nullable
     Path file;
 
-    /** Creates the report's directory, so that an unusable path fails before the run and not after it. */
     void prepareDirectory() {
+        prepareDirectory(file);
+    }
+
+    /** Creates the directory of {@code file}, so that an unusable path fails before the run and not after it. */
+    static void prepareDirectory(@Nullable Path file) {
         if (file == null) {
             return;
         }

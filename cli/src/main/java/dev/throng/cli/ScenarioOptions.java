@@ -25,8 +25,12 @@ final class ScenarioOptions {
     @Nullable
     String botCpus;
 
-    /** Reads and validates the scenario. */
     ScenarioSource readSource() {
+        return readSource(file, scale, seed);
+    }
+
+    /** Reads and validates a scenario. Throws {@link UsageException} if it is invalid. */
+    static ScenarioSource readSource(Path file, double scale, @Nullable Long seed) {
         try {
             ScenarioSource source = ScenarioSource.read(file, scale, seed);
             var _ = source.load();

@@ -3,9 +3,6 @@ package dev.throng.cli;
 import dev.throng.loadtest.check.Report;
 import dev.throng.loadtest.scenario.Fault;
 import dev.throng.loadtest.scenario.Scenario;
-import dev.throng.loadtest.scenario.ScenarioException;
-import dev.throng.loadtest.scenario.ScenarioReader;
-import dev.throng.loadtest.scenario.ScenarioScaler;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.server.LogConfigurator;
 import dev.throng.server.UsageException;
@@ -40,7 +37,7 @@ final class SimulateCommand implements Callable<Integer> {
     private static final int MAX_THREAD_COUNT = 1_024;
 
     /** The options of a run of a scenario file. */
-    static final class ScenarioOptions {
+    static final class ScenarioRun {
         @Option(names = "--scenario", paramLabel = "FILE", required = true, description = "Runs this scenario file.")
         Path file = Path.of("");
 
@@ -80,16 +77,14 @@ final class SimulateCommand implements Callable<Integer> {
 
     @ArgGroup(exclusive = false, heading = "Instead of generated seeds:%n")
     @Nullable
-    ScenarioOptions scenarioOptions;
+    ScenarioRun scenarioRun;
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
-        if (reportFile != null && !Files.isDirectory(reportFile.toAbsolutePath().resolveSibling("."))) {
-            throw new UsageException("--report=%s is not in an existing directory".formatted(reportFile));
-        }
+        ReportOption.prepareDirectory(reportFile);
         // Replicas report each injected disk fault as an error, which would bury the results.
         LogConfigurator.disableByDefault("dev.throng.replication");
-        return scenarioOptions == null ? runCampaign() : runScenario(scenarioOptions);
+        return scenarioRun == null ? runCampaign() : runScenario(scenarioRun);
     }
 
     private int runCampaign() throws IOException, InterruptedException, ExecutionException {
@@ -143,13 +138,15 @@ final class SimulateCommand implements Callable<Integer> {
         result.failures().forEach(failure -> System.out.print(failure.indent(2)));
     }
 
-    private int runScenario(ScenarioOptions options) throws IOException {
+    private int runScenario(ScenarioRun options) throws IOException {
         if (seedCount != null || faultFree) {
             throw new UsageException("--seeds and --no-faults apply to generated seeds, not to --scenario");
         }
         UsageException.requireRange("--nodes", options.nodeCount, ClusterProfile.REPLICA_COUNT, ShardIds.MAX_NODE_ID);
         UsageException.requireRange("--node-capacity", options.nodeCapacity, 1, Integer.MAX_VALUE);
-        var spec = SimulationSpec.ofScenario(readScenario(options), options.nodeCount, options.nodeCapacity);
+        Scenario scenario = ScenarioOptions.readSource(options.file, options.scale, firstSeed)
+                .load();
+        var spec = SimulationSpec.ofScenario(scenario, options.nodeCount, options.nodeCapacity);
         SeedResult result = Simulation.runSpec(spec, cluster -> System.out.println(cluster.formatProgress()));
         System.out.println("Counters: " + result.counters());
         printFailure(result);
@@ -159,15 +156,6 @@ final class SimulateCommand implements Callable<Integer> {
             writeReport(report.toJson());
         }
         return result.isPassed() ? 0 : 1;
-    }
-
-    private Scenario readScenario(ScenarioOptions options) {
-        try {
-            Scenario scenario = ScenarioScaler.scale(ScenarioReader.read(options.file), options.scale);
-            return firstSeed == null ? scenario : scenario.withSeed(firstSeed);
-        } catch (ScenarioException e) {
-            throw new UsageException(String.valueOf(e.getMessage()));
-        }
     }
 
     private void writeReport(String json) throws IOException {

@@ -27,6 +27,8 @@ class LoadTestCommandsTest {
             bots DEMO --connect 127.0.0.1:1 --history TEMP --start-at soon   | --start-at=soon
             bots DEMO --connect 127.0.0.1:1 --history TEMP --credentials TEMP | token.key is missing
             check TEMP                                                       | contains no *.history file
+            simulate --report TEMP                                           | --report=
+            simulate --scenario TEMP/invalid.json --nodes 5                  | seed: expected an integer
             check TEMP --faults TEMP/invalid.json                            | --faults: name: unknown field
             """)
     void exitsWithStatusTwoAndNamesInvalidInput(String command, String expectedMessage, @TempDir Path directory)

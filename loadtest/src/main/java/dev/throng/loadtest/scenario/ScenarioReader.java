@@ -37,11 +37,6 @@ public final class ScenarioReader {
 
     private ScenarioReader() {}
 
-    /** Reads {@code file}. Throws {@link ScenarioException} if it is unreadable or invalid. */
-    public static Scenario read(Path file) {
-        return parseBytes(readBytes(file));
-    }
-
     static byte[] readBytes(Path file) {
         try (InputStream input = Files.newInputStream(file)) {
             byte[] bytes = input.readNBytes(MAX_FILE_BYTES + 1);

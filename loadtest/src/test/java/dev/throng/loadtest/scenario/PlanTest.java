@@ -12,7 +12,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class PlanTest {
-    private static final Scenario FIELD = ScenarioReader.read(Path.of("../scenarios/field.json"));
+    private static final Scenario FIELD =
+            ScenarioSource.read(Path.of("../scenarios/field.json"), 1, null).load();
 
     @Test
     void dependsOnlyOnScenarioAndSeed() {
@@ -88,7 +89,8 @@ class PlanTest {
 
     @Test
     void scalingKeepsDistantVenuesApart() {
-        Scenario scaled = ScenarioScaler.scale(ScenarioReader.read(Path.of("../scenarios/flash-mob.json")), 0.25);
+        Scenario scaled = ScenarioSource.read(Path.of("../scenarios/flash-mob.json"), 0.25, null)
+                .load();
 
         assertThat(scaled.populations().get(1).steps().get(2).command())
                 .isEqualTo(new Step.Teleport(new Area.Rectangle(55_000, 7_000, 75, 75)));

@@ -40,13 +40,13 @@ class ScenarioReaderTest {
     void readsFileWithByteOrderMarkAndCrlf(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("windows.json"), "\uFEFF" + JSON.replace("\n", "\r\n"));
 
-        assertThat(ScenarioReader.read(file)).isEqualTo(ScenarioReader.parse(JSON));
+        assertThat(ScenarioReader.parseBytes(ScenarioReader.readBytes(file))).isEqualTo(ScenarioReader.parse(JSON));
     }
 
     @Test
     void readsEveryBundledScenario() throws IOException {
         try (Stream<Path> files = Files.list(Path.of("../scenarios"))) {
-            assertThat(files.map(ScenarioReader::read))
+            assertThat(files.map(ScenarioReader::readBytes).map(ScenarioReader::parseBytes))
                     .extracting(Scenario::name)
                     .contains("field", "market-faults");
         }
@@ -88,7 +88,7 @@ class ScenarioReaderTest {
     @Test
     void rejectsEmptyAndMissingFiles(@TempDir Path directory) {
         assertThatThrownBy(() -> ScenarioReader.parse("")).hasMessageContaining("top level: expected an object");
-        assertThatThrownBy(() -> ScenarioReader.read(directory.resolve("absent.json")))
+        assertThatThrownBy(() -> ScenarioReader.readBytes(directory.resolve("absent.json")))
                 .isInstanceOf(ScenarioException.class)
                 .hasMessageContaining("absent.json");
     }
