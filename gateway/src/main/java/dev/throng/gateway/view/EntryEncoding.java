@@ -71,6 +71,27 @@ final class EntryEncoding {
         return index;
     }
 
+    /** Writes a first-tier entry that is a few versions behind, and returns false unless all of them are plain steps. */
+    static boolean tryWriteRun(ByteWriter writer, SlotTable table, EntryList list, int index) {
+        int slot = list.slots[index];
+        int gap = table.getVersionBits(slot) - list.sentVersions[index];
+        if (gap < 2 || gap > SlotTable.RECENT_STEP_COUNT) {
+            return false;
+        }
+        int startOffset = writer.size();
+        writer.writePacked(ViewFormat.RUN | gap << 8, 2);
+        for (int count = 1; count <= gap; count++) {
+            int step = table.recentSteps[SlotTable.getRecentStepIndex(slot, list.sentVersions[index] + count)];
+            if (step == NO_STEP) {
+                writer.setSize(startOffset);
+                return false;
+            }
+            writeStep(writer, step);
+        }
+        list.sentVersions[index] += gap;
+        return true;
+    }
+
     private static int getStepLength(int step) {
         return 4 - (step >> 7 & 1);
     }

@@ -108,8 +108,11 @@ final class FirstTierSender {
             index = EntryEncoding.writeSteps(writer, table.encodings, list, 1);
         }
         for (; index < list.size; index = EntryEncoding.writeSteps(writer, table.encodings, list, index + 1)) {
-            writeVersions(index, nowMs);
-            allCurrent &= isCurrent(index);
+            // The own avatar's versions have an extra field.
+            if (index == 0 || !EntryEncoding.tryWriteRun(writer, table, list, index)) {
+                writeVersions(index, nowMs);
+                allCurrent &= isCurrent(index);
+            }
         }
         if (!awaitedInFrame) {
             awaitedEntity = null;

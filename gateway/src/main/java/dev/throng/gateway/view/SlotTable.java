@@ -19,8 +19,14 @@ final class SlotTable {
     /** The room for a cached entry, whose first byte is its length. Only a custom state makes one longer. */
     private static final int ENTRY_BYTES = 40;
 
+    /** How many of the latest steps are kept. An overloaded gateway's views are this few versions behind. */
+    static final int RECENT_STEP_COUNT = 8;
+
     /** Two values per slot: the low 32 bits of the version above its step; then the longest valid gap above a sample. */
     long[] encodings = new long[0];
+
+    /** The steps of each slot's latest versions, at {@link #getRecentStepIndex}. One before a missing step is outdated. */
+    int[] recentSteps = new int[0];
 
     Source[] sources = new Source[0];
 
@@ -43,7 +49,12 @@ final class SlotTable {
         return (int) (sample >>> SAMPLE_GAP_SHIFT);
     }
 
+    static int getRecentStepIndex(int slot, int versionBits) {
+        return slot * RECENT_STEP_COUNT + (versionBits & (RECENT_STEP_COUNT - 1));
+    }
+
     void grow(int capacity) {
+        recentSteps = Arrays.copyOf(recentSteps, RECENT_STEP_COUNT * capacity);
         encodings = Arrays.copyOf(encodings, 2 * capacity);
         sources = Arrays.copyOf(sources, capacity);
         referenceCounts = Arrays.copyOf(referenceCounts, capacity);
@@ -60,6 +71,7 @@ final class SlotTable {
 
     /** Stores the latest version. {@code step} is {@link EntryEncoding#NO_STEP} if the version has more to it. */
     void setVersion(int slot, EntityRecord head, int step, long sample, int maxSampleGap) {
+        recentSteps[getRecentStepIndex(slot, (int) head.version)] = step;
         encodings[2 * slot] = head.version << Integer.SIZE | Integer.toUnsignedLong(step);
         encodings[2 * slot + 1] = (long) maxSampleGap << SAMPLE_GAP_SHIFT | sample;
         positions[slot] = head.x

@@ -62,7 +62,7 @@ public final class ViewBenchmark {
 
         @Override
         public boolean isWritable() {
-            return true;
+            return writable;
         }
 
         @Override
@@ -90,6 +90,9 @@ public final class ViewBenchmark {
     /** Keeps a tick's frames, so that decoding is timed apart from encoding. */
     private final ByteWriter frames = new ByteWriter(32 << 20);
 
+    private int ticksPerFrame = 1;
+    private boolean writable = true;
+
     private ViewBenchmark(int speed) {
         world.recordsVersions = false;
         world.behaviour = entity -> moveAvatar(entity, speed);
@@ -114,6 +117,11 @@ public final class ViewBenchmark {
         for (int round = 1; round <= ROUND_COUNT; round++) {
             benchmark.measureRound("steady " + round, GATEWAY_NODE_ID, ROUND_TICKS);
         }
+        benchmark.ticksPerFrame = 3;
+        for (int round = 1; round <= 2; round++) {
+            benchmark.measureRound("one frame in three ticks " + round, GATEWAY_NODE_ID, ROUND_TICKS);
+        }
+        benchmark.ticksPerFrame = 1;
         for (int nodeId : List.of(STANDBY_NODE_ID, GATEWAY_NODE_ID, STANDBY_NODE_ID)) {
             benchmark.resumeViews(nodeId);
             benchmark.measureRound("next three seconds", nodeId, ROUND_TICKS);
@@ -176,6 +184,7 @@ public final class ViewBenchmark {
         long maxTickNs = 0;
         long previousNs = 0;
         for (int tick = 0; tick < tickCount; tick++) {
+            writable = (tick + 1) % ticksPerFrame == 0;
             world.runFor(Limits.TICK_MS);
             maxTickNs = Math.max(maxTickNs, node.ingestNs + node.pollNs - previousNs);
             previousNs = node.ingestNs + node.pollNs;
