@@ -44,7 +44,7 @@ test("a silent gateway is replaced by a standby that answers, which gets the cur
   for (let count = 0; count < 131; count++) gateways.client.sendInput(STEP);
   active.deliverOwnVersion(5, 11);
   active.responsive = gateways.sockets[1]!.responsive = false;
-  await gateways.advance(180);
+  await gateways.advance(255);
   const standby = gateways.sockets[2]!;
   assert.deepEqual(gateways.listResumedSockets(), [standby]);
   assert.deepEqual(standby.listReceived("Resume"), [
@@ -71,10 +71,10 @@ test("a silent gateway is replaced by a standby that answers, which gets the cur
   assert.equal(gateways.client.getPredictedPose()!.x, 100 + 131 * 5);
 });
 
-test("a gateway that answers is kept while its region fails over, but not beyond 600 ms", async (context) => {
+test("a gateway that answers is kept while its region fails over, but not beyond 1,200 ms", async (context) => {
   const [gateways, active] = await FakeGateways.createLoggedIn(context);
   gateways.client.sendInput(STEP);
-  await gateways.advance(550, active);
+  await gateways.advance(1150, active);
   assert.equal(gateways.listResumedSockets().length, 0);
   await gateways.advance(100, active);
   assert.equal(gateways.listResumedSockets().length, 1);

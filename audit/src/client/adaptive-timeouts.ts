@@ -1,7 +1,7 @@
 /** The failover timeouts of docs/protocol.md, which grow with the round trip and with repeated stalls and failovers. */
 
 const SILENCE_TIMEOUT_MS = 100;
-const ANSWER_TIMEOUT_MS = 50;
+const ANSWER_TIMEOUT_MS = 125;
 const REPETITION_WINDOW_MS = 5000;
 const MAX_FAILOVER_FACTOR = 16;
 

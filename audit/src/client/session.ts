@@ -28,7 +28,7 @@ export interface LoginOptions {
 const MAX_INPUTS_PER_MESSAGE = 128;
 const MAX_UNACKNOWLEDGED_INPUTS = 4096;
 const MAX_UNRESOLVED_ACTIONS = 64;
-const PROGRESS_TIMEOUT_MS = 600;
+const PROGRESS_TIMEOUT_MS = 1200;
 const FIRST_PROGRESS_TIMEOUT_MS = 4000;
 
 export class Session {

@@ -4,8 +4,8 @@ import type { CloseReason, GatewayMessage } from "./messages.js";
 
 const STALL_TIMEOUT_MS = 100;
 const PING_INTERVAL_MS = 100;
-const PONG_TIMEOUT_MS = 50;
-const PROGRESS_TIMEOUT_MS = 600;
+const PONG_TIMEOUT_MS = 125;
+const PROGRESS_TIMEOUT_MS = 1_200;
 /** A gateway may need this long to find out that a resumed view needs a reset. */
 const NEW_VIEW_TIMEOUT_MS = 4_000;
 /** A login is answered or reported as pending within this time, and decided within {@link LOGIN_TIMEOUT_MS}. */

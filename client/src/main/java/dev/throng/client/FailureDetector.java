@@ -9,10 +9,10 @@ final class FailureDetector {
     private static final long SUSPICION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long ANSWER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long ANSWER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(125);
 
     /** Longer than a region's failover. It covers a gateway that reaches the cluster, but not the avatar's owner. */
-    private static final long PROGRESS_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(600);
+    private static final long PROGRESS_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1200);
 
     /** A gateway that has just reached the owner may take 3 s to find that the cursor is too old for a resume. */
     private static final long CATCH_UP_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells one session's client where its active connection and its standbys belong. */
 final class SessionPlacement {
     /** An avatar that has walked over a border may walk back, so its session waits for one to two times this long. */
-    private static final long WALK_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long WALK_DELAY_NS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long REDIRECT_REPEAT_NS = TimeUnit.SECONDS.toNanos(3);
 

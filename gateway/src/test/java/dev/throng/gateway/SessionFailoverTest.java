@@ -24,7 +24,8 @@ class SessionFailoverTest {
 
             cluster.getNode(1).setHealth(fault);
             cluster.getNode(3 + (int) seed).setHealth(fault);
-            cluster.runFor(4000);
+            // The redirect to the new leader's gateway follows within 6 s.
+            cluster.runFor(8000);
 
             for (Player player : players) {
                 assertThat(player.maxInputDelayMs)

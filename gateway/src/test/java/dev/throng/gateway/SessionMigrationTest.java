@@ -19,10 +19,10 @@ class SessionMigrationTest {
     void sessionFollowsAWalkLazilyWithoutDelayingInputs() {
         List<Player> players = Player.loginMany(cluster, 30, WEST_X);
         players.forEach(player -> player.dx = 20);
-        cluster.runFor(1100);
+        cluster.runFor(3100);
         assertThat(players).allSatisfy(player -> assertThat(player.gatewayIds).containsExactly(1));
 
-        cluster.runFor(1500);
+        cluster.runFor(3500);
 
         assertThat(players).allSatisfy(player -> {
             assertThat(player.gatewayIds).containsExactly(1, 2);

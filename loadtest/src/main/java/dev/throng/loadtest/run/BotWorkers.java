@@ -1,9 +1,11 @@
 package dev.throng.loadtest.run;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.throng.loadtest.history.Progress;
 import dev.throng.server.UsageException;
 import java.io.BufferedWriter;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -21,8 +23,10 @@ final class BotWorkers implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BotWorkers.class);
     private static final int USAGE_EXIT_STATUS = 2;
 
-    /** Up to this many bots in a process, C2 takes more CPU than its code saves. */
+    /** Up to this many bots in a process, C2 takes more CPU than its code saves, which matters on few cores. */
     private static final int MAX_BOT_COUNT_WITHOUT_C2 = 300;
+
+    private static final int MIN_THREAD_COUNT_WITH_C2 = 4;
 
     private final List<Process> processes = new ArrayList<>();
     private final Map<Process, Progress> progressByProcess = new ConcurrentHashMap<>();
@@ -124,6 +128,20 @@ final class BotWorkers implements AutoCloseable {
         writer.flush();
     }
 
+    /**
+     * A collector's pause would count as the cluster's latency. Shenandoah disturbs the bots less than ZGC does (see
+     * journal/bot-cost.md), but Oracle's JDK lacks it.
+     */
+    private static List<String> selectCollectorOptions() {
+        try {
+            var _ = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                    .getVMOption("ShenandoahGCMode");
+            return List.of("-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational");
+        } catch (IllegalArgumentException _) {
+            return List.of("-XX:+UseZGC");
+        }
+    }
+
     private static List<String> createCommand(WorkerLayout layout, int botCount) {
         List<String> command = new ArrayList<>();
         if (layout.cpus() != null) {
@@ -135,14 +153,15 @@ final class BotWorkers implements AutoCloseable {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Dio.netty.leakDetection.level=disabled",
-                // A collector pause would count as the cluster's latency.
-                "-XX:+UseZGC",
-                // A full view takes about 300 kB. Pages that a bot's thread touches first would stall it.
-                "-Xms%dm".formatted(128 + botCount / 2),
-                "-XX:+AlwaysPreTouch",
-                // A cycle takes seconds. Without this limit the first one starts so late that allocation stalls.
-                "-XX:SoftMaxHeapSize=%dm".formatted((1024 + botCount) * 6 / 10),
+                // A full view takes about 400 kB. Pages that a bot's thread touches first would stall it.
+                "-Xms%dm".formatted(128 + botCount),
                 "-Xmx%dm".formatted(1024 + botCount),
+                "-XX:+AlwaysPreTouch",
+                "-XX:+UseTransparentHugePages",
+                // The first failure would otherwise deoptimize the hot paths of every bot at once.
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0",
+                "-XX:Tier3DelayOn=1",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+PerfDisableSharedMem",
@@ -150,7 +169,8 @@ final class BotWorkers implements AutoCloseable {
                 "-Xlog:disable",
                 "-Xlog:all=warning:stderr",
                 "-XX:ActiveProcessorCount=" + Math.max(2, layout.threadCount())));
-        if (botCount <= MAX_BOT_COUNT_WITHOUT_C2) {
+        command.addAll(selectCollectorOptions());
+        if (botCount <= MAX_BOT_COUNT_WITHOUT_C2 && layout.threadCount() < MIN_THREAD_COUNT_WITH_C2) {
             command.add("-XX:TieredStopAtLevel=1");
         }
         Arrays.stream(System.getenv()
