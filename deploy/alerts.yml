@@ -1,6 +1,8 @@
 # Example alerts. Each names its section of docs/runbook.md.
 groups:
   - name: throng
+    # Shorter than every range below, so that no refusal falls between two evaluations.
+    interval: 10s
     rules:
       - alert: ThrongNodeDown
         expr: up{job="throng"} == 0
