@@ -7,8 +7,7 @@ one at a time. A bug counts as caught only if the failing seed passes without it
 
 ## Results
 
-The simulator has caught all 16. Seeds take all workloads in rotation, except where `OVERLOAD` is named. `accept-delayed-login` was
-run at `773ee34`, the last three rows a few commits before `4f833d9`, and the others at `4f833d9`. Seeds differ between commits.
+The simulator catches all 16. These are from commit `773ee34` with `WORKLOAD=OVERLOAD`; seeds differ between commits.
 
 | Bug | First failing seed | Caught by |
 | --- | --- | --- |
@@ -21,13 +20,13 @@ run at `773ee34`, the last three rows a few commits before `4f833d9`, and the ot
 | `no-session-fencing` | 1 | P5: a position that the session's inputs do not explain |
 | `lose-escrow-in-handoff` | 1 | progress: the channels do not drain |
 | `reject-message-in-handoff` | 1 | P5: a push is `NOT_FOUND` while its target is online |
-| `pick-up-object-twice` | 1 | P2: an object is picked up twice |
-| `snapshot-omits-id-counter` | 1 | invariant: replicas publish different frames |
+| `pick-up-object-twice` | 1 | P2: a client holds an item twice |
+| `snapshot-omits-id-counter` | 1 | invariant: an entity's versions are not consecutive |
 | `accept-delayed-login` | 3 | invariant: a replaced session takes its avatar back |
-| `vote-for-shorter-log` | 1 | a leader overwrites a committed entry |
-| `admit-group-in-part` | 2 `OVERLOAD` | P6: one member is refused and another admitted |
-| `vote-after-wipe` | 11 `OVERLOAD` | a leader lacks a committed entry |
-| `vote-after-rollback` | 14 `OVERLOAD` | a leader overwrites a committed entry |
+| `vote-for-shorter-log` | 2 | a leader overwrites a committed entry |
+| `admit-group-in-part` | 25 | P6: one member is refused and another admitted |
+| `vote-after-wipe` | 5 | a leader overwrites a committed entry |
+| `vote-after-rollback` | 17 | a leader overwrites a committed entry |
 
 ## What the bugs changed
 
