@@ -39,6 +39,14 @@ The first fault alone was repeated in a 66 s run, once per row. Other builds use
 - With spare CPU the figure falls, but not enough. On 26 servers and 26 load machines with TLS, killing the two busiest (677 avatars) gave a p99 of 632 ms. That run was
   void too: a few load machines lagged by 200 to 400 ms throughout.
 
+## Successors by load
+
+A lost region went to a replica chosen by rotation. With two busy nodes' regions on one node, that node split at once, and sessions were redirected twice.
+Replicas now rank by their advertised load in quarters of capacity, which changes the order of the candidates and none of the delays. With idle replicas,
+a failover then causes no repartition move (`PartitioningTest`). The effect on recovery time on real processes has not been measured.
+
+Where all four replicas are half full, the successor still splits at once. Delaying that split would leave a node at 100% with no slack for the second failure.
+
 ## Next
 
 1. Repeat the slower failover alternately against main. It halved the resumes in its one counted run, but adds 75 ms to recovery from a pause or partition, and the

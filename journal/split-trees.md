@@ -57,7 +57,7 @@ sweeps 2.4 times its own width, and still cuts must cover all of it.
 
 ## Slow sways and walked routes
 
-These were tried last, with 1,500 avatars on 14 nodes of capacity 400, and are only partly solved.
+The first attempt, with 1,500 avatars on 14 nodes of capacity 400, solved these only partly. [parking.md](parking.md) replaced it.
 
 | Case | Before | Change | After |
 | --- | --- | --- | --- |
