@@ -14,7 +14,7 @@ The simulator catches all 16. These are from commit `773ee34` with `WORKLOAD=OVE
 | `commit-on-two-copies` | 1 | invariant: applied with two fsynced copies |
 | `acknowledge-before-fsync` | 1 | the same, with one |
 | `publish-before-commit` | 1 | the same, with none |
-| `skip-channel-deduplication` | 1 | a region installs an entity that it already owns |
+| `skip-channel-deduplication` | 1 | a trade closes twice |
 | `acknowledge-channel-before-commit` | 1 | progress: the channels do not drain |
 | `skip-input-deduplication` | 1 | P2: a client sees a chat that it never sent under that number |
 | `no-session-fencing` | 1 | P5: a position that the session's inputs do not explain |
