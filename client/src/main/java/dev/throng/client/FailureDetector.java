@@ -108,8 +108,11 @@ final class FailureDetector {
     /** Returns how long the active gateway has to answer a ping. */
     long getAnswerTimeoutNs(long nowNs) {
         int factor = loggedIn ? 1 << Math.max(getBackoffShift(nowNs), getCongestionShift()) : LOGIN_TIMEOUT_FACTOR;
-        return ANSWER_TIMEOUT_NS * factor
-                + 2 * Arrays.stream(roundTripsNs).min().orElseThrow();
+        return ANSWER_TIMEOUT_NS * factor + 2 * getRoundTripNs();
+    }
+
+    long getRoundTripNs() {
+        return Arrays.stream(roundTripsNs).min().orElseThrow();
     }
 
     /** Returns how long a suspicion may last although the active gateway answers. */

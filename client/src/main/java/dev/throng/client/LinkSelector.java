@@ -39,6 +39,12 @@ final class LinkSelector implements GatewayLink.Owner {
     /** It exceeds the time for which a full gateway's worth of migrations queues at the target. */
     private static final long MIGRATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Most suspicions end with the active gateway's pong, so the standbys are pinged only this long before a switch. */
+    private static final long STANDBY_PROBE_LEAD_NS = TimeUnit.MILLISECONDS.toNanos(75);
+
+    /** A lost connection is replaced after one to three times this long, when a failure's resumes are over. */
+    private static final long REPLACEMENT_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final Owner owner;
     private final Clock clock;
     private final RandomGenerator random;
@@ -51,6 +57,8 @@ final class LinkSelector implements GatewayLink.Owner {
     private long migrationDeadlineNs;
     private long avatarId;
     private long suspectedSinceNs = GatewayLink.NEVER;
+    private long standbysProbedSinceNs = GatewayLink.NEVER;
+    private long replacementDueNs = Long.MIN_VALUE;
     private long suspendedUntilNs = Long.MIN_VALUE;
     private long maintenanceDueNs = Long.MIN_VALUE;
     private boolean reading = true;
@@ -82,14 +90,14 @@ final class LinkSelector implements GatewayLink.Owner {
         pool.closeLinks();
         active = null;
         migrationTarget = null;
-        suspectedSinceNs = GatewayLink.NEVER;
+        clearSuspicion();
         suspendedUntilNs = resumeTimeNs;
     }
 
     void setReading(boolean reading) {
         if (this.reading != reading) {
             this.reading = reading;
-            suspectedSinceNs = GatewayLink.NEVER;
+            clearSuspicion();
             detector.restart(clock.nanoTime());
             pool.listLinks().forEach(link -> link.setReading(reading));
         }
@@ -143,6 +151,8 @@ final class LinkSelector implements GatewayLink.Owner {
         }
         if (!link.isWelcomed()) {
             pool.onAttemptFailed();
+        } else {
+            postponeReplacement();
         }
         owner.requestPoll(clock.nanoTime());
         owner.onConnectionFailure(link.getAddress(), reason);
@@ -193,7 +203,7 @@ final class LinkSelector implements GatewayLink.Owner {
             activate(link, 0);
         } else if (link == migrationTarget) {
             link.sendMessage(new ClientMessage.Prepare());
-        } else if (suspectedSinceNs != GatewayLink.NEVER) {
+        } else if (standbysProbedSinceNs != GatewayLink.NEVER) {
             link.sendPing();
         }
     }
@@ -214,7 +224,7 @@ final class LinkSelector implements GatewayLink.Owner {
         GatewayLink current = active;
         if (current != null && nowNs < detector.getSuspicionNs()) {
             if (suspectedSinceNs != GatewayLink.NEVER) {
-                suspectedSinceNs = GatewayLink.NEVER;
+                clearSuspicion();
                 detector.endSuspicion(nowNs);
             }
             pool.resetAttempts(null);
@@ -222,32 +232,53 @@ final class LinkSelector implements GatewayLink.Owner {
         }
         // Timeouts count from the first probe, so a client that was itself paused reads its sockets before it decides.
         suspectedSinceNs = Math.min(suspectedSinceNs, nowNs);
-        if (detector.tryStartProbe(nowNs)) {
-            pool.listLinks().stream().filter(GatewayLink::isWelcomed).forEach(GatewayLink::sendPing);
+        boolean probeDue = detector.tryStartProbe(nowNs);
+        if (probeDue && current != null && current.isWelcomed()) {
+            current.sendPing();
         }
         long answerTimeoutNs = detector.getAnswerTimeoutNs(nowNs);
-        if (current != null) {
-            long giveUpNs = suspectedSinceNs + detector.getSuspicionLimitNs(nowNs);
-            if (current.getAwaitedSinceNs() != GatewayLink.NEVER) {
-                giveUpNs =
-                        Math.min(giveUpNs, Math.max(suspectedSinceNs, current.getAwaitedSinceNs()) + answerTimeoutNs);
-            }
-            if (nowNs < giveUpNs) {
-                return Math.min(giveUpNs, detector.getProbeDueNs());
-            }
+        long giveUpNs = current == null ? nowNs : getGiveUpNs(current, answerTimeoutNs, nowNs);
+        long standbyProbeNs = giveUpNs - STANDBY_PROBE_LEAD_NS - detector.getRoundTripNs();
+        if (nowNs < standbyProbeNs) {
+            standbysProbedSinceNs = GatewayLink.NEVER;
+            return Math.min(standbyProbeNs, detector.getProbeDueNs());
         }
-        return failOver(nowNs, answerTimeoutNs);
+        if (probeDue || standbysProbedSinceNs == GatewayLink.NEVER) {
+            standbysProbedSinceNs = Math.min(standbysProbedSinceNs, nowNs);
+            pool.listLinks().stream()
+                    .filter(link -> link != current && link.isWelcomed())
+                    .forEach(GatewayLink::sendPing);
+        }
+        return nowNs < giveUpNs ? Math.min(giveUpNs, detector.getProbeDueNs()) : failOver(nowNs, answerTimeoutNs);
+    }
+
+    /** Returns when the client leaves the suspect gateway, unless that answers or makes progress before. */
+    private long getGiveUpNs(GatewayLink current, long answerTimeoutNs, long nowNs) {
+        long limitNs = suspectedSinceNs + detector.getSuspicionLimitNs(nowNs);
+        return current.getAwaitedSinceNs() == GatewayLink.NEVER
+                ? limitNs
+                : Math.min(limitNs, Math.max(suspectedSinceNs, current.getAwaitedSinceNs()) + answerTimeoutNs);
+    }
+
+    private void clearSuspicion() {
+        suspectedSinceNs = GatewayLink.NEVER;
+        standbysProbedSinceNs = GatewayLink.NEVER;
+    }
+
+    private void postponeReplacement() {
+        replacementDueNs = clock.nanoTime() + REPLACEMENT_DELAY_NS + random.nextLong(2 * REPLACEMENT_DELAY_NS);
     }
 
     /** Switches to a standby that has answered every ping. If none does in time, it tries other gateways. */
     private long failOver(long nowNs, long answerTimeoutNs) {
-        long standbyDeadlineNs = suspectedSinceNs + 2 * answerTimeoutNs;
+        long standbyDeadlineNs = standbysProbedSinceNs + 2 * answerTimeoutNs;
         boolean hasStandby = false;
         for (GatewayLink link : pool.listLinks()) {
             if (link != active && link.isWelcomed()) {
                 hasStandby = true;
-                if (link.getLastAnswerNs() >= suspectedSinceNs && link.getAwaitedSinceNs() == GatewayLink.NEVER) {
+                if (link.getLastAnswerNs() >= standbysProbedSinceNs && link.getAwaitedSinceNs() == GatewayLink.NEVER) {
                     detector.onFailover(nowNs);
+                    postponeReplacement();
                     activate(link, 0);
                     return detector.getSuspicionNs();
                 }
@@ -263,7 +294,7 @@ final class LinkSelector implements GatewayLink.Owner {
         GatewayLink previous = active;
         active = link;
         migrationTarget = null;
-        suspectedSinceNs = GatewayLink.NEVER;
+        clearSuspicion();
         detector.restart(clock.nanoTime());
         // Standbys are replaced later, so that their handshakes do not compete with a wave of resumes.
         maintenanceDueNs = clock.nanoTime() + MAINTENANCE_INTERVAL_NS;
@@ -283,7 +314,7 @@ final class LinkSelector implements GatewayLink.Owner {
             migrationTarget = null;
         }
         pool.closeUnresponsiveLinks(active, nowNs);
-        if (active != null && suspectedSinceNs == GatewayLink.NEVER) {
+        if (active != null && suspectedSinceNs == GatewayLink.NEVER && nowNs >= replacementDueNs) {
             pool.maintainStandbys(active, migrationTarget);
         }
     }

@@ -10,8 +10,11 @@ final class Source {
     /** A time before every other, far enough from overflow to subtract. */
     static final long NEVER_MS = Long.MIN_VALUE / 4;
 
-    /** A first-tier entry is marked at this age. The client's timer covers the time until the next frame. */
-    static final long STALENESS_TIMEOUT_MS = 150;
+    /**
+     * A first-tier entry is marked at this age, in the third frame without it. The client's timer covers the time until
+     * the next frame, but marks the whole tier, so it must not expire between two frames that are on time.
+     */
+    static final long STALENESS_TIMEOUT_MS = 135;
 
     /** The {@link SendScheduler} bit of the region whose next frame should bring the entity's next version. */
     final long regionBit;

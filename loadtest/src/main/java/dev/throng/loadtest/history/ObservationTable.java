@@ -116,6 +116,16 @@ final class ObservationTable {
         prefetchChecksum = checksum;
     }
 
+    /** Loads what the staleness checks of the whole first tier read, so that the cache misses overlap. */
+    void prefetchSubjects() {
+        long checksum = 0;
+        for (int index = 0; index < endIndex; index++) {
+            Session subject = hasFlag(index, FIRST_TIER_AVATAR) ? get(index).entity.session : null;
+            checksum += subject == null ? 0 : subject.findSupersededTimeUs(getVersion(index));
+        }
+        prefetchChecksum = checksum;
+    }
+
     /** Returns {@link SharedEntity#recentVersions} without loading the observation and the entity. */
     long[] getRecentVersions(int index) {
         return recentVersions[index];

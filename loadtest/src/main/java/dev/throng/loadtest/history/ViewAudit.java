@@ -142,6 +142,10 @@ final class ViewAudit {
         if (entity.attachment() instanceof Slot(int index)
                 && table.hasFlag(index, ObservationTable.FIRST_TIER_AVATAR)) {
             if (entity.stale()) {
+                // The client's timer marks the whole tier, and the own avatar first.
+                if (entity.id() == session.avatarId) {
+                    table.prefetchSubjects();
+                }
                 checkStaleness(index, nowUs);
             }
             setMarked(index, entity.stale());

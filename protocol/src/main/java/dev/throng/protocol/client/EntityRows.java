@@ -99,6 +99,14 @@ final class EntityRows {
         prefetchChecksum = checksum;
     }
 
+    /** As {@link #prefetchRows}, and also reads the handles. */
+    void prefetchEntities() {
+        prefetchRows();
+        for (int index = 0; index < size; index++) {
+            prefetchChecksum += getEntity(index).index;
+        }
+    }
+
     /** Appends a row for a new entity. */
     DecodedEntity createEntity(long entityId) {
         var entity = new DecodedEntity(this, addRow());

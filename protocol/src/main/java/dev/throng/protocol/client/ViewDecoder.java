@@ -79,7 +79,10 @@ public final class ViewDecoder {
         boolean expired = !firstTier.isEmpty() && nowNs - freshNs >= STALENESS_TIMEOUT_NS;
         if (expired != timedOut) {
             timedOut = expired;
-            firstTier.listEntities().forEach(entity -> updateStale(entity.getVisible()));
+            firstTier.prefetchEntities();
+            for (int index = 0; index < firstTier.size(); index++) {
+                updateStale(firstTier.getEntity(index).getVisible());
+            }
         }
         long nextTickNs = nowNs + Limits.TICK_NS;
         return expired || firstTier.isEmpty() ? nextTickNs : Math.min(nextTickNs, freshNs + STALENESS_TIMEOUT_NS);
