@@ -44,8 +44,8 @@ public final class Partitioner {
         tickCount++;
         if (tickCount % OverloadDetector.INTERVAL_TICKS == 0) {
             Overload overload = detector.measure();
-            parking.update(leaderships, overload != null);
-            if (!splits.advancePlan() && !parking.isReturningRegions()) {
+            boolean relieving = parking.update(leaderships, overload != null);
+            if (!splits.advancePlan() && !relieving) {
                 if (overload != null) {
                     if (!balancer.relieve(leaderships, overload)) {
                         splits.relieve(overload);

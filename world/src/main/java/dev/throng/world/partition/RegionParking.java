@@ -45,8 +45,12 @@ final class RegionParking {
         this.context = context;
     }
 
-    /** Notes the regions that have arrived to be parked, and starts the return of those that a crowd is entering. */
-    void update(Collection<Leadership> leaderships, boolean overloaded) {
+    /**
+     * Notes the regions that have arrived to be parked, and starts the return of those that a crowd is entering.
+     *
+     * @return whether the return of parked regions is relieving this node, if it is {@code overloaded}
+     */
+    boolean update(Collection<Leadership> leaderships, boolean overloaded) {
         boolean relieving = overloaded
                 && parkedByRegion.keySet().stream()
                                 .mapToInt(RegionLeader::countAvatars)
@@ -68,10 +72,7 @@ final class RegionParking {
         }
         parkedByRegion.keySet().retainAll(regions);
         knownRegions = regions;
-    }
-
-    boolean isReturningRegions() {
-        return parkedByRegion.values().stream().anyMatch(parked -> parked.returning);
+        return relieving;
     }
 
     /** Returns the node that parks the vacant regions of the box of {@code area}, or 0: that of the region around the box. */
