@@ -3,7 +3,7 @@ import { ConnectionPool } from "./connection-pool.js";
 import type { CloseReason, GatewayMessage } from "./messages.js";
 
 const STALL_TIMEOUT_MS = 100;
-const PING_INTERVAL_MS = 100;
+const PING_INTERVAL_MS = 250;
 const PONG_TIMEOUT_MS = 125;
 const PROGRESS_TIMEOUT_MS = 1_200;
 /** A gateway may need this long to find out that a resumed view needs a reset. */
@@ -141,7 +141,8 @@ export class Router implements ConnectionListener {
     const roundTripMs = this.roundTripsMs.length === 0 ? 0 : Math.min(MAX_ROUND_TRIP_MS, ...this.roundTripsMs);
     const pongTimeoutMs = PONG_TIMEOUT_MS * Math.max(this.timeoutFactor, this.getCongestionFactor()) + 2 * roundTripMs;
     // A gateway that answered earlier in this probe owes its next answer one ping interval later.
-    const answerDueMs = Math.max(probe.startMs, (this.active?.lastAnswerMs ?? -Infinity) + pingIntervalMs);
+    const lastAnswerMs = this.active?.lastAnswerMs ?? -Infinity;
+    const answerDueMs = lastAnswerMs >= probe.startMs ? lastAnswerMs + pingIntervalMs : probe.startMs;
     if (this.active && nowMs - answerDueMs < pongTimeoutMs && stalledMs < this.getProgressTimeoutMs()) return;
 
     const standby = standbys

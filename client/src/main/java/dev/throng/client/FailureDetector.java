@@ -8,7 +8,9 @@ final class FailureDetector {
     /** Two ticks: one frame or acknowledgement is missing. */
     private static final long SUSPICION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** The first ping tells which failure this is. Later ones only find a second one, and load every gateway. */
+    private static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private static final long ANSWER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(125);
 
     /** Longer than a region's failover. It covers a gateway that reaches the cluster, but not the avatar's owner. */
@@ -137,7 +139,7 @@ final class FailureDetector {
                 + Math.clamp(
                         (nowNs - getProgressNs()) / 4,
                         PROBE_INTERVAL_NS << getCongestionShift(),
-                        10 * PROBE_INTERVAL_NS);
+                        PROBE_INTERVAL_NS << MAX_CONGESTION_SHIFT);
         return true;
     }
 
