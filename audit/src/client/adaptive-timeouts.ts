@@ -1,7 +1,8 @@
 /** The failover timeouts of docs/protocol.md, which grow with the round trip and with repeated stalls and failovers. */
 
 const SILENCE_TIMEOUT_MS = 100;
-const ANSWER_TIMEOUT_MS = 125;
+const ANSWER_TIMEOUT_MS = 50;
+const ANSWER_MARGIN_MS = 75;
 const REPETITION_WINDOW_MS = 5000;
 const MAX_FAILOVER_FACTOR = 16;
 
@@ -43,7 +44,8 @@ export class AdaptiveTimeouts {
 
   getAnswerTimeoutMs(nowMs: number): number {
     const roundTripMs = this.roundTripsMs.length > 0 ? Math.min(...this.roundTripsMs) : 0;
-    return ANSWER_TIMEOUT_MS * this.getStallFactor() * this.getFailoverFactor(nowMs) + 2 * roundTripMs;
+    const factor = this.getStallFactor() * this.getFailoverFactor(nowMs);
+    return ANSWER_MARGIN_MS + ANSWER_TIMEOUT_MS * factor + 2 * roundTripMs;
   }
 
   private getStallFactor(): number {

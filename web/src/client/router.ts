@@ -4,7 +4,9 @@ import type { CloseReason, GatewayMessage } from "./messages.js";
 
 const STALL_TIMEOUT_MS = 100;
 const PING_INTERVAL_MS = 250;
-const PONG_TIMEOUT_MS = 125;
+const PONG_TIMEOUT_MS = 50;
+/** Added to each pong timeout: a gateway that takes a wave of resumes is this slow, but has not failed. */
+const BUSY_GATEWAY_DELAY_MS = 75;
 const PROGRESS_TIMEOUT_MS = 1_200;
 /** A gateway may need this long to find out that a resumed view needs a reset. */
 const NEW_VIEW_TIMEOUT_MS = 4_000;
@@ -139,7 +141,8 @@ export class Router implements ConnectionListener {
     }
     // The minimum ignores a gateway that was paused.
     const roundTripMs = this.roundTripsMs.length === 0 ? 0 : Math.min(MAX_ROUND_TRIP_MS, ...this.roundTripsMs);
-    const pongTimeoutMs = PONG_TIMEOUT_MS * Math.max(this.timeoutFactor, this.getCongestionFactor()) + 2 * roundTripMs;
+    const factor = Math.max(this.timeoutFactor, this.getCongestionFactor());
+    const pongTimeoutMs = BUSY_GATEWAY_DELAY_MS + PONG_TIMEOUT_MS * factor + 2 * roundTripMs;
     // A gateway that answered earlier in this probe owes its next answer one ping interval later.
     const lastAnswerMs = this.active?.lastAnswerMs ?? -Infinity;
     const answerDueMs = lastAnswerMs >= probe.startMs ? lastAnswerMs + pingIntervalMs : probe.startMs;

@@ -11,7 +11,10 @@ final class FailureDetector {
     /** The first ping tells which failure this is. Later ones only find a second one, and load every gateway. */
     private static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    private static final long ANSWER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(125);
+    private static final long ANSWER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Added to each answer timeout: a gateway that takes a wave of resumes is this slow, but has not failed. */
+    private static final long BUSY_GATEWAY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(75);
 
     /** Longer than a region's failover. It covers a gateway that reaches the cluster, but not the avatar's owner. */
     private static final long PROGRESS_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1200);
@@ -110,7 +113,7 @@ final class FailureDetector {
     /** Returns how long the active gateway has to answer a ping. */
     long getAnswerTimeoutNs(long nowNs) {
         int factor = loggedIn ? 1 << Math.max(getBackoffShift(nowNs), getCongestionShift()) : LOGIN_TIMEOUT_FACTOR;
-        return ANSWER_TIMEOUT_NS * factor + 2 * getRoundTripNs();
+        return BUSY_GATEWAY_DELAY_NS + ANSWER_TIMEOUT_NS * factor + 2 * getRoundTripNs();
     }
 
     long getRoundTripNs() {

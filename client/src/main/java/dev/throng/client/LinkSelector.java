@@ -171,7 +171,8 @@ final class LinkSelector implements GatewayLink.Owner {
                 }
             }
             case GatewayMessage.Ready _ -> {
-                if (link == migrationTarget && link.isWelcomed()) {
+                // In a stall the target may be the node that is cut off. The redirect is repeated if it still holds.
+                if (link == migrationTarget && link.isWelcomed() && suspectedSinceNs == GatewayLink.NEVER) {
                     activate(link, migrationRegionId);
                 }
             }
