@@ -3,7 +3,7 @@
 const SILENCE_TIMEOUT_MS = 100;
 const ANSWER_TIMEOUT_MS = 50;
 const ANSWER_MARGIN_MS = 75;
-const REPETITION_WINDOW_MS = 5000;
+const REPETITION_WINDOW_MS = 2000;
 const MAX_FAILOVER_FACTOR = 16;
 
 export class AdaptiveTimeouts {

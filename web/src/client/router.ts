@@ -13,7 +13,7 @@ const NEW_VIEW_TIMEOUT_MS = 4_000;
 /** A login is answered or reported as pending within this time, and decided within {@link LOGIN_TIMEOUT_MS}. */
 const LOGIN_STALL_TIMEOUT_MS = 1_000;
 const LOGIN_TIMEOUT_MS = 6_000;
-const REPEATED_FAILOVER_WINDOW_MS = 5_000;
+const REPEATED_FAILOVER_WINDOW_MS = 2_000;
 const MAX_TIMEOUT_FACTOR = 8;
 /** One failure can cause this many probes in a row. More suggest congestion, which pings would worsen. */
 const EXPECTED_PROBE_COUNT = 3;

@@ -27,9 +27,7 @@ final class FailureDetector {
 
     private static final long LOGIN_PROGRESS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(6);
 
-    /** Failovers this close together suggest overload, which more of them would worsen. */
-    private static final long BACKOFF_WINDOW_NS = TimeUnit.SECONDS.toNanos(5);
-
+    /** Failovers within the congestion window suggest overload, which more of them would worsen. */
     private static final int MAX_BACKOFF_SHIFT = 3;
 
     /** One failure can cause this many suspicions in a row. More suggest congestion, which pings would worsen. */
@@ -37,7 +35,7 @@ final class FailureDetector {
 
     private static final int MAX_CONGESTION_SHIFT = 2;
 
-    /** Stalls that are further apart are separate failures, each of which must be detected promptly. */
+    /** Stalls and failovers that are further apart are separate failures, each of which must be detected promptly. */
     private static final long CONGESTION_WINDOW_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final int ROUND_TRIP_SAMPLE_COUNT = 4;
@@ -102,7 +100,7 @@ final class FailureDetector {
 
     void onFailover(long nowNs) {
         backoffShift = Math.min(getBackoffShift(nowNs) + (nowNs < backoffUntilNs ? 1 : 0), MAX_BACKOFF_SHIFT);
-        backoffUntilNs = nowNs + BACKOFF_WINDOW_NS;
+        backoffUntilNs = nowNs + CONGESTION_WINDOW_NS;
     }
 
     /** Returns the time from which the active connection is suspect, unless it makes progress before. */

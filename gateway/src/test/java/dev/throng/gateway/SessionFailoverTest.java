@@ -70,6 +70,23 @@ class SessionFailoverTest {
         Player.assertConverged(cluster, players);
     }
 
+    @Test
+    void failuresThreeSecondsApartDoNotSlowEachOtherDown() {
+        var cluster = new FakeCluster(1);
+        Player player = Player.loginMany(cluster, 1, WEST_X).getFirst();
+        for (int count = 0; count < 4; count++) {
+            FakeCluster.Node gateway = cluster.getNode(player.gatewayIds.getLast());
+            gateway.setHealth(Health.PAUSED);
+            cluster.runFor(1000);
+            gateway.setHealth(Health.UP);
+            cluster.runFor(2000);
+        }
+
+        assertThat(player.gatewayIds).hasSizeGreaterThanOrEqualTo(5);
+        assertThat(player.maxInputDelayMs).isLessThanOrEqualTo(300);
+        Player.assertConverged(cluster, List.of(player));
+    }
+
     private static void stallRepeatedly(FakeCluster cluster, int stallCount) {
         for (int index = 0; index < stallCount; index++) {
             cluster.downlinkStallEndNs = cluster.nanoTime() + 300_000_000;
