@@ -78,6 +78,7 @@ public final class RegionState implements ShardState {
 
     @Override
     public void finishEntry(Entry entry) {
+        teleports.setFormatVersion(entry.formatVersion());
         entities.prefetchEntities();
         nowMs += entry.elapsedMs();
         for (Command command : entry.commands()) {

@@ -19,8 +19,13 @@ public record Entry(
         List<Channels.Batch> batches,
         List<Command> commands,
         List<InputBatch> inputs) {
-    /** The version of entries and snapshots, and of the messages and entities within them. */
-    public static final int FORMAT_VERSION = 1;
+    /**
+     * The version of entries and snapshots, and of the messages and entities within them. A restart replays entries, so a
+     * change to what applying one does needs a new version too. Version 1 has this layout, and another group teleport.
+     */
+    public static final int FORMAT_VERSION = 2;
+
+    static final int MIN_FORMAT_VERSION = 1;
 
     static final RecordCodec<Entry> CODEC = RecordCodec.of(Entry.class);
 

@@ -43,9 +43,9 @@ final class Snapshots {
     /** Reads the version with which entries and snapshots start. */
     static void requireFormatVersion(ByteReader reader) {
         long version = reader.readSigned();
-        if (version != Entry.FORMAT_VERSION) {
-            throw new IllegalStateException("shard data has formatVersion=%d, but this build reads %d"
-                    .formatted(version, Entry.FORMAT_VERSION));
+        if (version < Entry.MIN_FORMAT_VERSION || version > Entry.FORMAT_VERSION) {
+            throw new IllegalStateException("shard data has formatVersion=%d, but this build reads %d..%d"
+                    .formatted(version, Entry.MIN_FORMAT_VERSION, Entry.FORMAT_VERSION));
         }
     }
 }

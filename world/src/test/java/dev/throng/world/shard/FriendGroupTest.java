@@ -73,6 +73,18 @@ class FriendGroupTest {
 
     @Test
     void teleportsMembersOnOppositeSidesOfLowestMemberTogether() {
+        assertThat(teleportRowFromItsEnd()).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void replaysGroupTeleportOfFormatVersion1AsItWasAcknowledged() {
+        world.getShard(REGION_A).setFormatVersion(1);
+
+        assertThat(teleportRowFromItsEnd()).containsExactly(1L, 2L);
+    }
+
+    /** Returns the members that move. They stand in the order 2, 1, 3, 4, one group radius apart. */
+    private List<Long> teleportRowFromItsEnd() {
         long groupId = createGroup();
         for (long avatarId = 2; avatarId <= 4; avatarId++) {
             world.logIn(avatarId, REGION_A);
@@ -85,10 +97,11 @@ class FriendGroupTest {
 
         assertThat(world.runAction(2, createTeleport(10_000, true))).isEqualTo(ActionStatus.OK);
 
-        assertThat(LongStream.rangeClosed(1, 4)
-                        .filter(memberId -> world.listEvents(memberId, EntityEvent.Teleported.class).stream()
-                                .anyMatch(event -> event.actorId() == 2)))
-                .containsExactly(1L, 2L, 3L);
+        return LongStream.rangeClosed(1, 4)
+                .filter(memberId -> world.listEvents(memberId, EntityEvent.Teleported.class).stream()
+                        .anyMatch(event -> event.actorId() == 2))
+                .boxed()
+                .toList();
     }
 
     private static Action createTeleport(int offsetX, boolean withGroup) {

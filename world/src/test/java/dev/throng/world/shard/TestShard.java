@@ -29,6 +29,7 @@ final class TestShard {
             List<EntityEvent> events,
             @Nullable AvatarState state) {}
 
+    private int formatVersion = Entry.FORMAT_VERSION;
     private final NodeContext context;
     private final int shardId;
     private final ChannelPump.Link link;
@@ -53,6 +54,10 @@ final class TestShard {
         return leader.entities;
     }
 
+    void setFormatVersion(int formatVersion) {
+        this.formatVersion = formatVersion;
+    }
+
     int countOutboxMessages() {
         return leader.outbox.getChannels().countOutboxMessages();
     }
@@ -60,14 +65,7 @@ final class TestShard {
     /** Commits one entry, and returns its frame. */
     List<Version> commitEntry(int elapsedMs, List<Command> commands, List<Entry.InputBatch> inputs) {
         byte[] entry = Entry.CODEC.encode(new Entry(
-                Entry.FORMAT_VERSION,
-                1,
-                elapsedMs,
-                0,
-                pump.takeAcknowledgements(),
-                pump.takeBatches(),
-                commands,
-                inputs));
+                formatVersion, 1, elapsedMs, 0, pump.takeAcknowledgements(), pump.takeBatches(), commands, inputs));
         leader.machine.apply(entry);
         follower.machine.apply(entry);
         assertThat(follower.encodeFrame()).as("frame of shardId=%d", shardId).isEqualTo(leader.encodeFrame());
