@@ -97,10 +97,15 @@ export class History {
   /** True if the avatar had one session throughout the interval, which cannot have logged out or expired. */
   isOnline(avatarId: number, startMs: number, endMs: number): boolean {
     const sessions = this.sessionsByAvatar.get(avatarId) ?? [];
-    return (
-      sessions.some(
-        (session) => session.attachedMs <= startMs && session.endedMs > endMs && !mayHaveExpired(session, endMs),
-      ) && !sessions.some((session) => session.logoutMs <= endMs && session.endedMs >= startMs)
+    const logouts = sessions.filter(({ logoutMs }) => logoutMs <= endMs);
+    if (logouts.some(({ endedMs }) => endedMs >= startMs)) return false;
+    // An absent session stays open after it is fenced, so it can outlast the logout of a session with a greater epoch.
+    return sessions.some(
+      (session) =>
+        session.attachedMs <= startMs &&
+        session.endedMs > endMs &&
+        !mayHaveExpired(session, endMs) &&
+        !logouts.some(({ epoch }) => epoch > session.epoch),
     );
   }
 
