@@ -90,7 +90,14 @@ held P1 and P2. No commit has yet passed the field three times out of three.
 
 ## The full field: the baseline a2d0519 against 1de5cc0
 
-a2d0519 is the baseline for later measurements: the first commit that ran end to end, although it did not pass. [docs/benchmarks.md](../docs/benchmarks.md) has the six runs.
+a2d0519 is the baseline for later measurements: the first commit that ran end to end, although it did not pass.
+
+| Seed | a2d0519: verdict, p99, CPU | 1de5cc0: verdict, p99, CPU |
+| --- | --- | --- |
+| 21 | fail, 82 ms, 3,805 s | void, 11,026 ms, 3,476 s |
+| 22 | fail, 87 ms, 3,872 s | fail, 123 ms, 3,030 s |
+| 23, on a contended host | fail, 4,395 ms, 4,278 s | void, 1,050 ms, 3,409 s |
+
 None passed, and the newer commit's worst window was worse on seeds 21 and 22. The shortened scenario had hidden this: it ends at 130 s, when the field has only just filled.
 
 A further run of 299d426 (seed 41) was void too, with a worst-window p99 of 878 ms. Its p99 was 75 to 120 ms in most seconds, with stalls of 2 to 4 s at 120 s and repeatedly from 140 to 230 s.
@@ -99,4 +106,7 @@ In the first of them the bots' own lag reached 467 ms while the nodes' CPU and t
 The guess was the bots' collector, so the same seed ran again with `THRONG_BOT_JAVA_OPTIONS='-Xms20g -Xmx20g -XX:SoftMaxHeapSize=20g -XX:+ZCollectionIntervalOnly'`, which
 postpones collection until the heap is full, at about 290 s. The stalls before 190 s were gone, and p99 stayed under 102 ms. But from 196 to 250 s, with the field nearly full,
 the run was overloaded again (1,475 ms, void), and at first the bots' lag was small. So the collector explains at most the early stalls. In one run each, with host contention unmeasured,
-that is weak evidence. Not yet tested: G1 and the limited C2 in the nodes, the 400 ms second tier, the bots' thread count, and the staleness check at every mark. Bisect on the full scenario.
+that is weak evidence.
+
+The cause was the kernel's scheduling of bots and nodes on shared CPUs ([cpu-assignment.md](cpu-assignment.md)). With that fixed, 989073f passed three times out of three, alternately with the
+baseline; [docs/benchmarks.md](../docs/benchmarks.md) has the runs. Its p99 is no better than the baseline's, about 2 ms worse, but it keeps the view's promises.

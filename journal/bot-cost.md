@@ -70,6 +70,9 @@ At 3,500 bots per process on an otherwise idle machine, the bots stalled once in
 began with 4.2 of 4.5 GB used. More threads absorbed the cycle, but one run still had three allocation stalls. A soft limit
 of 60% of the heap now starts it sooner; that change has not been measured at this size.
 
+Bots now use generational Shenandoah with huge pages and a heap that is touched at start. In a failover on a quiet machine it ended the void verdicts: 0.1% and 0.5% of the inputs were late,
+against 1.4% and 1.0% with ZGC (one run of each with two commits; [mass-failover.md](mass-failover.md)). With a full field, ZGC's cycles came every 8 s and lasted 1 to 6 s.
+
 ## Warm-up
 
 The compilers use a whole core for the first 15 to 20 s of a bot process. The heap is touched, the descriptor table grown
@@ -77,7 +80,7 @@ and the project's classes initialized before the start; these three were not tim
 
 With 5 cores for 1,685 bots of a compressed `field.json`, the bots' lag then had a p99 of at most 9 ms in every second, the
 logins included. Disabling uncommon traps (`-XX:PerMethodTrapLimit=0`), against deoptimization when the crowd changes its
-behaviour, gave the same lag and cost 72 µs against 63, in one run each. It is not used.
+behaviour, gave the same lag and cost 72 µs against 63, in one run each. It was adopted later, for failovers.
 
 ## Not tried
 

@@ -92,4 +92,5 @@ The table gives the worst 2 s of that rush, on 5 nodes with 2,400 avatars.
 | No uncommon traps, and `Tier3DelayOn=1` | 237 and 848 ms |
 | The same, with C2 only for views and streams | 440 ms; half the C2 time, and 10% more CPU when steady |
 
-The bad runs had twice the run-queue wait at similar CPU use, so the machine's other load may explain more than the options do. Neither of the last two was adopted; they need an idle machine.
+The bad runs had twice the run-queue wait at similar CPU use, so the machine's other load may explain more than the options do. Compiling without uncommon traps was adopted later, for failovers, together with C2 thresholds
+of ten times the default; [mass-failover.md](mass-failover.md) has their figures.

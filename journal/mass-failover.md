@@ -3,7 +3,7 @@
 ## Problem
 
 In the simulator, clients resume 200 to 340 ms after two failures, and in the demo (1,922 avatars on 32 cores) after 258 ms. In
-`market-faults.json --nodes 16 --scale 0.1 --node-capacity 1000` on one 32-core machine they take 2 s, against the promised 500 ms. **This is unsolved.**
+`market-faults.json --nodes 16 --scale 0.1 --node-capacity 1000` on one 32-core machine they took 2 s, against the promised 500 ms. **The changes below shortened that, and have not closed the gap.**
 
 Seed 31 at 66b016a was void. It had no safety violation, and all 48,000 items were conserved through 238,957 trades. Recovery p99 by fault:
 
@@ -28,7 +28,7 @@ The first fault alone was repeated in a 66 s run, once per row. Other builds use
 | As built | 2,049; 2,044 | 7,970 in the second run | p99 over 300 ms in most of the next 10 s |
 | No uncommon traps, in nodes and bots | 2,210 | | the same |
 | Nodes with C1 only; bots without uncommon traps | 1,425 | | the same |
-| [Slower failover](../experiments/slower-failover) | 1,665 | 3,779 | p99 under 150 ms within 5 s, and through the restart |
+| Slower failover | 1,665 | 3,779 | p99 under 150 ms within 5 s, and through the restart |
 | Slower failover, and no uncommon traps | 1,660 | | p99 over 300 ms for 7 s |
 
 - The first guess was deoptimization at the first use of the failure paths. The compiler options did not help.
@@ -43,14 +43,55 @@ The first fault alone was repeated in a 66 s run, once per row. Other builds use
 
 A lost region went to a replica chosen by rotation. With two busy nodes' regions on one node, that node split at once, and sessions were redirected twice.
 Replicas now rank by their advertised load in quarters of capacity, which changes the order of the candidates and none of the delays. With idle replicas,
-a failover then causes no repartition move (`PartitioningTest`). The effect on recovery time on real processes has not been measured.
+a failover then causes no repartition move (`PartitioningTest`). Its own effect on recovery time has not been measured. In both traces of a double failure that followed, both regions went to the same idle node, whose leader code was cold;
+once it stalled and lost a region to a second election. So it may be a loss.
 
 Where all four replicas are half full, the successor still splits at once. Delaying that split would leave a node at 100% with no slack for the second failure.
 
+## Timeouts, traps and the bots' collector
+
+The field with 7,005 avatars, a 45 s surge, and the two busiest nodes killed at 92 s (about 1,280 avatars hit), on a quiet machine. The two commits ran alternately, each once per row. The slower failover
+waits 125 ms instead of 50 for a pong and 1,200 ms instead of 600 for progress, and redirects after 3 to 6 s instead of 1 to 2.
+
+| JVM options | Recovery p99 at 3100430, ms | With the slower failover | Missed deadlines, before and after |
+| --- | --- | --- | --- |
+| As they were | 1,940 | 1,219 | 38,696 and 16,911 |
+| No uncommon traps, in nodes and bots | 2,198 | 944 | 51,138 and 4,114 |
+| The same, and Shenandoah in the bots | 1,644 | 686 | 33,373 and 213 |
+
+The slower failover won all three pairs. The rows differ by single runs, and the traps helped only with the slower failover. All three changes were adopted.
+
+## Where the second goes
+
+Profiles of the second after the kill, less the second before (`market-faults.json` at scale 0.08, on a contended machine), in CPU seconds:
+
+| Cost | Nodes | Bots | Change |
+| --- | --- | --- | --- |
+| Compiling code that had never run | 1.8 to 3.2 | 0.9 | C2 thresholds of ten times the default in the nodes |
+| Stale marks on whole first tiers | | 1.0 | Prefetching. Gateways mark at 135 ms, since at 150 the client's 200 ms timer could expire between two punctual frames |
+| Pings and pongs | 0.5 to 0.7 | 0.6 | Standbys are pinged only 75 ms before a switch, and pings repeat every 250 ms instead of 100 |
+| New standby connections, without TLS | 0.3 | 0.2 | They are opened 1 to 3 s later |
+| Resumes, subscriptions and replays | 0.4 to 1.3 | 0.1 | |
+
+The resumes themselves are thus the smaller part. The changes were not timed one by one, because the host took up to 8 cores. With the other changes in place, single runs gave a recovery p99 of
+1,243 to 1,605 ms without a compiler option, 1,053 with the compilers at nice 19, and 833 with the higher thresholds. Nice 10 together with the thresholds collapsed on a saturated machine, so priorities were left alone.
+
+A trace of one run: new leaders at 170 to 190 ms, their answers to the resumes at 290 to 350, the own avatar's next version in the mirror at 460, and the client's acknowledgement at 660 to 1,020.
+A gateway with 850 sessions already uses 80% of its one thread. It then takes up to 250 more, and its own clients start to ping.
+
+## What the longer timeout broke
+
+The simulator's recovery tail grew, and two seeds missed 500 ms.
+
+| Seed | Recovery | Cause | Fix |
+| --- | --- | --- | --- |
+| `RECOVERY` 36, 248 | 405 to 455 ms | A stalled client completed a migration to the node that was cut off, and had to detect that from the start | No migration in a stall |
+| `RECOVERY` 486 | 688 ms | Failures 4 s apart counted as repeated, and the doubled answer timeout reached 500 ms | Only 50 of the 125 ms double, and only within 2 s |
+| `RECOVERY` 27 | 504 ms | One avatar waited on a healthy gateway during a one-way partition. Not explained; later commits change the seed's course | |
+
 ## Next
 
-1. Repeat the slower failover alternately against main. It halved the resumes in its one counted run, but adds 75 ms to recovery from a pause or partition, and the
-   TypeScript client, the audit and the protocol page must change with it.
-2. Let a gateway say that it is cut off, so that silence alone need not be judged within 50 ms.
-3. Make a resume cheaper: it sends the whole second tier again.
-4. Make the bots cheaper ([bot-cost.md](bot-cost.md)). Without that, this scenario at this scale stays void on 32 cores.
+1. Run a node's sessions on more than one thread, or choose standbys by their spare capacity.
+2. Warm the failover paths up before a node serves.
+3. Let a gateway say that it is cut off, so that a region's failover causes no pings.
+4. Make the bots cheaper ([bot-cost.md](bot-cost.md)).

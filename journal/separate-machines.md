@@ -26,6 +26,14 @@ The 10,000 field has not passed, so the 60,000 field and the whole evening were 
 - More servers shorten the burst but add borders. With 50 servers the field's p50 rose from 50 to 59 ms as it filled.
 - The tail is avatars that have just teleported: p99 in a handoff is 145 ms against 97 overall.
 
+## Other crowds
+
+[docs/benchmarks.md](../docs/benchmarks.md) has the runs. A first attempt at the six small scenarios, with 180 bots on each load machine of two cores, was void in five and failed in the sixth (142 to 1,441 ms): such small bot processes
+ran without C2, beside the tunnel. With four cores and C2 the bots' lag had a p99 of at most 29 ms in the first of three rounds.
+
+The runs that miss the goal have many regions: `procession.json` 53 to 60 on 12 nodes, `sold-out.json` 50 to 83 on 12, and `flash-mob.json` 444 on 60. A fairly full cluster sheds load in small parts, each to another node, and every
+part is one more stream for each gateway that sees it, and one more commit to wait for. Among the three seeds of `sold-out.json`, p99 rose with the region count (123, 148 and 201 ms for 50, 60 and 83). That is a correlation; merging a node's adjacent parts has not been tried.
+
 ## Power loss
 
 `market-faults.json` without its faults at scale 0.025 (1,500 avatars), plus two audit clients of 100 avatars each, ran for 240 s at 1de5cc0. The 36 nodes were on

@@ -42,8 +42,9 @@ The target needs UDP, views at half their cost, and 2,400 sessions on a thread, 
 | Shared read and frame buffers, no unused handlers, plaintext written straight to the socket, 2 ms read batches (measured together) | Netty from 15% to 11% of the gateway thread; 46 to 43 µs | The direct write does not help TLS |
 | Generated record codecs | Codecs from 16% to 5% of the world thread | About 100 lines of bytecode generation |
 | Prefetching a region's entities | Entity and stream code from 1,730 to 1,210 samples | None found |
+| The last eight steps of each entity in the slot table | A gateway that is three ticks behind sends in 7.2, 8.5 and 7.5 µs per client-tick instead of 9.9, 10.4 and 16.4 (`ViewBenchmark`, three pairs, on a busy machine) | None measurable when it keeps up |
 
-The last two together took the world threads from 810 to 670 ms/s. On the idle machine, 10 nodes with 6,000 avatars used 782 CPU seconds at 927837e and 583 at df1c67a, in three
+The codecs and the prefetch together took the world threads from 810 to 670 ms/s. On the idle machine, 10 nodes with 6,000 avatars used 782 CPU seconds at 927837e and 583 at df1c67a, in three
 alternating runs each. That range includes these changes and faster views.
 
 Tried or examined without a change:
