@@ -44,12 +44,10 @@ final class GroupCheck implements Check {
             return List.of();
         }
         // A fault can delay the gathering. Members that already share a region move as a unit whatever the faults.
-        boolean gatheringDue = run.plan.timingChecked()
-                ? !run.faults.isDuringFailover(startUs, timeUs) && !run.faults.isOutage(startUs, timeUs)
-                : !run.faults.isDuringFault(startUs, timeUs);
         List<Avatar> standing = group.members.stream()
                 .filter(member -> snapshots.stream().allMatch(snapshot -> isTogether(snapshot, anchor, member)))
-                .filter(member -> gatheringDue || member.findRegionId(endUs) == anchor.findRegionId(endUs))
+                .filter(member -> isGatheringDue(run, anchor, member, startUs, timeUs)
+                        || member.findRegionId(endUs) == anchor.findRegionId(endUs))
                 .toList();
         if (!standing.contains(avatar) || wereSeparated(avatar, anchor, endUs, timeUs)) {
             return List.of();
@@ -57,6 +55,16 @@ final class GroupCheck implements Check {
         return standing.stream()
                 .filter(member -> member != avatar && !wereSeparated(avatar, member, endUs, timeUs))
                 .toList();
+    }
+
+    /** In a timed run, only an outage or a fault that hit {@code anchor} or {@code member} may delay their gathering. */
+    private static boolean isGatheringDue(Run run, Avatar anchor, Avatar member, long startUs, long endUs) {
+        if (!run.plan.timingChecked()) {
+            return !run.faults.isDuringFault(startUs, endUs);
+        }
+        return !run.faults.isOutage(startUs, endUs)
+                && run.faults.findHit(anchor, startUs, endUs) == null
+                && run.faults.findHit(member, startUs, endUs) == null;
     }
 
     /** Returns whether an earlier teleport moved only one of the two, after {@code startUs} and before {@code actor}'s own. */
@@ -93,8 +101,7 @@ final class GroupCheck implements Check {
         }
         long startUs = timeUs - TOGETHER_US;
         if (run.isTimed(startUs, timeUs)
-                && run.faults.findHit(anchor, startUs, timeUs) == null
-                && run.faults.findHit(avatar, startUs, timeUs) == null
+                && isGatheringDue(run, anchor, avatar, startUs, timeUs)
                 && ++member.mismatchSlotCount == MIN_MISMATCH_SLOTS) {
             run.findings.reportTiming(
                     Promise.P6,

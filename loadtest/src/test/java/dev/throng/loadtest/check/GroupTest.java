@@ -13,6 +13,7 @@ import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Position;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -64,6 +65,17 @@ class GroupTest extends SyntheticRunTestBase {
         } else {
             assertViolates(Promise.P6, "left out avatar 2");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 0", "5, 1"})
+    void excusesMemberWithAnotherOwnerInTimedRunOnlyIfFaultHitItOrAnchor(int faultedNodeId, int expectedFindingCount) {
+        run.ownerByAvatarAndTick = (avatarId, _) -> avatarId;
+        run.injectFault(FaultKind.PAUSE, 4_000, 6_000, faultedNodeId);
+        run.send(1, 100, TELEPORT, ActionStatus.OK, new Teleported(1, 100, 999_900, 0, 0));
+        assertThat(run.check().findings())
+                .filteredOn(finding -> finding.contains("left out avatar 2"))
+                .hasSize(expectedFindingCount);
     }
 
     @Test
