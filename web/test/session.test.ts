@@ -8,6 +8,7 @@ const EMOTE: Input = { ...STEP, action: { type: "Emote", emoteId: 1 } };
 
 test("login passes over a silent address, and repeats its sessionId with its age after a lost connection", async (context) => {
   const gateways = new FakeGateways(context, 2);
+  const startMs = performance.now();
   gateways.onConnect = (socket) => (socket.responsive = gateways.sockets.length > 1);
   await gateways.advance(200);
   gateways.sockets[1]!.close(4008);
@@ -15,9 +16,12 @@ test("login passes over a silent address, and repeats its sessionId with its age
   const logins = gateways.sockets.flatMap((socket) => socket.listReceived("Login"));
   assert.equal(logins.length, 2);
   assert.deepEqual(logins[1], { ...logins[0], ageMs: logins[1]!.ageMs });
-  const [firstAgeMs, secondAgeMs] = [logins[0]!.ageMs, logins[1]!.ageMs];
-  assert.ok(firstAgeMs >= 150 && firstAgeMs <= 200, `firstAgeMs=${firstAgeMs}`);
-  assert.ok(secondAgeMs >= 200 && secondAgeMs <= 600, `secondAgeMs=${secondAgeMs}`);
+  const agesMs = logins.map((login) => login.ageMs);
+  assert.deepEqual(
+    agesMs,
+    gateways.sockets.flatMap((socket) => socket.loginTimesMs).map((timeMs) => timeMs - startMs),
+  );
+  assert.ok(agesMs[0]! >= 150 && agesMs[1]! > agesMs[0]!, `agesMs=${agesMs}`);
 });
 
 test("a rejected token ends the login", async (context) => {

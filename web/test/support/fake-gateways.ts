@@ -39,6 +39,8 @@ export class FakeSocket implements Socket {
   closed = false;
   responsive = true;
   readonly received: ClientMessage[] = [];
+  /** The mock clock's time at the receipt of each `Login`. */
+  readonly loginTimesMs: number[] = [];
   private readonly emitter = new EventEmitter();
 
   constructor(readonly endpoint: Endpoint) {
@@ -52,6 +54,7 @@ export class FakeSocket implements Socket {
   send(bytes: Uint8Array): void {
     const message = decode(clientMessageCodec, bytes);
     this.received.push(message);
+    if (message.type === "Login") this.loginTimesMs.push(performance.now());
     setTimeout(() => {
       if (!this.responsive) return;
       if (message.type === "Hello" || message.type === "Release")
@@ -109,7 +112,8 @@ export class FakeGateways {
   readonly events: string[] = [];
   readonly client: ThrongClient;
   onConnect: (socket: FakeSocket) => void = () => {};
-  private nowMs = 0;
+  /** Not 0, so that a test can distinguish a duration from a timestamp. */
+  private nowMs = 1_000;
 
   constructor(
     private readonly context: TestContext,
