@@ -1,0 +1,98 @@
+package dev.throng.world.region;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.FrameReference;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.node.UnretainedStreams;
+import dev.throng.rules.GameRules;
+import dev.throng.world.entity.Avatar;
+import dev.throng.world.entity.Interactions;
+import dev.throng.world.shard.Command;
+import dev.throng.world.shard.Entry;
+import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.Outbox;
+import dev.throng.world.shard.WorldMessage;
+import dev.throng.world.shard.WorldTiming;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A region without an area, whose target grants every seat at once, so that credit does not pace the releases. */
+class MovePlannerTest {
+    private static final int REGION_ID = ShardIds.of(2, 1);
+    private static final int AVATAR_COUNT = 14_700;
+    private static final int MAX_TICK_COUNT = 200;
+    private static final Position SPAWN = new Position(100_000, 100_000, 0);
+
+    private final List<NodeDescriptor> founders = IntStream.rangeClosed(1, 5)
+            .mapToObj(nodeId -> new NodeDescriptor(nodeId, nodeId, "domain-" + nodeId, "", "", "", AVATAR_COUNT))
+            .toList();
+    private final ClusterDefinition cluster = new ClusterDefinition(1, founders);
+    private long nowNs;
+    private final NodeContext context = new NodeContext(
+            new NodeEnvironment(1, () -> nowNs, new SplittableRandom(1), (_, _, _) -> {}),
+            founders.getFirst(),
+            cluster,
+            WorldTiming.DEFAULT);
+    private final Outbox outbox = new Outbox(REGION_ID, cluster);
+    private final RegionState state = new RegionState(
+            Area.createSpare(REGION_ID), outbox, new UnretainedStreams((_, _) -> (_, _, _) -> {}), GameRules.NONE);
+    private final MovePlanner planner = new MovePlanner(context, state);
+
+    @ParameterizedTest
+    @CsvSource({"1, 300", "49, 343", "50, 300"})
+    void releasesAtMost300AvatarsPerTickRoundedUpToWholeGroup(int groupSize, int expectedMaxReleaseCount) {
+        for (long firstId = 1; firstId <= AVATAR_COUNT; firstId += groupSize) {
+            addGroup(LongStream.range(firstId, firstId + groupSize).boxed().toList());
+        }
+
+        List<Integer> releaseCounts = new ArrayList<>();
+        while (state.getEntities().getAvatarCount() > 0 && releaseCounts.size() < MAX_TICK_COUNT) {
+            releaseCounts.add(commitTick());
+            grantAllSeats();
+        }
+
+        assertThat(releaseCounts)
+                .allMatch(releaseCount -> releaseCount <= expectedMaxReleaseCount)
+                .contains(expectedMaxReleaseCount);
+        assertThat(state.getEntities().getAvatarCount()).isZero();
+    }
+
+    private void addGroup(List<Long> memberIds) {
+        Roster roster = memberIds.size() == 1 ? Roster.NONE : new Roster(memberIds.getFirst(), 1, memberIds);
+        for (long memberId : memberIds) {
+            Avatar avatar = Avatar.create(memberId, new byte[0]);
+            avatar.spawn(SPAWN, false);
+            new Interactions(outbox).getMemberships().adoptAtLogin(avatar, roster);
+            state.getEntities().add(avatar);
+        }
+    }
+
+    /** Applies the planner's commands, and returns the number of avatars that left the region. */
+    private int commitTick() {
+        nowNs += Limits.TICK_NS;
+        int previousCount = state.getEntities().getAvatarCount();
+        List<Command> commands = new ArrayList<>();
+        planner.collect(commands);
+        state.finishEntry(
+                new Entry(Entry.FORMAT_VERSION, 1, Limits.TICK_MS, 0, List.of(), List.of(), commands, List.of()));
+        return previousCount - state.getEntities().getAvatarCount();
+    }
+
+    private void grantAllSeats() {
+        var target = new FrameReference(context.getDirectory().findRegionId(SPAWN.x(), SPAWN.y()), 0);
+        List<Long> seatKeys = LongStream.rangeClosed(1, AVATAR_COUNT).boxed().toList();
+        planner.onSeatReply(new WorldMessage.SeatReply(REGION_ID, target, seatKeys, List.of()));
+    }
+}
