@@ -58,6 +58,10 @@ final class TestShard {
         this.formatVersion = formatVersion;
     }
 
+    List<byte[]> takeSnapshot() {
+        return leader.machine.takeSnapshot();
+    }
+
     int countOutboxMessages() {
         return leader.outbox.getChannels().countOutboxMessages();
     }

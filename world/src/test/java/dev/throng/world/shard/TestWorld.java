@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -53,6 +54,7 @@ final class TestWorld {
     private final Map<Long, Long> versions = new HashMap<>();
     private final Map<Long, List<EntityEvent>> events = new HashMap<>();
     private final Map<List<Long>, ActionStatus> results = new HashMap<>();
+    private Consumer<TestShard.Version> versionListener = _ -> {};
     private long nowNs;
     private long sessionCount;
 
@@ -69,6 +71,11 @@ final class TestWorld {
         List<Integer> shardIds = new ArrayList<>(REGION_IDS);
         IntStream.range(0, cluster.getHomeCount()).forEach(index -> shardIds.add(cluster.getHomeShardId(index)));
         shardIds.forEach(shardId -> shards.put(shardId, new TestShard(context, shardId, new PacketLink(shardId))));
+    }
+
+    /** Sets the listener that receives every published version. */
+    void setVersionListener(Consumer<TestShard.Version> versionListener) {
+        this.versionListener = versionListener;
     }
 
     List<Integer> listShardIds() {
@@ -231,6 +238,7 @@ final class TestWorld {
     }
 
     private void recordVersion(TestShard.Version version) {
+        versionListener.accept(version);
         long entityId = version.entityId();
         assertThat(version.version())
                 .as("version of entityId=%d", entityId)

@@ -1,0 +1,66 @@
+package dev.throng.world.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.protocol.game.Action;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Pins the effect of log entries to their format version, since a restart replays the entries of an older build. */
+class FormatVersionTest {
+    private static final Map<Integer, String> FRAME_DIGESTS_BY_VERSION = Map.of(1, "9cc7f08e", 2, "b73a97f7");
+
+    /** Only the current version's snapshots are written, so older versions have no digest. */
+    private static final Map<Integer, String> SNAPSHOT_DIGESTS_BY_VERSION = Map.of(2, "cbf78219");
+
+    private static final String FAILURE_MESSAGE = """
+            formatVersion=%d has %s=%s, expected %s.
+            If you changed what applying an entry does, or the layout of entries or snapshots: raise \
+            Entry.FORMAT_VERSION, keep the old rule for entries of older versions (as Teleports does), and add the new \
+            version's digests to this test. Otherwise an upgraded node replays acknowledged entries to another state.
+            Replace a pinned digest only if your commit changes no rule, but just \
+            the entries that the script commits (ReplayScript, TestWorld, ChannelPump) or a client-facing encoding.""";
+
+    static IntStream listReadableVersions() {
+        return IntStream.rangeClosed(Entry.MIN_FORMAT_VERSION, Entry.FORMAT_VERSION);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listReadableVersions")
+    void entriesOfEachVersionPublishPinnedFrames(int formatVersion) {
+        assertPinned(
+                formatVersion, "frameDigest", ReplayScript.run(formatVersion).frameDigest(), FRAME_DIGESTS_BY_VERSION);
+    }
+
+    @Test
+    void entriesOfCurrentVersionProducePinnedSnapshots() {
+        String digest = ReplayScript.run(Entry.FORMAT_VERSION).snapshotDigest();
+
+        assertPinned(Entry.FORMAT_VERSION, "snapshotDigest", digest, SNAPSHOT_DIGESTS_BY_VERSION);
+    }
+
+    @Test
+    void scriptCompletesEveryActionTypeThatNeedsNoGameRules() {
+        assertThat(ReplayScript.run(Entry.FORMAT_VERSION).successfulActionTypes())
+                .containsExactlyInAnyOrderElementsOf(listRecordTypes(Action.class)
+                        .filter(type -> !type.equals(Action.Custom.class))
+                        .toList());
+    }
+
+    private static Stream<Class<?>> listRecordTypes(Class<?> type) {
+        return type.isRecord()
+                ? Stream.of(type)
+                : Arrays.stream(type.getPermittedSubclasses()).flatMap(FormatVersionTest::listRecordTypes);
+    }
+
+    private static void assertPinned(int formatVersion, String name, String digest, Map<Integer, String> digests) {
+        assertThat(digest)
+                .withFailMessage(FAILURE_MESSAGE, formatVersion, name, digest, digests.get(formatVersion))
+                .isEqualTo(digests.get(formatVersion));
+    }
+}
