@@ -325,6 +325,13 @@ test("accepts an old version while the gateway has marked it", () => {
   assert.ok(!findViolatedRules(record).includes("stale-without-mark"));
 });
 
+test("does not require a neighbour that leaves the radius between grid times", () => {
+  const record = createRecord();
+  record.remove((entry) => entry.session === 3 && isUpdateOf(entry, 1));
+  for (const { state } of record.findUpdates(1)) if (state.version % 10 === 3) state.x += 20_000;
+  assert.ok(!findViolatedRules(record).includes("missing-neighbour"));
+});
+
 test("voids a truncated record", () => {
   const record = createRecord();
   record.remove(({ observation }) => observation.type === "end");

@@ -63,7 +63,7 @@ export class TierRules {
       const actualTier = displayed && !displayed.isHidden ? displayed.tier : 0;
       if (actualTier !== 0 && actualTier <= tier) continue;
       if (DISTANCE_REASONS.includes(reason) && [id, view.session.avatarId].some(hasTeleported)) continue;
-
+      if (!this.isRequiredAtEveryVersion(id, actualTier, view, gridTimes.at(-1)!, timeMs)) continue;
       findings.reportDeadline(
         "P3",
         `missing-${reason}`,
@@ -111,6 +111,23 @@ export class TierRules {
         timeMs,
         `${describeSession(view.session)} got ${actualCount} of ${expectedCount}`,
       );
+  }
+
+  /** Returns whether each version of the entity and the observer requires a better tier. A backlog outruns the grid. */
+  private isRequiredAtEveryVersion(
+    id: number,
+    actualTier: number,
+    view: DisplayedView,
+    startMs: number,
+    endMs: number,
+  ): boolean {
+    return [id, view.session.avatarId]
+      .flatMap((entityId) => this.context.history.getEntity(entityId).getVersionsBetween(startMs, endMs))
+      .filter(({ firstSeenMs }) => firstSeenMs > startMs)
+      .every(({ firstSeenMs }) => {
+        const requirement = this.findRequirements(firstSeenMs, this.createSnapshot(firstSeenMs), view).get(id);
+        return requirement !== undefined && (actualTier === 0 || requirement.tier < actualTier);
+      });
   }
 
   private checkCrowdInterval(timeMs: number, view: DisplayedView): void {
