@@ -71,3 +71,64 @@ standing with the actor, but standing together is measured from the lowest-id on
   member left behind by an actor 44 m from the lowest-id member; an expired avatar missing from views; a mark set while the timer had already
   expired; inputs behind the backlog of a 58 s absence; and a push from 15 m
   further away than any version showed, in the middle of a backlog (seed 23).
+
+## Second check
+
+Another model, which wrote neither the product nor the audit, ran the tightened rules and reviewed the changed tests. It read the product's
+source for that review; its two corrections to the audit follow from the records and the documents.
+
+### Runs
+
+The nodes and the audit had 12 CPUs, with TLS, default JVM options, 7 nodes and 150 avatars unless the options say otherwise. Builds and other
+test clusters shared two to four of those CPUs during parts of seeds 901 to 903 and 906, and rechecks one or two during the others.
+
+| Seed | Commit | Options | Verdict | Longest input delay | Longest recovery | Worst-window p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 901 | 6f3b5ce | `--plan kill+wipe,pause,partition` | pass | 147 ms | 303 ms | 92 ms |
+| 902 | 6f3b5ce | `--plan rollback+wipe,all,pause+kill` | pass; the last fault fell in the outage's 20 s without deadlines | 117 ms | 312 ms | 89 ms |
+| 903 | 6f3b5ce | `--plan partitionOneWay+pause,clockSkew,restart,kill+kill` | **fail**: the latency goal, and 55 wrong reports | 157 ms | 491 ms | 113 ms |
+| 904 | 6f3b5ce | `--plan 4` | pass | 126 ms | 433 ms | 90 ms |
+| 905 | 6f3b5ce | `--node-capacity 25` | did not start: the least capacity is 50 | | | |
+| 906 | 6f3b5ce | `--seconds 170 --plan wipe+wipe,partitionOneWay,rollback,partition+kill` | fail: one wrong report; passes when the same record is checked again | 142 ms | 369 ms | 83 ms |
+| 907 | 845aef0 | `--nodes 5 --plan kill+pause,rollback+rollback` | pass | 113 ms | 333 ms | 83 ms |
+| 908 | 845aef0 | `--nodes 6 --node-capacity 50 --avatars 190 --plan pause+pause,partition+partition` | **fail**: 336 `needless-refusal` | 123 ms | 486 ms | 99 ms |
+
+No run had a safety violation. Seed 903's worst window starts 1 s before two nodes were killed and restarted. CPU steal in it was under 1% and
+does not explain the miss. Two starting JVMs and an unrelated simulation left as little as 11% of the CPUs idle, which may; that is unproven.
+
+Seed 908 is open. The party of 48 never got in, and 336 of 960 refused logins came while the cluster was under the documented 70% full; the first
+reports give a load of 153 of 300. The likely cause is that the party needs a nearly empty node of capacity 50, and no node is emptied for it. That was not traced.
+
+The audit was wrong twice, and each correction has a regression test:
+
+- Seed 903 required a logged-out avatar in 55 views, because its fenced older session was absent and still open. A logout now ends the
+  sessions with smaller epochs. The recheck dropped exactly those 55 of 344,382 requirements.
+- Seed 906 required a first tier for an avatar whose backlog took it 12 m outward and back between two samples, 250 ms apart. It was promoted
+  0.8 s after its return. A miss is now confirmed at every version of both avatars within the same interval.
+
+### A data directory from an earlier build
+
+Twenty-three avatars traded and moved on 5d4c002, and logged in again after `cluster down` and `cluster up` with 6f3b5ce. All 184 items, the
+rosters and the positions were equal, unless the log held a group teleport by a member 49 m from another, with the lowest-id member between
+them. Then the replay moved that other member by 75 m, and all five nodes reported a divergence: 3b0100a had changed who travels without a new
+entry format. With 2e63b23, which keeps the old rule for old entries, the same test gives equal states and no divergence.
+
+After a change of the rules jar, a wiped node caught up without the old jar, since it gets a new snapshot. By reading, two limits remain, both
+recorded in [rules-versions.md](rules-versions.md): a node that missed a jar altogether can halt, and entries from before 7e7ac21 get the node's present jar.
+
+### Changed tests
+
+| Change | Judgement |
+| --- | --- |
+| `GroupCheck.findStandingWith`, 025bca9 | The exemption for an earlier teleport is sound. The one for faults was too wide: any failover excused members that it had not hit. Narrowed by 7307fa0 |
+| `ageMs` in `session.test.ts`, 1ef3140 | Too weak: a constant 200 ms was within both ranges. Exact since 7c7179e |
+| Over 3,500 moves in the 15,000-avatar split test, 3d75099 | The test moves 5,920 avatars and bounds handoffs per frame, so it does not prove P7's 15,000 in 50 ms ticks. It fails without the limit on seats (1,039 per frame, against 700). It and the drain test passed without the limit on releases, which f24f8e9 now tests |
+| Waits that follow the client's timeouts, 989073f | As strict: the limits of 300 ms and 100 ms on input delay are unchanged, and apply for longer |
+| `ObservationTable.prefetchSubjects` | Changes no verdict: it only reads, and nothing reads its checksum |
+
+The three corrections were read, not run.
+
+### Promises that the audit does not judge
+
+[audit/README.md](../audit/README.md) lists them. This check added upgrades between builds, added nodes, and the product's client libraries with
+their staleness timers. Merges are barely exercised: seeds 901 to 907 had one. Three copies on disk are judged only by what survives two wipes.
