@@ -23,7 +23,8 @@ final class NearestSelector {
     private static final int KEEP_FIRST_RANK = 122;
     private static final int ENTER_SECOND_RANK = 1_025;
     private static final int KEEP_SECOND_RANK = 1_075;
-    private static final int MAX_OBJECT_COUNT = 512;
+    /** With the avatars, they fit a resume's cursor. A field that 10,000 have left had 642 within 100 m. */
+    private static final int MAX_OBJECT_COUNT = 2_000;
 
     /** A threshold may admit this many more entities than its rank, which saves sorting a histogram bucket. */
     private static final int RANK_TOLERANCE = 7;

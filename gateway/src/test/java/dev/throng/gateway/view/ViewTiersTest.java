@@ -10,6 +10,7 @@ import dev.throng.gateway.view.fixture.FakeRegion;
 import dev.throng.gateway.view.fixture.FakeWorld;
 import dev.throng.protocol.client.CrowdSummary;
 import dev.throng.protocol.client.EntityView;
+import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
@@ -25,6 +26,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -298,6 +300,27 @@ class ViewTiersTest {
         own.addEvent(new EntityEvent.TradeClosed(own.id(), 5, ActionStatus.OK));
         world.runFor(1_000);
         assertThat(client.leftIds).containsExactlyInAnyOrder(pinned.id(), partner.id());
+    }
+
+    @Test
+    void showsAndResumesEveryObjectOfLitteredField() {
+        List<FakeEntity> objects = IntStream.range(0, 2_000)
+                .mapToObj(index -> world.addEntity(Ids.MAX_ID - index, 1_100 + 4 * index, Y))
+                .toList();
+        objects.forEach(object -> object.idle = true);
+        FakeEntity own = world.addEntity(1, 1_000, Y);
+        own.idle = true;
+        CheckedClient client = world.connectClient(own, 1);
+        world.runFor(1_000);
+        // The remainder holds 600 avatars of up to 15 bytes, and the rest of the message.
+        assertThat(client.decoder.exportCursor().length).isLessThan(SessionLimits.MAX_CLIENT_MESSAGE_BYTES - 10_000);
+
+        client.disconnect();
+        client.connect(2);
+        world.runFor(1_000);
+
+        assertThat(client.resetCount).isZero();
+        assertThat(objects).allMatch(object -> client.findTier(object) == Tier.FIRST);
     }
 
     @Test

@@ -9,8 +9,8 @@ import org.agrona.collections.LongHashSet;
 /** What a gateway needs to continue a client's first tier: its list, in order, starting with the own avatar. */
 public record ViewCursor(int formatVersion, List<Entry> entries) {
     public static final RecordCodec<ViewCursor> CODEC = RecordCodec.of(ViewCursor.class);
-    /** Exceeds the largest first tier, and fits {@link ViewDecoder#MAX_CURSOR_BYTES}. */
-    public static final int MAX_ENTRY_COUNT = 1_500;
+    /** Exceeds the largest first tier, and fits {@link SessionLimits#MAX_CLIENT_MESSAGE_BYTES}. */
+    public static final int MAX_ENTRY_COUNT = 2_600;
 
     /** The client holds {@code version}, which {@code regionId} owned; {@code stale} is the gateway's mark. */
     public record Entry(long entityId, long version, int regionId, boolean stale) {

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * listener may read from the decoder, but must not decode, reset or export a cursor within a call.
  */
 public final class ViewDecoder {
-    /** The longest result of {@link #exportCursor}. */
-    public static final int MAX_CURSOR_BYTES = 32 << 10;
-
     /** The promised 250 ms, less an allowance for the network's least delay and for a late timer. */
     private static final long STALENESS_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
