@@ -42,11 +42,13 @@ The first fault alone was repeated in a 66 s run, once per row. Other builds use
 ## Successors by load
 
 A lost region went to a replica chosen by rotation. With two busy nodes' regions on one node, that node split at once, and sessions were redirected twice.
-Replicas now rank by their advertised load in quarters of capacity, which changes the order of the candidates and none of the delays. With idle replicas,
-a failover then causes no repartition move (`PartitioningTest`). Its own effect on recovery time has not been measured. In both traces of a double failure that followed, both regions went to the same idle node, whose leader code was cold;
-once it stalled and lost a region to a second election. So it may be a loss.
+Replicas were then ranked by their advertised load in quarters of capacity, which changed the order of the candidates and none of the delays. With idle replicas,
+a failover then caused no repartition move. Its own effect on recovery time has not been measured. In both traces of a double failure that followed, both regions went to the same idle node, whose leader code was cold;
+once it stalled and lost a region to a second election. In the simulator, `RECOVERY` 660063 and 27 missed 500 ms (539 and 504) in one-way partitions of two nodes, which a campaign
+without the ranking had not. Seed 660063 passes without it, but then takes another course, so the evidence is weak. The ranking was removed, and is in
+[experiments/successors-by-load](../experiments/successors-by-load).
 
-Where all four replicas are half full, the successor still splits at once. Delaying that split would leave a node at 100% with no slack for the second failure.
+A busy successor splits at once. Delaying that split would leave a node at 100% with no slack for the second failure.
 
 ## Timeouts, traps and the bots' collector
 
@@ -87,7 +89,7 @@ The simulator's recovery tail grew, and two seeds missed 500 ms.
 | --- | --- | --- | --- |
 | `RECOVERY` 36, 248 | 405 to 455 ms | A stalled client completed a migration to the node that was cut off, and had to detect that from the start | No migration in a stall |
 | `RECOVERY` 486 | 688 ms | Failures 4 s apart counted as repeated, and the doubled answer timeout reached 500 ms | Only 50 of the 125 ms double, and only within 2 s |
-| `RECOVERY` 27 | 504 ms | One avatar waited on a healthy gateway during a one-way partition. Not explained; later commits change the seed's course | |
+| `RECOVERY` 27 | 504 ms | One avatar waited on a healthy gateway during a one-way partition. Not explained | Perhaps the ranking of successors, above |
 
 ## Next
 

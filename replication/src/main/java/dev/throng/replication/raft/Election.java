@@ -1,14 +1,11 @@
 package dev.throng.replication.raft;
 
-import dev.throng.protocol.node.Advertisement;
-import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.log.Membership;
 import dev.throng.replication.log.RaftLog;
 import dev.throng.replication.log.ReplicaStore;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Election {
     private static final int MAX_BACKOFF_SHIFT = 4;
-
-    /** Loads are compared in coarse steps, so that replicas whose advertisements differ a little agree on the order. */
-    private static final int LOAD_STEP_COUNT = 4;
 
     private final RaftReplica replica;
     private final HostContext context;
@@ -58,27 +52,12 @@ final class Election {
         return term > otherTerm || (term == otherTerm && index >= otherIndex);
     }
 
-    /**
-     * Orders the voters other than the leader. The order rotates with the shard, so one node's shards scatter. A shard with
-     * avatars goes to the least loaded nodes first, which then need not split it at once.
-     */
-    static List<Integer> rankSuccessors(Membership membership, int shardId, int leaderNodeId, Directory directory) {
+    /** Orders the voters other than the leader. The order rotates with the shard, so one node's shards scatter. */
+    static List<Integer> rankSuccessors(Membership membership, int shardId, int leaderNodeId) {
         List<Integer> nodeIds = new ArrayList<>(membership.listVoterIds());
         nodeIds.remove(Integer.valueOf(leaderNodeId));
         Collections.rotate(nodeIds, -(shardId + ShardIds.getPreferredNodeId(shardId)));
-        Advertisement.Shard shard = directory.findShard(shardId);
-        if (shard != null && shard.avatarCount() > 0) {
-            nodeIds.sort(Comparator.comparingLong(nodeId -> getLoadStep(directory, nodeId)));
-        }
         return nodeIds;
-    }
-
-    /** A node that is dead or draining comes last, whatever load it has advertised. */
-    private static long getLoadStep(Directory directory, int nodeId) {
-        Advertisement.Node node = directory.findAvailableNode(nodeId);
-        return node == null
-                ? Long.MAX_VALUE
-                : (long) node.load() * LOAD_STEP_COUNT / node.descriptor().capacity();
     }
 
     void onLeaderContact() {
@@ -255,8 +234,8 @@ final class Election {
     }
 
     private int computeRank() {
-        List<Integer> successorIds = rankSuccessors(
-                store.getLog().getMembership(), store.getShardId(), replica.getLeaderNodeId(), context.directory);
+        List<Integer> successorIds =
+                rankSuccessors(store.getLog().getMembership(), store.getShardId(), replica.getLeaderNodeId());
         int rank = successorIds.indexOf(context.nodeId);
         if (rank < 0) {
             return 2 * successorIds.size();

@@ -75,10 +75,9 @@ final class LeadershipTransfer {
         if (!replaced && membership.isVoter(context.nodeId) && !context.isDraining(context.nodeId)) {
             return 0;
         }
-        List<Integer> nodeIds =
-                Election.rankSuccessors(membership, replica.getShardId(), context.nodeId, context.directory).stream()
-                        .filter(nodeId -> isEligible(membership, nodeId))
-                        .toList();
+        List<Integer> nodeIds = Election.rankSuccessors(membership, replica.getShardId(), context.nodeId).stream()
+                .filter(nodeId -> isEligible(membership, nodeId))
+                .toList();
         return nodeIds.isEmpty() ? 0 : nodeIds.get(attemptCount % nodeIds.size());
     }
 

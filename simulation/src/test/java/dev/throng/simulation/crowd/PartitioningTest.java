@@ -137,23 +137,6 @@ class PartitioningTest {
     }
 
     @Test
-    void failoverPrefersIdleReplicaAndSplitsNothing() {
-        for (int seed = 1; seed <= 4; seed++) {
-            var run =
-                    new CrowdRun(createScenario(seed, 20, population("crowd", 700, FIELD, 0, 4, DANCE)), 12, CAPACITY);
-            CrowdRun.Sample before = run.runUntil(8);
-
-            listOwners(run, before).getFirst().kill();
-            CrowdRun.Sample after = run.runUntil(11);
-
-            assertThat(after.getAvatarCount()).isEqualTo(700);
-            assertThat(after.getCounter(WorldStatus.REPARTITION_MOVES))
-                    .as("seed=%d", seed)
-                    .isEqualTo(before.getCounter(WorldStatus.REPARTITION_MOVES));
-        }
-    }
-
-    @Test
     void nearlyFullClusterSpreadsDeadNodeWithinCapacity() {
         var run = new CrowdRun(createScenario(8, 20, population("crowd", 2_900, FIELD, 0, 6, DANCE)), 12, CAPACITY);
         run.runUntil(12);
