@@ -96,8 +96,8 @@ test clusters shared two to four of those CPUs during parts of seeds 901 to 903 
 No run had a safety violation. Seed 903's worst window starts 1 s before two nodes were killed and restarted. CPU steal in it was under 1% and
 does not explain the miss. Two starting JVMs and an unrelated simulation left as little as 11% of the CPUs idle, which may; that is unproven.
 
-Seed 908 is open. The party of 48 never got in, and 336 of 960 refused logins came while the cluster was under the documented 70% full; the first
-reports give a load of 153 of 300. The likely cause is that the party needs a nearly empty node of capacity 50, and no node is emptied for it. That was not traced.
+In seed 908 the party of 48 never got in, and 336 of 960 refused logins came while the cluster was under the documented 70% full; the first
+reports give a load of 153 of 300. The cause, as the maintainers report it: a login may fill at most 95% of a node, and 48 exceeds 95% of a capacity of 50.
 
 The audit was wrong twice, and each correction has a regression test:
 
@@ -132,3 +132,31 @@ The three corrections were read, not run.
 
 [audit/README.md](../audit/README.md) lists them. This check added upgrades between builds, added nodes, and the product's client libraries with
 their staleness timers. Merges are barely exercised: seeds 901 to 907 had one. Three copies on disk are judged only by what survives two wipes.
+
+## Ten machines with TLS
+
+The maintainers ran two recorders of 150 avatars for 230 s against 1f8084e, on 10 separate machines. The faults were a power loss on two machines,
+a 10 s partition of two, two destroyed machines, and then a power loss on all eight.
+
+| Seed | Verdict |
+| --- | --- |
+| 951 | **fail**: a worst-window p99 of 104 ms against 103 ms, at 17 s and before any fault; and one wrong report of `wrong-position` |
+| 952 | pass |
+
+The latency miss stands. The `wrong-position` was the audit's mistake. Avatar 9520131 sent its last input at about 8 s, and left every view after
+68,109 ms, at the recomputed position. A new session sent `Login` at 69,495 ms, and the avatar appeared exactly at its `spawn`.
+[protocol.md](../docs/protocol.md) promises both the expiry after 60 s and the spawn, but the audit knew only explicit logouts.
+
+`findRespawn` now accepts a jump to a new login's `spawn`, but only 59.5 s or more after both the last applied input and the previous login.
+The positions before and after the jump are still recomputed. Tests reject a jump after 59 s, a wrong position before the expiry, an error of 1 cm
+at the spawn and a lost push after it. Seed 951 was judged from its trace; its full record was not checked again, so its recorded verdict is unchanged.
+
+Two gaps remain: the audit does not compare the position with `spawn` after an explicit logout, and does not require that an avatar expires.
+
+These changes were reviewed by reading:
+
+| Change | Judgement |
+| --- | --- |
+| `History.isOnline`, 845aef0 | Sound. It drops only sessions that a greater epoch has fenced, and only once that session has sent `Logout` |
+| `TierRules.isRequiredAtEveryVersion`, c1b9ee5 | Sound. It adds samples within the same window, and excuses a miss only if the requirement lapsed at one of them |
+| `GroupCheck.isGatheringDue`, 7307fa0 | Stricter for faults on unrelated nodes. Slightly wider in two cases, both within the wording of guarantees.md: for 2 s after a clock skew hits the member or the lowest-id member, and after either starts to use a node that is still faulted. The owner check is unchanged |

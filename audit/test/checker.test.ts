@@ -332,6 +332,48 @@ test("does not require a neighbour that leaves the radius between grid times", (
   assert.ok(!findViolatedRules(record).includes("missing-neighbour"));
 });
 
+/** Avatar 3's last input is due at 10 s. Version 201 precedes the final login, 202 is its spawn, and 203 is pushed. */
+function createRespawnRecord(loginMs: number, errorXByVersion: Record<number, number> = {}): EditableRecord {
+  const record = createRecord();
+  const session = 3 + FINAL_SESSION_OFFSET;
+  const spawn = { x: 101_000, y: 102_000, z: 30 };
+  const update = record.findUpdates(3, 1).at(-1)!;
+  const attached = record.findMessage(session, "Attached");
+  const push = { type: "Pushed", actorId: 1, actorSequence: 30, dx: 5, dy: 0 } as const;
+  record.remove((entry) => entry.session === session || entry.observation.type === "end");
+  record.add(loginMs, session, { type: "session", avatarId: 3, partyId: 0, isFinal: true });
+  record.add(loginMs, session, {
+    type: "sent",
+    message: { type: "Login", sessionId: 1, spawn, regionId: 0, ageMs: 0 },
+  });
+  [update.state, spawn, { ...spawn, x: spawn.x + push.dx }].forEach(({ x, y, z }, index) => {
+    const version = 201 + index;
+    const position = { x: x + (errorXByVersion[version] ?? 0), y, z };
+    const state = { ...update.state, ...position, version };
+    record.add(loginMs + 50 * index - 10, 1, { ...update, state, events: version === 203 ? [push] : [] });
+    Object.assign(attached.state, { version, position });
+  });
+  record.add(loginMs + 100, session, { type: "received", message: attached });
+  record.add(loginMs + 100, 0, { type: "end" });
+  return record;
+}
+
+test("accepts a login at its spawn after 60 s without inputs", () => {
+  const { violations, evidence } = createRespawnRecord(70_000).check();
+  assert.ok(!violations.some(({ rule }) => rule === "wrong-position"));
+  assert.equal(evidence.respawnsAfterExpiry, 1);
+});
+
+test("rejects a login at its spawn after 59 s without inputs", () =>
+  assertRejected(createRespawnRecord(69_000), "wrong-position"));
+
+for (const [name, errorXByVersion] of Object.entries<Record<number, number>>({
+  "a wrong position before an expiry": { 201: 1 },
+  "a login after an expiry that is 1 cm from its spawn": { 202: 1, 203: 1 },
+  "a push that is not applied after a respawn": { 203: -5 },
+}))
+  test(`rejects ${name}`, () => assertRejected(createRespawnRecord(70_000, errorXByVersion), "wrong-position"));
+
 test("voids a truncated record", () => {
   const record = createRecord();
   record.remove(({ observation }) => observation.type === "end");

@@ -38,6 +38,7 @@ export class HistoryBuilder {
         return;
       }
       case "sent":
+        if (observation.message.type === "Login") session.spawn = observation.message.spawn;
         if (observation.message.type !== "Voice") return;
         return void session.sentVoice.set(observation.message.sequence, {
           timeMs,
@@ -100,6 +101,7 @@ export class HistoryBuilder {
       avatarId,
       partyId,
       isFinal,
+      spawn: undefined,
       openedMs,
       firstAnswerMs: Infinity,
       attachedMs: Infinity,

@@ -1,10 +1,10 @@
 /** What the first pass over a record collects for the rules. */
-import { type AvatarState, type EntityEvent, type Input } from "../protocol/messages";
+import { type AvatarState, type EntityEvent, type Input, type Position } from "../protocol/messages";
 import type { EntityState } from "../protocol/view-decoder";
 import type { Note } from "../record/notes";
 
 /** The documented 60 s, less the time for which the last inputs can have been in flight. */
-const EXPIRY_MS = 59_500;
+export const EXPIRY_MS = 59_500;
 
 export interface Interval {
   startMs: number;
@@ -25,6 +25,8 @@ export interface SessionHistory {
   avatarId: number;
   partyId: number;
   isFinal: boolean;
+  /** Undefined until `Login` is sent. */
+  spawn: Position | undefined;
   openedMs: number;
   firstAnswerMs: number;
   attachedMs: number;

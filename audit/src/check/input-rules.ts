@@ -1,10 +1,18 @@
 /** P5: inputs are applied exactly once and in order, and acknowledged in time. */
-import type { Position } from "../protocol/messages";
+import type { EntityEvent, Position } from "../protocol/messages";
 import type { Fault } from "../record/notes";
 import type { AvatarLog } from "./avatar-log";
 import type { Context } from "./context";
 import { RECOVERY_MS } from "./fault-timeline";
-import { describeSession, getOrCreate, getPercentile, isAbsent, type SentInput } from "./history";
+import {
+  describeSession,
+  EXPIRY_MS,
+  getOrCreate,
+  getPercentile,
+  type History,
+  isAbsent,
+  type SentInput,
+} from "./history";
 
 const MAX_INPUT_DELAY_MS = 500;
 
@@ -43,12 +51,9 @@ function collectCheckpoints({ history }: Context, { avatarId, sessions }: Avatar
 }
 
 /** Recomputes `to` from `from`, the inputs between them, and the pushes and teleports that any client saw. */
-function checkTransition(
-  { history, findings }: Context,
-  { avatarId, inputs }: AvatarLog,
-  from: Checkpoint,
-  to: Checkpoint,
-): void {
+function checkTransition({ history, findings }: Context, log: AvatarLog, from: Checkpoint, to: Checkpoint): void {
+  const { avatarId, inputs } = log;
+  const { versions } = history.getEntity(avatarId);
   const describe = () =>
     `avatar=${avatarId} versions=${from.version}..${to.version} sequences=${from.sequence}..${to.sequence}`;
   if (to.sequence < from.sequence) return findings.reportSafety("P2", "sequence-went-back", to.timeMs, describe());
@@ -56,7 +61,7 @@ function checkTransition(
   if (
     inputs.get(to.sequence)?.action?.type === "Logout" &&
     from.version !== to.version &&
-    !history.getEntity(avatarId).versions[to.version]?.ownEvents
+    !versions[to.version]?.ownEvents
   )
     return;
   const expected = { x: from.x, y: from.y, z: from.z, heading: from.heading };
@@ -74,19 +79,20 @@ function checkTransition(
     expected.z += input.dz;
     expected.heading = input.heading;
   }
+  const respawn = findRespawn(history, log, from, to);
   for (let version = from.version + 1; version <= to.version; version++) {
-    const events = history.getEntity(avatarId).versions[version]?.publicEvents;
+    const events = versions[version]?.publicEvents;
     if (!events) return findings.addEvidence("unobservedTransitions");
-    for (const event of events) {
-      if (event.type !== "Pushed" && event.type !== "Teleported") continue;
-      expected.x += event.dx;
-      expected.y += event.dy;
-      if (event.type === "Teleported") expected.z += event.dz;
+    // The position before the expiry must be correct too.
+    if (version === respawn?.version && isSamePosition(expected, versions[version - 1] ?? from)) {
+      Object.assign(expected, respawn.spawn);
+      findings.addEvidence("respawnsAfterExpiry");
     }
+    applyDisplacements(expected, events);
   }
   findings.addEvidence("recomputedInputs", to.sequence - from.sequence);
   const actual = { x: to.x, y: to.y, z: to.z, heading: to.heading };
-  if (expected.x !== to.x || expected.y !== to.y || expected.z !== to.z || expected.heading !== to.heading) {
+  if (!isSamePosition(expected, to) || expected.heading !== to.heading) {
     findings.reportSafety(
       "P5",
       "wrong-position",
@@ -94,6 +100,41 @@ function checkTransition(
       `${describe()} expected=${JSON.stringify(expected)} actual=${JSON.stringify(actual)}`,
     );
   }
+}
+
+/** Returns the first version after `from` that is at a new login's spawn, once the avatar can have expired. */
+function findRespawn(
+  history: History,
+  { avatarId, inputs, sessions }: AvatarLog,
+  from: Checkpoint,
+  to: Checkpoint,
+): { version: number; spawn: Position } | undefined {
+  const previous = sessions.findLast(({ attachments }) => attachments[0].state.version <= from.version);
+  const earliestExpiryMs = Math.max(previous?.openedMs ?? 0, inputs.get(to.sequence)?.dueMs ?? 0) + EXPIRY_MS;
+  for (let version = from.version + 1; version <= to.version; version++) {
+    const state = history.getEntity(avatarId).versions[version];
+    if (!state || state.firstSeenMs < earliestExpiryMs) continue;
+    for (const { spawn, openedMs, attachedMs, endedMs } of history.sessionsByAvatar.get(avatarId)!) {
+      if (!spawn || openedMs > state.firstSeenMs || Math.min(attachedMs, endedMs) < earliestExpiryMs) continue;
+      const position = { ...spawn };
+      applyDisplacements(position, state.publicEvents ?? []);
+      if (isSamePosition(position, state)) return { version, spawn };
+    }
+  }
+  return undefined;
+}
+
+function applyDisplacements(position: Position, events: readonly EntityEvent[]): void {
+  for (const event of events) {
+    if (event.type !== "Pushed" && event.type !== "Teleported") continue;
+    position.x += event.dx;
+    position.y += event.dy;
+    if (event.type === "Teleported") position.z += event.dz;
+  }
+}
+
+function isSamePosition(a: Position, b: Position): boolean {
+  return a.x === b.x && a.y === b.y && a.z === b.z;
 }
 
 function checkInputDelays(context: Context): void {
