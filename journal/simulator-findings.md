@@ -22,6 +22,7 @@ where it was found.
 | Seeds 111028, 112066, 112166, 115019, 115119 and 118054 | **A shard stopped for ever**, though all nodes were healthy again | Two members of a new shard were down or cut off at its creation, so it ran on three replicas, and then one more disk was lost. A replica that never existed cannot be told from a wiped one, so no election was safe. Traced in four of the seeds | A shard's first entry is proposed only when five replicas are healthy, and it is advertised only after that (`NewShardTest`). A shard that is stuck before then holds nothing, and another is defined |
 | `SURGE` seed 109124 | A client's avatar jumped without an event | Its view was catching up after a partition, and ran on through the logout into the version of the next login | That version carries `SessionStarted`, at which clients stop |
 | `RECOVERY` seeds 233104, 226179 and five more | Recovery took 516 to 669 ms after a leader was deaf for about 200 ms | It resigned, which dropped its subscribers, and won again. Gateways subscribed again only when the leading node changed, so they waited for their 400 ms renewal | They compare terms |
+| `OVERLOAD` seeds 616061, 627013, 630021, 657053 and 687029 at 1f8084e | A session was fenced by an earlier login that had been refused | That login found the avatar online and sent `Attach`, but the avatar logged out first, and the home shard then refused the login. It never had the avatar, so it was not among the ended sessions, and its delayed `Attach` replaced the next session | `Attach` names the epoch of the session that it replaces, and the region's leader proposes it only if that epoch is current or the avatar has no session. A takeover costs one more round trip, and an `Attach` that precedes the avatar's installation one more tick. Log entries are unchanged; the peer protocol has version 3 |
 
 ## Errors of the checker
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Without a region, a login sends {@code Login} and a resume sends {@code Locate} to the home shard.
  *   <li>With a region, it sends {@code Attach} there, and follows each {@code Located} with a newer ownership epoch.
+ *   <li>A login that finds another session repeats {@code Attach} with the epoch of that session, to replace it.
  *   <li>A retry also asks the home shard, since the region may be gone or may have forgotten the avatar.
  *   <li>A resume that finds the avatar offline sends {@code Attach} to the home shard, whose answer is never stale.
  * </ol>
@@ -38,6 +39,7 @@ final class OwnerSearch {
     private final int homeId;
     private int regionId;
     private long ownershipEpoch = -1;
+    private int replacedSessionEpoch;
 
     private int arrivalRetryCount;
 
@@ -62,7 +64,8 @@ final class OwnerSearch {
         retryDueNs = context.nanoTime() + RETRY_INTERVAL_NS;
         if (regionId != 0) {
             context.link()
-                    .sendRequest(new GatewayRequest.Attach(regionId, identity.avatarId(), sessionId, login == null));
+                    .sendRequest(new GatewayRequest.Attach(
+                            regionId, identity.avatarId(), sessionId, login == null, replacedSessionEpoch));
         } else if (login != null) {
             long ageMs = TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - login.startNs);
             context.link().sendRequest(new GatewayRequest.Login(homeId, identity, sessionId, login.spawn, ageMs));
@@ -99,6 +102,16 @@ final class OwnerSearch {
         return false;
     }
 
+    /** Repeats a login's {@code Attach} if {@code sessionEpoch} is newer than the epoch that it named. */
+    void onOtherSession(int sessionEpoch) {
+        if (sessionEpoch > replacedSessionEpoch) {
+            replacedSessionEpoch = sessionEpoch;
+            if (regionId != 0) {
+                sendRequest();
+            }
+        }
+    }
+
     void onLeaderChange(IntHashSet shardIds) {
         if (shardIds.contains(regionId == 0 ? homeId : regionId)) {
             sendRequest();
@@ -119,7 +132,7 @@ final class OwnerSearch {
             regionId = 0;
             ownershipEpoch = -1;
         } else {
-            context.link().sendRequest(new GatewayRequest.Attach(homeId, identity.avatarId(), sessionId, true));
+            context.link().sendRequest(new GatewayRequest.Attach(homeId, identity.avatarId(), sessionId, true, 0));
         }
     }
 

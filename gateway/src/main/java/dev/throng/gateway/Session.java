@@ -181,11 +181,17 @@ final class Session implements Views.Owner {
     }
 
     void onFenced(WorldNotice.Fenced fenced) {
+        if (state == State.LOGGING_IN) {
+            if (search != null) {
+                search.onOtherSession(fenced.sessionEpoch());
+            }
+            return;
+        }
         boolean superseded = fenced.sessionEpoch() > sessionEpoch
                 || (fenced.sessionEpoch() == sessionEpoch && fenced.sessionId() != sessionId);
         // A logout fences its own session, and the notice can overtake the frame with the last version.
         boolean awaitingLastFrame = relay.hasRelayedLogout() && search == null;
-        if (state != State.LOGGING_IN && superseded && !awaitingLastFrame) {
+        if (superseded && !awaitingLastFrame) {
             closeFenced();
         }
     }

@@ -191,7 +191,10 @@ final class FakeWorld {
         region.arrivals.clear();
         for (QueuedAttach attach : region.attaches) {
             FakeAvatar avatar = region.avatars.get(attach.request().avatarId());
-            if (avatar != null && avatar.sessionId != attach.request().sessionId()) {
+            if (avatar != null
+                    && avatar.sessionId != attach.request().sessionId()
+                    && (avatar.sessionId == 0
+                            || avatar.sessionEpoch == attach.request().replacedSessionEpoch())) {
                 avatar.sessionId = attach.request().sessionId();
                 avatar.events.add(new EntityEvent.SessionStarted(++avatar.sessionEpoch));
                 changed.add(avatar);

@@ -8,6 +8,7 @@ import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.LongHashSet;
 
 /** Answers gateways' requests for the sessions and locations of a region's avatars. */
 final class Attachments {
@@ -19,6 +20,9 @@ final class Attachments {
     private final RegionState state;
     private final List<Pending> unproposed = new ArrayList<>();
     private final List<Pending> proposed = new ArrayList<>();
+
+    /** The avatars that have a {@link Command.ReplaceSession} in the entry in flight. */
+    private final LongHashSet replacedAvatarIds = new LongHashSet();
 
     Attachments(NodeContext context, RegionState state) {
         this.context = context;
@@ -34,7 +38,8 @@ final class Attachments {
         Avatar avatar = state.getEntities().findAvatar(attach.avatarId());
         boolean settled = avatar == null
                 ? state.getHints().find(attach.avatarId()) != null
-                : avatar.getSessionId() == attach.sessionId();
+                : avatar.getSessionId() == attach.sessionId()
+                        || (!attach.resume() && !canReplaceSession(avatar, attach));
         if (stateIsCurrent && settled) {
             answer(new Pending(gatewayNodeId, attach));
         } else if (unproposed.size() < MAX_PENDING_COUNT) {
@@ -62,9 +67,11 @@ final class Attachments {
                 gatewayNodeId, new WorldNotice.Fenced(avatar.id(), avatar.getSessionId(), avatar.getSessionEpoch()));
     }
 
+    /** Proposes at most one login per avatar, since each is checked against the session before the entry. */
     void collect(List<Command> commands) {
+        replacedAvatarIds.clear();
         for (Pending pending : unproposed) {
-            if (!pending.attach.resume()) {
+            if (canReplaceSession(pending.attach) && replacedAvatarIds.add(pending.attach.avatarId())) {
                 commands.add(new Command.ReplaceSession(pending.attach.avatarId(), pending.attach.sessionId()));
             }
         }
@@ -73,8 +80,28 @@ final class Attachments {
     }
 
     void onCommitted() {
-        proposed.forEach(this::answer);
+        for (Pending pending : proposed) {
+            // The entry can have installed the avatar or ended its session.
+            if (canReplaceSession(pending.attach) && unproposed.size() < MAX_PENDING_COUNT) {
+                unproposed.add(pending);
+            } else {
+                answer(pending);
+            }
+        }
         proposed.clear();
+    }
+
+    private boolean canReplaceSession(GatewayRequest.Attach attach) {
+        Avatar avatar = state.getEntities().findAvatar(attach.avatarId());
+        return avatar != null && canReplaceSession(avatar, attach);
+    }
+
+    /** A login that was refused is not among the ended sessions, so only the epoch identifies its delayed requests. */
+    private static boolean canReplaceSession(Avatar avatar, GatewayRequest.Attach attach) {
+        return !attach.resume()
+                && avatar.getSessionId() != attach.sessionId()
+                && !avatar.isEndedSession(attach.sessionId())
+                && (avatar.getSessionId() == 0 || avatar.getSessionEpoch() == attach.replacedSessionEpoch());
     }
 
     private void answer(Pending pending) {
