@@ -89,6 +89,7 @@ The simulator's recovery tail grew, and two seeds missed 500 ms.
 | --- | --- | --- | --- |
 | `RECOVERY` 36, 248 | 405 to 455 ms | A stalled client completed a migration to the node that was cut off, and had to detect that from the start | No migration in a stall |
 | `RECOVERY` 486 | 688 ms | Failures 4 s apart counted as repeated, and the doubled answer timeout reached 500 ms | Only 50 of the 125 ms double, and only within 2 s |
+| `RECOVERY` 816026 | 577 ms | Its only round-trip sample was from a paused gateway, now that standbys are seldom pinged | The fastest handshake bounds the first samples |
 | `RECOVERY` 27 | 504 ms | One avatar waited on a healthy gateway during a one-way partition. Not explained | Perhaps the ranking of successors, above |
 
 ## Next

@@ -44,6 +44,7 @@ final class FailureDetector {
     /** The latest times from a ping to its pong. Their minimum ignores a gateway that was paused. */
     private final long[] roundTripsNs = new long[ROUND_TRIP_SAMPLE_COUNT];
 
+    private long minHandshakeNs = MAX_ROUND_TRIP_NS;
     private int roundTripCount;
     private int recentSuspicionCount;
     private long lastStallNs;
@@ -82,9 +83,14 @@ final class FailureDetector {
         frameNs = nowNs;
     }
 
+    void onWelcome(long handshakeNs) {
+        minHandshakeNs = Math.min(minHandshakeNs, handshakeNs);
+    }
+
     void onPong(long roundTripNs) {
         if (roundTripCount == 0) {
-            Arrays.fill(roundTripsNs, MAX_ROUND_TRIP_NS);
+            // The first pong may be from a gateway that was paused, and a handshake takes at least a round trip.
+            Arrays.fill(roundTripsNs, minHandshakeNs);
         }
         roundTripsNs[roundTripCount++ % ROUND_TRIP_SAMPLE_COUNT] = Math.min(roundTripNs, MAX_ROUND_TRIP_NS);
     }

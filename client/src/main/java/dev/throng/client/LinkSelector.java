@@ -199,6 +199,9 @@ final class LinkSelector implements GatewayLink.Owner {
             return;
         }
         avatarId = welcome.avatarId();
+        if (!link.isWelcomed()) {
+            detector.onWelcome(clock.nanoTime() - link.getAwaitedSinceNs());
+        }
         link.onWelcome(welcome.gateway());
         if (active == null) {
             activate(link, 0);

@@ -87,6 +87,20 @@ class SessionFailoverTest {
         Player.assertConverged(cluster, List.of(player));
     }
 
+    @Test
+    void oneLatePongDoesNotSlowTheNextFailoverDown() {
+        var cluster = new FakeCluster(1);
+        Player player = Player.loginMany(cluster, 1, WEST_X).getFirst();
+        cluster.downlinkStallEndNs = cluster.nanoTime() + 190 * FakeCluster.MS;
+        cluster.runFor(500);
+        player.maxInputDelayMs = 0;
+
+        cluster.getNode(player.gatewayIds.getLast()).setHealth(Health.PAUSED);
+        cluster.runFor(2000);
+
+        assertThat(player.maxInputDelayMs).isBetween(200L, 300L);
+    }
+
     private static void stallRepeatedly(FakeCluster cluster, int stallCount) {
         for (int index = 0; index < stallCount; index++) {
             cluster.downlinkStallEndNs = cluster.nanoTime() + 300_000_000;
