@@ -16,10 +16,11 @@ final class Findings {
 
     private final TimeSeries series;
     private final Map<Promise, Long> counts = new EnumMap<>(Promise.class);
-    private final Map<Promise, List<String>> messages = new EnumMap<>(Promise.class);
+    private final Map<Promise, List<String>> timingMessages = new EnumMap<>(Promise.class);
+    private final Map<Promise, List<String>> safetyMessages = new EnumMap<>(Promise.class);
     private final Map<String, Integer> countsByKind = new HashMap<>();
     private final List<String> runMessages = new ArrayList<>();
-    private boolean safetyViolated;
+
     private boolean latencyGoalMet = true;
     private boolean loadMissed;
 
@@ -36,13 +37,12 @@ final class Findings {
     }
 
     void reportSafety(Promise promise, long count, long timeUs, String message) {
-        safetyViolated = true;
-        add(promise, count, timeUs, message);
+        add(safetyMessages, promise, count, timeUs, message);
     }
 
     /** Reports a missed deadline, which bots that fell behind could have caused. */
     void reportTiming(Promise promise, long timeUs, String format, Object... arguments) {
-        add(promise, 1, timeUs, String.format(Locale.ROOT, format, arguments));
+        add(timingMessages, promise, 1, timeUs, String.format(Locale.ROOT, format, arguments));
     }
 
     void reportLatencyGoalMissed(String format, Object... arguments) {
@@ -56,10 +56,13 @@ final class Findings {
     }
 
     Verdict getVerdict() {
-        if (loadMissed && !safetyViolated) {
+        if (!safetyMessages.isEmpty()) {
+            return Verdict.FAIL;
+        }
+        if (loadMissed) {
             return Verdict.VOID;
         }
-        return latencyGoalMet && messages.isEmpty() ? Verdict.PASS : Verdict.FAIL;
+        return latencyGoalMet && timingMessages.isEmpty() ? Verdict.PASS : Verdict.FAIL;
     }
 
     boolean isLatencyGoalMet() {
@@ -70,13 +73,16 @@ final class Findings {
         return counts;
     }
 
+    /** Lists the violations of safety first, so that the missed deadlines of an overloaded run cannot hide one. */
     List<String> getMessages() {
-        var all = new ArrayList<>(runMessages);
-        messages.values().forEach(all::addAll);
+        var all = new ArrayList<String>();
+        safetyMessages.values().forEach(all::addAll);
+        all.addAll(runMessages);
+        timingMessages.values().forEach(all::addAll);
         return all;
     }
 
-    private void add(Promise promise, long count, long timeUs, String message) {
+    private void add(Map<Promise, List<String>> messages, Promise promise, long count, long timeUs, String message) {
         counts.merge(promise, count, Long::sum);
         series.add(Metric.VIOLATIONS, timeUs, count);
         List<String> kept = messages.computeIfAbsent(promise, _ -> new ArrayList<>());
