@@ -160,3 +160,14 @@ These changes were reviewed by reading:
 | `History.isOnline`, 845aef0 | Sound. It drops only sessions that a greater epoch has fenced, and only once that session has sent `Logout` |
 | `TierRules.isRequiredAtEveryVersion`, c1b9ee5 | Sound. It adds samples within the same window, and excuses a miss only if the requirement lapsed at one of them |
 | `GroupCheck.isGatheringDue`, 7307fa0 | Stricter for faults on unrelated nodes. Slightly wider in two cases, both within the wording of guarantees.md: for 2 s after a clock skew hits the member or the lowest-id member, and after either starts to use a node that is still faulted. The owner check is unchanged |
+
+## Separate machines again, at 8d2e5c1
+
+Seed 951's record has no safety violation under the corrected rule. Seeds 973 and 974 then ran with the same plan: ten machines, TLS, power loss on two, a partition of two, two destroyed, and power loss on all.
+Neither broke a safety rule. Both failed on deadlines:
+
+| Finding | Status |
+| --- | --- |
+| Worst-window p99 of 108 and 118 ms, against 103; each window is one with a fault or its restart | Open |
+| A group member was missing from one view, at 48 s, just after two nodes had restarted | Open; not traced |
+| Two logins took 6.3 and 8.7 s | Both clients alternated between the two partitioned gateways until the partition healed. That is the audit's client; whether the documents or the product's clients have the same fault is not checked |

@@ -92,6 +92,21 @@ The simulator's recovery tail grew, and two seeds missed 500 ms.
 | `RECOVERY` 816026 | 577 ms | Its only round-trip sample was from a paused gateway, now that standbys are seldom pinged | The fastest handshake bounds the first samples |
 | `RECOVERY` 27 | 504 ms | One avatar waited on a healthy gateway during a one-way partition. Not explained | Perhaps the ranking of successors, above |
 
+## The whole scenario
+
+[docs/benchmarks.md](../docs/benchmarks.md#failures-on-one-machine) has three alternating pairs of 3100430 and 6f3b5ce. Recovery from the first double kill fell from 2.2–2.5 s to 460–549 ms.
+But all three runs of 6f3b5ce were void: from 240 s on, the bots fell up to 14 s behind, two or three times each. The older commit, whose bots used ZGC, did not.
+
+BOTS
+
+Unexplained missed deadlines in those runs:
+
+- In seed 51, two members of a group stood together for 130 s with different owners.
+- In seeds 52 and 53, a reading client was reset within 0.4 s of the clock skew.
+- Neighbours were 9 to 24 ms apart 4 s after the clock skew. The older commit missed P8 in one seed too.
+- Inputs took 0.7 to 1.4 s at 73 s, 3 s after the killed nodes had restarted. Regions that return to a cold JVM are the guess.
+- Two runs lacked a ground object in a view, which may be the limit of 512 that has since been raised.
+
 ## Next
 
 1. Run a node's sessions on more than one thread, or choose standbys by their spare capacity.

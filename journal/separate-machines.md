@@ -15,6 +15,7 @@ Each row is one run. The field runs are `field.json`, with the surge shortened t
 | e37d2e4, short | 7,705 | 32 + 36 | 102.4 ms | 14 late second-tier updates |
 | ef888a5 | 11,695 | 50 + 52 | 120 ms | 12 missed deadlines: 2 second-tier, 9 of one-owner-per-group, 1 tick of 55 ms |
 | 66b016a | 3,505 | 26 + 26 | 86 ms | Pass |
+| 2e63b23 | 11,695 | 64 + 72 | 142 ms | At most 118 ms in each second from 40 to 240 s; missed deadlines from 249 s on. One view lacked ground objects: 642 lay within 100 m, and the limit was 512. It is now 2,000 |
 
 Another run like that of ef888a5 has no result, because three load machines wrote no history; the cause is unknown.
 [client-failover.md](client-failover.md) has the first two causes. Between the third and fourth rows, voice moved into the view frame's packet, the

@@ -76,3 +76,8 @@ gateways 20%, the clients and their recorders 14%, the checker 3%. A `TELEPORT` 
 | dea5996 | 7,070 | 41.0 million | 24 |
 | 1de5cc0 | 8,064 | 111.6 million | 0 |
 | 66b016a, with the stricter checker of [check-review.md](check-review.md) | 7,776 | 108.3 million | 0 |
+
+## Open: a slow reader's late reset
+
+The campaign at 1f8084e failed 7 of 7,936 seeds: the five fenced sessions above, `RECOVERY` 660063 ([mass-failover.md](mass-failover.md)), and `RECOVERY` 670023, which is not fixed. There a client that had not read for 13 s
+resumed, and its reset came 3 s later, so an input was acknowledged after 2,036 ms. The likely cause: a region says that versions have expired only for entities that it still owns, so otherwise the view waits for its timeout.

@@ -101,6 +101,12 @@ Each peer's whole process ran on one of the same CPUs, at 0.67 avatars per m² a
 The peers have no durability, no second server and no end-to-end check. Throng is cheaper than their own state synchronization, and dearer than hand-packed messages.
 It does not reach twice the best peer.
 
+## The target's run
+
+`steady-field.json --nodes 10 --scale 0.4 --node-capacity 3000 --server-cpus 0-9 --bot-cpus 10-31` ran twice at 8d2e5c1. Both sides saturated during the logins, and the bots fell up to 49 s behind.
+The second run was void. **The first was a `fail`, so it broke a safety rule, and which one is unknown:** the report kept only twelve messages per promise, missed deadlines had taken them, and the histories were deleted.
+A session that expired because its bot was about a minute late is the guess. Reports now list safety violations first.
+
 ## Default capacity
 
 The default was 3,000, so a region split at 2,100 sessions, which no gateway thread can serve. It is now **1,200**:
