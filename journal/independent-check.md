@@ -170,4 +170,4 @@ Neither broke a safety rule. Both failed on deadlines:
 | --- | --- |
 | Worst-window p99 of 108 and 118 ms, against 103; each window is one with a fault or its restart | Open |
 | A group member was missing from one view, at 48 s, just after two nodes had restarted | Open; not traced |
-| Two logins took 6.3 and 8.7 s | Both clients alternated between the two partitioned gateways until the partition healed. That is the audit's client; whether the documents or the product's clients have the same fault is not checked |
+| Two logins took 6.3 and 8.7 s | Both clients began by alternating between the two partitioned gateways, and got in when the partition healed. That is the audit's client; whether the documents or the product's clients have the same fault is not checked |

@@ -97,12 +97,14 @@ The simulator's recovery tail grew, and two seeds missed 500 ms.
 [docs/benchmarks.md](../docs/benchmarks.md#failures-on-one-machine) has three alternating pairs of 3100430 and 6f3b5ce. Recovery from the first double kill fell from 2.2–2.5 s to 460–549 ms.
 But all three runs of 6f3b5ce were void: from 240 s on, the bots fell up to 14 s behind, two or three times each. The older commit, whose bots used ZGC, did not.
 
-BOTS
+That is a regression of the load generator, and it is not fixed. One more run, with a 7 GB heap and a test suite competing for the CPUs, lagged as badly although collections were rare. In its last 80 s the bots used
+13.5 to 13.8 of their 16 cores, and single threads were saturated. So the likely cause is plain cost: Shenandoah and the absence of uncommon traps add 4 to 12% to the bots' threads (the six runs above), which a full market
+cannot spare. The heap may contribute: 2.6 GB remained after a collection, and the default limit is 4 GB. The options stay, because the field passed with them.
 
 Unexplained missed deadlines in those runs:
 
 - In seed 51, two members of a group stood together for 130 s with different owners.
-- In seeds 52 and 53, a reading client was reset within 0.4 s of the clock skew.
+- In seeds 52 and 53, and in the repeat of 53, a reading client was reset within 0.4 s of the clock skew.
 - Neighbours were 9 to 24 ms apart 4 s after the clock skew. The older commit missed P8 in one seed too.
 - Inputs took 0.7 to 1.4 s at 73 s, 3 s after the killed nodes had restarted. Regions that return to a cold JVM are the guess.
 - Two runs lacked a ground object in a view, which may be the limit of 512 that has since been raised.
@@ -112,4 +114,4 @@ Unexplained missed deadlines in those runs:
 1. Run a node's sessions on more than one thread, or choose standbys by their spare capacity.
 2. Warm the failover paths up before a node serves.
 3. Let a gateway say that it is cut off, so that a region's failover causes no pings.
-4. Make the bots cheaper ([bot-cost.md](bot-cost.md)).
+4. Make the bots cheaper ([bot-cost.md](bot-cost.md)), and time their JVM options one by one on the whole scenario.
