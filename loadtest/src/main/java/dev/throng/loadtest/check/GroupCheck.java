@@ -106,7 +106,7 @@ final class GroupCheck implements Check {
             run.findings.reportTiming(
                     Promise.P6,
                     timeUs,
-                    "avatars %d and %d of group %d have stood together for %.2f s, but their owners are nodes %d and %d",
+                    "avatars %d and %d of group %d have stood together for %.2f s, and in the last two samples their owners were nodes %d and %d",
                     anchor.id,
                     avatar.id,
                     avatar.groupId,

@@ -113,7 +113,7 @@ public final class BotRecorder implements ClientListener {
 
     /** Returns whether the session has ended, or has no unresolved action, open trade or overdue input. */
     public boolean isSettled() {
-        return ended || (session.online && actions.isSettled() && inputs.isCurrent(history.getTimeUs()));
+        return ended || (session.online && actions.isSettled() && inputs.hasNoOverdueInput(history.getTimeUs()));
     }
 
     /** Records the final audit and ends the recording. {@code state} is the client's, or null before login. */

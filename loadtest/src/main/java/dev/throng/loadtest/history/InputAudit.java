@@ -27,6 +27,7 @@ final class InputAudit {
     private final ArrayDeque<PendingInput> pendingInputs = new ArrayDeque<>();
 
     private long acknowledgedSequence;
+    private long lastDueUs;
     private int z;
     private int heading;
     private long expectedDx;
@@ -47,13 +48,21 @@ final class InputAudit {
         return acknowledgedSequence;
     }
 
+    /** Returns whether the client knew its position and owner as they were at most 250 ms ago. */
     boolean isCurrent(long nowUs) {
+        // A bot whose thread stalled with nothing pending has neither sent the inputs that were due nor read its
+        // socket.
+        return hasNoOverdueInput(nowUs) && nowUs - (lastDueUs + Session.TICK_US) <= MAX_CURRENT_AGE_US;
+    }
+
+    boolean hasNoOverdueInput(long nowUs) {
         PendingInput oldest = pendingInputs.peek();
         return !session.wasAbsentSince(nowUs) && (oldest == null || nowUs - oldest.dueUs <= MAX_CURRENT_AGE_US);
     }
 
     void onLogin(AvatarState state, long nowUs) {
         acknowledgedSequence = state.lastInputSequence();
+        lastDueUs = nowUs;
         Position position = state.position();
         setVersion(state.version(), position.x(), position.y(), position.z(), state.heading(), nowUs);
     }
@@ -70,6 +79,7 @@ final class InputAudit {
 
     void onSent(long sequence, Input input, long dueUs) {
         List<LatencyProbe> probes = session.latencyProbes.isEmpty() ? List.of() : takeProbes(dueUs);
+        lastDueUs = dueUs;
         pendingInputs.add(new PendingInput(sequence, input, dueUs, probes));
     }
 

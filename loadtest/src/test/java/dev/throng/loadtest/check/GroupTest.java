@@ -31,6 +31,15 @@ class GroupTest extends SyntheticRunTestBase {
     }
 
     @Test
+    void acceptsOldOwnerOfMemberWhoseBotStalledDuringHandoff() {
+        run.ownerByAvatarAndTick = (avatarId, tick) -> avatarId <= 2 && tick <= 120 ? 1 : 2;
+        run.sendLagMsByAvatarAndTick =
+                (avatarId, tick) -> avatarId == 2 && tick > 120 && tick <= 136 ? 6_800 - 50 * tick + 10 : 0;
+        run.stall(delivery -> delivery.observerId() == 2, 6_050, 6_820, false);
+        assertThat(run.check().violations()).containsEntry(Promise.P6, 0L);
+    }
+
+    @Test
     void acceptsTwoOwnersOfMembersApart() {
         run.spawnX = avatarId -> SyntheticRun.ORIGIN + 3_100 * avatarId;
         run.ownerByAvatarAndTick = (avatarId, _) -> avatarId;
