@@ -104,17 +104,28 @@ final class FrameLog {
         }
         writer.clear();
         matchesByFrame.forEach(matches -> writer.writeRaw(matches, 0, matches.length));
-        List<StreamRequest.VersionRange> expiredRanges = new ArrayList<>();
-        if (!newestFirst.hasNext() && !openRanges.isEmpty()) {
+        return new StreamReply.History(
+                request.regionId(),
+                writer.toByteArray(),
+                newestFirst.hasNext() ? List.of() : listExpiredRanges(openRanges, entities));
+    }
+
+    /**
+     * Returns those of the ranges that no retained frame completes and no later frame will. That includes the ranges of
+     * entities that have left: a leader has applied every version that its region has published.
+     */
+    private static List<StreamRequest.VersionRange> listExpiredRanges(
+            Long2ObjectHashMap<StreamRequest.VersionRange> openRanges, Collection<? extends PublishedEntity> entities) {
+        if (!openRanges.isEmpty()) {
             for (PublishedEntity entity : entities) {
                 StreamRequest.VersionRange range = openRanges.get(entity.id());
-                // A new leader that has not yet applied maxVersion will have it later.
-                if (range != null && entity.version() >= range.maxVersion()) {
-                    expiredRanges.add(range);
+                // Only a deposed leader lacks maxVersion.
+                if (range != null && entity.version() < range.maxVersion()) {
+                    openRanges.remove(entity.id());
                 }
             }
         }
-        return new StreamReply.History(request.regionId(), writer.toByteArray(), expiredRanges);
+        return List.copyOf(openRanges.values());
     }
 
     private void copyMatches(
