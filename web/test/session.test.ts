@@ -24,6 +24,16 @@ test("login passes over a silent address, and repeats its sessionId with its age
   assert.ok(agesMs[0]! >= 150 && agesMs[1]! > agesMs[0]!, `agesMs=${agesMs}`);
 });
 
+test("login moves only to a gateway that answers a ping, past three that are partitioned", async (context) => {
+  const gateways = new FakeGateways(context, 4);
+  gateways.onConnect = (socket) => (socket.partitioned = gateways.sockets.length <= 3);
+  await gateways.advance(2_000);
+  assert.deepEqual(
+    gateways.sockets.map((socket) => socket.listReceived("Login").length),
+    [1, 0, 0, 1],
+  );
+});
+
 test("a rejected token ends the login", async (context) => {
   const gateways = new FakeGateways(context);
   gateways.onConnect = (socket) => (socket.responsive = false);

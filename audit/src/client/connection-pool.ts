@@ -7,6 +7,7 @@ import {
   type Endpoint,
   gatewayMessage,
   type GatewayMessage,
+  PROTOCOL_VERSION,
   VIEW_FRAME_TAG,
   WELCOME_TAG,
 } from "../protocol/messages";
@@ -30,7 +31,7 @@ interface Connection {
   /** True from `Hello` or `Release` until `Welcome`. */
   awaitsWelcome: boolean;
   lastSentMs: number;
-  lastAnswerMs: number;
+  lastPongMs: number;
   /** When the oldest unanswered request was sent, or Infinity. */
   unansweredSinceMs: number;
 }
@@ -94,12 +95,12 @@ export class ConnectionPool {
     const answerTimeouts = (nowMs - active.unansweredSinceMs) / this.timeouts.getAnswerTimeoutMs(nowMs);
     const progressTimeouts = waitMs / (progressTimeoutMs * this.timeouts.getFailoverFactor(nowMs));
     if (answerTimeouts <= 1 && progressTimeouts <= 1) return;
-    const candidates = this.getStandbys().filter((standby) => standby.lastAnswerMs > nowMs - silenceMs);
+    const candidates = this.getStandbys().filter((standby) => standby.lastPongMs > nowMs - silenceMs);
     if (candidates.length > 0 || answerTimeouts > 2 || progressTimeouts > 1) this.failOver(nowMs, candidates);
   }
 
   private failOver(nowMs: number, candidates: Connection[]): void {
-    const [standby] = candidates.sort((a, b) => b.lastAnswerMs - a.lastAnswerMs);
+    const [standby] = candidates.sort((a, b) => b.lastPongMs - a.lastPongMs);
     if (!standby) return this.connectToNextAddress(nowMs);
     this.timeouts.recordFailover(nowMs);
     this.switchConnection(standby, 0);
@@ -169,7 +170,7 @@ export class ConnectionPool {
   private openConnection(address: string): Connection {
     const nowMs = this.getTimeMs();
     const socket = new RecordedSocket(this.environment, this.session, address, {
-      onOpen: () => this.sendOn(connection, { type: "Hello", version: 1, token: this.token }),
+      onOpen: () => this.sendOn(connection, { type: "Hello", version: PROTOCOL_VERSION, token: this.token }),
       acceptsMessage: ([tag]) =>
         this.connections.has(connection) && (!connection.awaitsWelcome || tag === WELCOME_TAG || tag === VOICE_TAG),
       onMessage: (message) => this.handleBytes(connection, message),
@@ -181,7 +182,7 @@ export class ConnectionPool {
       gateway: null,
       awaitsWelcome: true,
       lastSentMs: nowMs,
-      lastAnswerMs: 0,
+      lastPongMs: 0,
       unansweredSinceMs: nowMs,
     };
     this.connections.add(connection);
@@ -220,10 +221,9 @@ export class ConnectionPool {
   private handleMessage(connection: Connection, message: GatewayMessage): void {
     if (message.type === "Pong" && connection.unansweredSinceMs < Infinity)
       this.timeouts.recordRoundTrip(this.getTimeMs() - connection.unansweredSinceMs);
-    if (message.type === "Welcome" || message.type === "Pong") {
-      connection.lastAnswerMs = this.getTimeMs();
-      connection.unansweredSinceMs = Infinity;
-    }
+    // A gateway that is cut off from the cluster still sends `Welcome`.
+    if (message.type === "Pong") connection.lastPongMs = this.getTimeMs();
+    if (message.type === "Welcome" || message.type === "Pong") connection.unansweredSinceMs = Infinity;
     switch (message.type) {
       case "Welcome":
         connection.gateway = message.gateway;

@@ -17,6 +17,7 @@ import {
 } from "./codec";
 
 export const TICK_MS = 50;
+export const PROTOCOL_VERSION = 2;
 export const VIEW_FRAME_TAG = 0;
 export const WELCOME_TAG = 1;
 export const FIRST_OBJECT_ID = 2 ** 52;

@@ -2,7 +2,14 @@
 import { randomBytes, randomInt } from "node:crypto";
 import { type Environment, RecordedSocket } from "../client/recorded-socket";
 import { encode } from "../protocol/codec";
-import { clientMessage, type ClientMessage, CloseCode, type Input, WELCOME_TAG } from "../protocol/messages";
+import {
+  clientMessage,
+  type ClientMessage,
+  CloseCode,
+  type Input,
+  PROTOCOL_VERSION,
+  WELCOME_TAG,
+} from "../protocol/messages";
 
 export interface Probe {
   name: string;
@@ -17,7 +24,7 @@ const PROBE_TIMEOUT_MS = 10_000;
 const SPAWN = { x: 50_000, y: 50_000, z: 0 };
 
 const encodeMessage = (message: ClientMessage) => encode(clientMessage, message);
-const encodeHello = (token: string, version = 1) => encodeMessage({ type: "Hello", version, token });
+const encodeHello = (token: string, version = PROTOCOL_VERSION) => encodeMessage({ type: "Hello", version, token });
 const encodeInput = (input: Partial<Input>) =>
   encodeMessage({
     type: "Inputs",

@@ -45,8 +45,8 @@ export interface ConnectionListener {
 export class Connection {
   state: "connecting" | "idle" | "active" | "releasing" | "closed" = "connecting";
   endpoint: Endpoint | undefined;
-  /** When the latest `Welcome` or `Pong` arrived. */
-  lastAnswerMs = -Infinity;
+  /** When the gateway last proved that it reaches the cluster. One that is cut off still sends `Welcome`. */
+  lastPongMs = -Infinity;
   /** The time from a `Ping` to the latest `Pong`, if that answered one. */
   roundTripMs: number | undefined;
   private unansweredSinceMs: number | undefined;
@@ -114,9 +114,9 @@ export class Connection {
       if (bytes[0] === VIEW_FRAME_TAG) return this.listener.onViewFrame(this, bytes);
       const message = decode(gatewayMessageCodec, bytes);
       if (message.type === "Welcome" || message.type === "Pong") {
-        this.lastAnswerMs = this.getTimeMs();
-        this.roundTripMs =
-          this.unansweredSinceMs === undefined ? undefined : this.lastAnswerMs - this.unansweredSinceMs;
+        const nowMs = this.getTimeMs();
+        if (message.type === "Pong") this.lastPongMs = nowMs;
+        this.roundTripMs = this.unansweredSinceMs === undefined ? undefined : nowMs - this.unansweredSinceMs;
         this.unansweredSinceMs = undefined;
       }
       if (message.type === "Welcome" && this.state !== "active") {

@@ -4,7 +4,7 @@ import { boolean, bytes, type Codec, type Decoded, int, listOf, long, recordOf, 
 import { avatarStateCodec, type Input, inputCodec, positionCodec } from "./game.js";
 import { MAX_VOICE_BYTES } from "./limits.js";
 
-export const PROTOCOL_VERSION = 1;
+export const PROTOCOL_VERSION = 2;
 export const VIEW_FRAME_TAG = 0;
 
 const endpointCodec = recordOf({ nodeId: int, failureDomain: string(), address: string() });

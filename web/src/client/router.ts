@@ -99,6 +99,7 @@ export class Router implements ConnectionListener {
       if (!this.active && connection.state === "idle") this.failOver(connection);
       else if (message.type === "Welcome" && connection === this.migration?.target)
         connection.send({ type: "Prepare" });
+      else if (message.type === "Welcome" && this.probe) connection.send({ type: "Ping" });
     } else if (message.type === "Ready") {
       if (connection === this.migration?.target && connection.state === "idle")
         this.switchTo(connection, this.migration.regionId);
@@ -144,13 +145,13 @@ export class Router implements ConnectionListener {
     const factor = Math.max(this.timeoutFactor, this.getCongestionFactor());
     const pongTimeoutMs = BUSY_GATEWAY_DELAY_MS + PONG_TIMEOUT_MS * factor + 2 * roundTripMs;
     // A gateway that answered earlier in this probe owes its next answer one ping interval later.
-    const lastAnswerMs = this.active?.lastAnswerMs ?? -Infinity;
-    const answerDueMs = lastAnswerMs >= probe.startMs ? lastAnswerMs + pingIntervalMs : probe.startMs;
+    const lastPongMs = this.active?.lastPongMs ?? -Infinity;
+    const answerDueMs = lastPongMs >= probe.startMs ? lastPongMs + pingIntervalMs : probe.startMs;
     if (this.active && nowMs - answerDueMs < pongTimeoutMs && stalledMs < this.getProgressTimeoutMs()) return;
 
     const standby = standbys
-      .filter(({ lastAnswerMs }) => lastAnswerMs >= probe.startMs)
-      .sort((left, right) => right.lastAnswerMs - left.lastAnswerMs)[0];
+      .filter(({ lastPongMs }) => lastPongMs >= probe.startMs)
+      .sort((left, right) => right.lastPongMs - left.lastPongMs)[0];
     if (standby) this.failOver(standby);
     else if (standbys.length === 0 || nowMs - probe.startMs >= 2 * pongTimeoutMs)
       this.pool.dial(nowMs, this.active ? pongTimeoutMs : 0);

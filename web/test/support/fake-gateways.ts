@@ -38,6 +38,8 @@ export class FakeSocket implements Socket {
   bufferedAmount = 0;
   closed = false;
   responsive = true;
+  /** A gateway that is cut off from the cluster answers no `Ping`. */
+  partitioned = false;
   readonly received: ClientMessage[] = [];
   /** The mock clock's time at the receipt of each `Login`. */
   readonly loginTimesMs: number[] = [];
@@ -59,7 +61,7 @@ export class FakeSocket implements Socket {
       if (!this.responsive) return;
       if (message.type === "Hello" || message.type === "Release")
         this.deliver({ type: "Welcome", avatarId: 7, gateway: this.endpoint });
-      if (message.type === "Ping") this.deliver({ type: "Pong" });
+      if (message.type === "Ping" && !this.partitioned) this.deliver({ type: "Pong" });
     }, 1);
   }
 

@@ -67,7 +67,10 @@ class ConnectionLimitsTest {
 
     @Test
     void unsupportedVersionIsNamedWhateverFollowsIt() {
-        new RawClient().send(new byte[] {2, 4, -1, -1}).assertClosed(CloseCode.UNSUPPORTED_VERSION, "version=2");
+        new RawClient().send(new byte[] {2, 6, -1, -1}).assertClosed(CloseCode.UNSUPPORTED_VERSION, "version=3");
+        new RawClient()
+                .send(new ClientMessage.Hello(1, "1:0"))
+                .assertClosed(CloseCode.UNSUPPORTED_VERSION, "version=1 differs from supportedVersion=2");
     }
 
     @Test
@@ -93,6 +96,19 @@ class ConnectionLimitsTest {
 
         cluster.runFor(60_000);
         idle.assertClosed(CloseCode.UNAVAILABLE, "idleTimeoutSeconds=90");
+    }
+
+    @Test
+    void stallOfTheGatewayTimesNoConnectionOut() {
+        var unauthenticated = new RawClient();
+        var idle = new RawClient().sendHello(1);
+        cluster.runFor(10);
+        cluster.getNode(1).setHealth(FakeCluster.Health.PAUSED);
+        cluster.runFor(100_000);
+        cluster.getNode(1).setHealth(FakeCluster.Health.UP);
+        cluster.runFor(2000);
+        assertThat(unauthenticated.closeReason).isNull();
+        assertThat(idle.closeReason).isNull();
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.Position;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -106,6 +107,20 @@ class SessionFailoverTest {
             cluster.downlinkStallEndNs = cluster.nanoTime() + 300_000_000;
             cluster.runFor(500);
         }
+    }
+
+    @Test
+    void loginPassesOverTwoPartitionedGateways() {
+        var cluster = new FakeCluster(1);
+        cluster.getNode(4).setHealth(Health.PARTITIONED);
+        cluster.getNode(5).setHealth(Health.PARTITIONED);
+        List<Player> players = LongStream.rangeClosed(1, 30)
+                .mapToObj(avatarId -> new Player(cluster, avatarId, avatarId + ":0", WEST_X, List.of("4", "5", "6")))
+                .toList();
+        cluster.runFor(2000);
+        assertThat(players).allMatch(player -> player.loggedInNs < cluster.nanoTime());
+        assertThat(players).anyMatch(player -> player.pendingLoginCount > 0);
+        Player.assertConverged(cluster, players);
     }
 
     @Test

@@ -21,7 +21,7 @@ final class SessionExamples {
     static final Endpoint GATEWAY = new Endpoint(3, "a", "ws://h");
 
     static final List<ClientMessage> CLIENT_MESSAGES = List.of(
-            new ClientMessage.Hello(1, "abc"),
+            new ClientMessage.Hello(2, "abc"),
             new ClientMessage.Login(99, SPAWN, 0, 0),
             new ClientMessage.Login(Ids.MAX_ID, new Position(Limits.WORLD_SIZE, 0, Limits.WORLD_HEIGHT), 65, 1_500),
             new ClientMessage.Resume(99, 1, 65, 4, 2, List.of(8L), new byte[0]),
