@@ -42,6 +42,10 @@ final class ClientChannel implements ClientConnection.Handler {
     private @Nullable Identity identity;
     private @Nullable Session session;
     private long lastMessageNs;
+
+    /** The running time of the latest message, or of the opening. */
+    private long idleSinceNs;
+
     private int unreadAnswerBytes;
     private boolean closed;
 
@@ -51,6 +55,7 @@ final class ClientChannel implements ClientConnection.Handler {
         this.connection = connection;
         openedNs = context.nanoTime();
         lastMessageNs = openedNs;
+        idleSinceNs = context.runningClock().nanoTime();
         messageBudget = new TokenBucket(MESSAGES_PER_SECOND, BURST_MESSAGES, openedNs);
         byteBudget = new TokenBucket(BYTES_PER_SECOND, BURST_BYTES, openedNs);
     }
@@ -73,7 +78,8 @@ final class ClientChannel implements ClientConnection.Handler {
         if (closed) {
             return;
         }
-        lastMessageNs = context.nanoTime();
+        idleSinceNs = context.runningClock().nanoTime();
+        lastMessageNs = idleSinceNs + context.runningClock().getStalledNs();
         if (!charge(messageBudget, 1) || !charge(byteBudget, length)) {
             return;
         }
@@ -152,11 +158,11 @@ final class ClientChannel implements ClientConnection.Handler {
         return writable;
     }
 
-    void checkTimeouts(long nowNs) {
+    void checkTimeouts(long runningNs) {
         int helloTimeoutMs = context.connections().getOptions().helloTimeoutMs();
-        if (identity == null && nowNs - openedNs >= TimeUnit.MILLISECONDS.toNanos(helloTimeoutMs)) {
+        if (identity == null && runningNs - idleSinceNs >= TimeUnit.MILLISECONDS.toNanos(helloTimeoutMs)) {
             closeTimedOut("no hello within helloTimeoutMs=" + helloTimeoutMs);
-        } else if (nowNs - lastMessageNs >= IDLE_TIMEOUT_NS) {
+        } else if (runningNs - idleSinceNs >= IDLE_TIMEOUT_NS) {
             closeTimedOut("no message within idleTimeoutSeconds=" + TimeUnit.NANOSECONDS.toSeconds(IDLE_TIMEOUT_NS));
         } else if (context.migrations().isDraining()
                 && (session == null || context.migrations().isDrainOverdue())) {

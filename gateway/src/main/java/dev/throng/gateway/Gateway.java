@@ -75,18 +75,19 @@ public final class Gateway implements Component {
             context.deferredTasks().remove().run();
         }
         long nowNs = context.nanoTime();
+        long runningNs = context.runningClock().nanoTime();
         if (!shardIdsWithNewLeader.isEmpty()) {
             context.connections().sweepSessions(session -> session.onLeaderChange(shardIdsWithNewLeader));
             context.voice().renewPresence(shardIdsWithNewLeader::contains);
             shardIdsWithNewLeader.clear();
         }
         if (nowNs >= refreshDueNs) {
-            refresh(nowNs);
+            refresh(nowNs, runningNs);
         }
         if (getSessionCount() > 0) {
             if (nowNs >= sessionSweepDueNs) {
                 sessionSweepDueNs = nowNs + SESSION_SWEEP_INTERVAL_NS;
-                context.connections().sweepSessions(session -> session.checkTimeouts(nowNs));
+                context.connections().sweepSessions(session -> session.checkTimeouts(nowNs, runningNs));
             }
             dueNs = Math.min(dueNs, sessionSweepDueNs);
         }
@@ -119,10 +120,10 @@ public final class Gateway implements Component {
         return counters;
     }
 
-    private void refresh(long nowNs) {
+    private void refresh(long nowNs, long runningNs) {
         refreshDueNs = nowNs + REFRESH_INTERVAL_NS;
         context.nearbyNodes().refresh();
-        context.connections().sweepChannels(channel -> channel.checkTimeouts(nowNs));
+        context.connections().sweepChannels(channel -> channel.checkTimeouts(runningNs));
         context.connections().sweepSessions(_ -> {});
         context.voice().refresh(nowNs);
         rendezvous.expireEntries(nowNs);

@@ -5,15 +5,18 @@ import dev.throng.gateway.view.Views;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.RunningClock;
 import java.util.ArrayDeque;
 
 /**
  * The parts of a gateway that its connections and sessions share.
  *
+ * @param runningClock times the waits after which a connection is closed
  * @param deferredTasks run at the next poll, for work that must not happen inside a call from the views
  */
 record GatewayContext(
         NodeEnvironment environment,
+        RunningClock runningClock,
         Directory directory,
         Views views,
         ClusterLink link,
@@ -34,6 +37,7 @@ record GatewayContext(
         var nearbyNodes = new NearbyNodes(environment.nodeId(), directory);
         return new GatewayContext(
                 environment,
+                new RunningClock(environment.clock()),
                 directory,
                 new ViewService(environment, directory),
                 link,

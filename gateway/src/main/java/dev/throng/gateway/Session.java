@@ -57,6 +57,7 @@ final class Session implements Views.Owner {
     private final Identity identity;
     private final long sessionId;
     private final long startNs;
+    private final long startRunningNs;
     private final InputRelay relay;
     private final SessionVoice voice;
     private final SessionPlacement placement;
@@ -82,6 +83,7 @@ final class Session implements Views.Owner {
         this.identity = identity;
         this.sessionId = sessionId;
         startNs = context.nanoTime();
+        startRunningNs = context.runningClock().nanoTime();
         relay = new InputRelay(context, identity.avatarId(), this::findHint);
         voice = new SessionVoice(context, channel, identity.avatarId());
         placement = new SessionPlacement(context, channel);
@@ -225,7 +227,7 @@ final class Session implements Views.Owner {
         }
     }
 
-    void checkTimeouts(long nowNs) {
+    void checkTimeouts(long nowNs, long runningNs) {
         if (search != null) {
             search.checkTimeout(nowNs);
         }
@@ -237,7 +239,7 @@ final class Session implements Views.Owner {
             if (search == null && relay.getStallNs(nowNs) >= SEARCH_STALL_NS) {
                 startSearch(relay.getRegionId());
             }
-        } else if (nowNs - startNs >= ATTACH_TIMEOUT_NS) {
+        } else if (runningNs - startRunningNs >= ATTACH_TIMEOUT_NS) {
             channel.closeTimedOut("the avatar's owner has not answered");
             return;
         }

@@ -111,7 +111,7 @@ public final class WorldNode implements Component {
         long logicalNs = clock.getTimeNs();
         long nowNs = context.nanoTime();
         long tickNs = nowNs - Math.floorMod(logicalNs, Limits.TICK_NS);
-        // A step of the logical clock adds whole ticks, which is not a reason to tick twice.
+        // A step of the logical clock is not a reason to tick twice.
         boolean tickDue = tickNs - lastTickNs > Limits.TICK_NS / 2;
         if (tickDue) {
             leaderships.values().forEach(leadership -> leadership.onTick(tickNs));

@@ -4,6 +4,7 @@ import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.RegionStreams;
+import dev.throng.protocol.node.RunningClock;
 import dev.throng.protocol.node.Service;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -21,6 +22,10 @@ final class RegionStream implements RegionStreams.Stream {
     private final int regionId;
     private final Collection<? extends PublishedEntity> entities;
     private final NodeEnvironment environment;
+
+    /** Times leases and retention. The ages that gateways are told come from the node's own clock. */
+    private final RunningClock runningClock;
+
     private final Consumer<RegionStream> onClose;
     private final DensityReporter density;
     private final FrameLog log = new FrameLog();
@@ -34,10 +39,12 @@ final class RegionStream implements RegionStreams.Stream {
             int regionId,
             Collection<? extends PublishedEntity> entities,
             NodeEnvironment environment,
+            RunningClock runningClock,
             Consumer<RegionStream> onClose) {
         this.regionId = regionId;
         this.entities = entities;
         this.environment = environment;
+        this.runningClock = runningClock;
         this.onClose = onClose;
         this.density = new DensityReporter(regionId, entities);
         this.frameTimeNs = environment.clock().nanoTime() - INITIAL_FRAME_AGE_NS;
@@ -46,14 +53,15 @@ final class RegionStream implements RegionStreams.Stream {
     @Override
     public void publishFrame(long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
         frameTimeNs = environment.clock().nanoTime();
+        long runningNs = runningClock.nanoTime();
         frame.encode(changedEntities, ownerNodeId);
-        density.onFrame(frameNumber, frame.handedOff, leader, frameTimeNs);
+        density.onFrame(frameNumber, frame.handedOff, leader, runningNs);
         for (Subscriber subscriber : subscribers.values()) {
             writer.clear();
             subscriber.filterFrame(frame, changedEntities, ownerNodeId, writer);
             sendUpdate(subscriber, true, List.of(), frameTimeNs);
         }
-        log.appendFrame(frame.records.toByteArray(), frame.departureOffsets, frameTimeNs);
+        log.appendFrame(frame.records.toByteArray(), frame.departureOffsets, runningNs);
     }
 
     @Override
@@ -72,7 +80,7 @@ final class RegionStream implements RegionStreams.Stream {
     @Override
     public void importFrames(long frameNumber, List<byte[]> frames) {
         subscribers.clear();
-        log.importFrames(frames, environment.clock().nanoTime());
+        log.importFrames(frames, runningClock.nanoTime());
     }
 
     @Override
@@ -92,10 +100,10 @@ final class RegionStream implements RegionStreams.Stream {
         }
     }
 
-    void expireState(long nowNs) {
-        subscribers.values().removeIf(subscriber -> subscriber.isExpired(nowNs));
-        log.expireFrames(nowNs);
-        density.expireHandoffs(nowNs);
+    void expireState(long runningNs) {
+        subscribers.values().removeIf(subscriber -> subscriber.isExpired(runningNs));
+        log.expireFrames(runningNs);
+        density.expireHandoffs(runningNs);
     }
 
     private void onSubscribe(int nodeId, StreamRequest.Subscribe request) {
@@ -104,10 +112,9 @@ final class RegionStream implements RegionStreams.Stream {
             subscriber = new Subscriber(nodeId, request.subscriptionId());
             subscribers.put(nodeId, subscriber);
         }
-        long nowNs = environment.clock().nanoTime();
         writer.clear();
-        subscriber.applyRequest(request, entities, log, nowNs, writer);
-        sendUpdate(subscriber, false, request.releasedIds(), nowNs);
+        subscriber.applyRequest(request, entities, log, runningClock.nanoTime(), writer);
+        sendUpdate(subscriber, false, request.releasedIds(), environment.clock().nanoTime());
     }
 
     private void sendUpdate(Subscriber subscriber, boolean tick, List<Long> releasedIds, long nowNs) {

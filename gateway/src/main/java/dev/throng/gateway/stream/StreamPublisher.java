@@ -3,6 +3,7 @@ package dev.throng.gateway.stream;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.RegionStreams;
+import dev.throng.protocol.node.RunningClock;
 import dev.throng.protocol.node.Service;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -14,17 +15,20 @@ public final class StreamPublisher implements RegionStreams {
     private static final long EXPIRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final NodeEnvironment environment;
+    private final RunningClock runningClock;
     private final Map<Integer, RegionStream> streams = new LinkedHashMap<>();
     private long nextExpiryNs;
 
     public StreamPublisher(NodeEnvironment environment) {
         this.environment = environment;
+        this.runningClock = new RunningClock(environment.clock());
         this.nextExpiryNs = environment.clock().nanoTime();
     }
 
     @Override
     public Stream openStream(int regionId, Collection<? extends PublishedEntity> entities) {
-        var stream = new RegionStream(regionId, entities, environment, closed -> streams.remove(regionId, closed));
+        var stream = new RegionStream(
+                regionId, entities, environment, runningClock, closed -> streams.remove(regionId, closed));
         streams.put(regionId, stream);
         return stream;
     }
@@ -42,7 +46,8 @@ public final class StreamPublisher implements RegionStreams {
     public long poll() {
         long nowNs = environment.clock().nanoTime();
         if (nowNs - nextExpiryNs >= 0) {
-            streams.values().forEach(stream -> stream.expireState(nowNs));
+            long runningNs = runningClock.nanoTime();
+            streams.values().forEach(stream -> stream.expireState(runningNs));
             nextExpiryNs = nowNs + EXPIRY_INTERVAL_NS;
         }
         return nextExpiryNs;

@@ -114,6 +114,10 @@ final class ClientView implements Views.View {
         }
     }
 
+    void extendTimeouts(long stallMs) {
+        firstTier.extendReplayTimeout(stallMs);
+    }
+
     TierSelection getSelection() {
         return selection;
     }

@@ -59,6 +59,10 @@ final class FirstTierSender {
         return resetRequired;
     }
 
+    void extendReplayTimeout(long stallMs) {
+        awaitedSinceMs += stallMs;
+    }
+
     /** Returns the {@link SendScheduler} mask as of the last {@link #writeMarks}. */
     long getNeededMask() {
         return neededMask;

@@ -5,9 +5,9 @@ import dev.throng.protocol.client.ViewCursor;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.node.Advertisement;
-import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.RunningClock;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.List;
@@ -20,14 +20,15 @@ import java.util.concurrent.TimeUnit;
  * its client's frame. Times in this package are milliseconds since the service was created.
  */
 public final class ViewService implements Views {
-    private final Clock clock;
+    private final RunningClock runningClock;
     private final long originNs;
     private final Subscriptions subscriptions;
     private final ViewContext context;
+    private long stalledMs;
 
     public ViewService(NodeEnvironment environment, Directory directory) {
-        clock = environment.clock();
-        originNs = clock.nanoTime();
+        runningClock = new RunningClock(environment.clock());
+        originNs = runningClock.nanoTime();
         var counters = new ViewCounters();
         var scheduler = new SendScheduler();
         var mirror = new Mirror(scheduler);
@@ -98,10 +99,13 @@ public final class ViewService implements Views {
     public void onMessage(int senderNodeId, Service service, byte[] message) {
         switch (StreamReply.CODEC.decode(message)) {
             case StreamReply.Update update -> subscriptions.onUpdate(update, getNowMs());
-            case StreamReply.History history -> context.mirror().applyHistory(history);
+            case StreamReply.History history -> {
+                if (isLeader(senderNodeId, history.regionId())) {
+                    context.mirror().applyHistory(history);
+                }
+            }
             case StreamReply.Density density -> {
-                // A leader that was paused and deposed still answers the requests that waited for it.
-                if (context.directory().findLeaderNodeId(density.regionId()) == senderNodeId) {
+                if (isLeader(senderNodeId, density.regionId())) {
                     context.crowd().onDensity(density);
                 }
             }
@@ -119,7 +123,20 @@ public final class ViewService implements Views {
         return originNs + TimeUnit.MILLISECONDS.toNanos(nextMs);
     }
 
+    /** A leader that was paused and deposed still answers the requests that waited for it. */
+    private boolean isLeader(int nodeId, int regionId) {
+        return context.directory().findLeaderNodeId(regionId) == nodeId;
+    }
+
+    /** Returns the time, stalls included since staleness counts them, and extends the timeouts by any new stall. */
     private long getNowMs() {
-        return TimeUnit.NANOSECONDS.toMillis(clock.nanoTime() - originNs);
+        long nowNs = runningClock.nanoTime() + runningClock.getStalledNs();
+        long stallMs = TimeUnit.NANOSECONDS.toMillis(runningClock.getStalledNs()) - stalledMs;
+        if (stallMs > 0) {
+            stalledMs += stallMs;
+            context.mirror().forEachEntity(entity -> entity.untrackedSinceMs += stallMs);
+            context.scheduler().forEachView(view -> view.extendTimeouts(stallMs));
+        }
+        return TimeUnit.NANOSECONDS.toMillis(nowNs - originNs);
     }
 }

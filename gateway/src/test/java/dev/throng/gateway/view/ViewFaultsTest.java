@@ -218,6 +218,44 @@ class ViewFaultsTest {
     }
 
     @Test
+    void requiresResetPromptlyWhenFormerRegionRetainsTooLittle() {
+        createWorld(1, 4);
+        world.behaviour = _ -> {};
+        CheckedClient client = connectAndSettle(1);
+        FakeRegion former = world.regions.stream()
+                .filter(region -> region.regionId == client.avatar.getRegionId())
+                .findFirst()
+                .orElseThrow();
+        client.disconnect();
+        world.runFor(1_000);
+        client.avatar.x = client.avatar.x < CENTRE ? CENTRE + 500 : CENTRE - 500;
+        world.runFor(7_000);
+        int nodeId = 1 + ShardIds.getPreferredNodeId(former.regionId) % NODE_COUNT;
+        former.installSnapshot(nodeId);
+        former.changeLeader(nodeId);
+        client.connect(2);
+        world.runFor(300);
+        assertThat(client.resetCount).isEqualTo(1);
+    }
+
+    @Test
+    void resumesWithoutResetAfterStepOfEveryMonotonicClock() {
+        createWorld(1, 50);
+        CheckedClient client = connectAndSettle(1);
+        client.disconnect();
+        world.runFor(1_000);
+        IntStream.rangeClosed(1, NODE_COUNT)
+                .forEach(nodeId -> world.getNode(nodeId).stepClock(3_600_000));
+        client.connect(2);
+        world.runFor(1);
+        world.getNode(2).stepClock(3_600_000);
+        world.runFor(500);
+        assertThat(client.resetCount).isZero();
+        assertThat(client.leftIds).isEmpty();
+        assertThat(client.getLag(client.avatar)).isLessThanOrEqualTo(2);
+    }
+
+    @Test
     void resetsReaderThatIsTooSlowWithoutDelayingOthers() {
         createWorld(1, 50);
         CheckedClient slow = connectAndSettle(1);

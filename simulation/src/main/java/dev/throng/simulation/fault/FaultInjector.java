@@ -33,6 +33,7 @@ public final class FaultInjector {
     private static final long DRAIN_POLL_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long DRAIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(20);
     private static final double MAX_DRIFT_PPM = 1_000;
+    private static final long MAX_CLOCK_OFFSET_NS = TimeUnit.HOURS.toNanos(1);
 
     private final SimulatedCluster cluster;
     private final EventLoop loop;
@@ -137,6 +138,8 @@ public final class FaultInjector {
                 yield () -> node.setDiskLatency(cluster.getProfile().maxDiskLatencyNs());
             }
             case CLOCK_SKEW -> {
+                // As on a real node, a positive offset steps the monotonic clock, and a negative one does not.
+                node.getClock().stepForward(Math.max(0, random.nextLong(-MAX_CLOCK_OFFSET_NS, MAX_CLOCK_OFFSET_NS)));
                 node.getClock().setDriftPpm(random.nextDouble(-MAX_DRIFT_PPM, MAX_DRIFT_PPM));
                 yield () -> node.getClock().setDriftPpm(0);
             }

@@ -29,6 +29,11 @@ public final class DriftingClock implements Clock {
         rate = 1 + driftPpm * PARTS_PER_MILLION;
     }
 
+    /** Steps the clock forward, as when a virtual machine resumes from a snapshot. */
+    public void stepForward(long stepNs) {
+        anchorLocalNs += stepNs;
+    }
+
     /** Returns the reference time that passes while this clock advances by at least {@code localDurationNs}. */
     public long toReferenceDuration(long localDurationNs) {
         return (long) (localDurationNs / rate) + 2;

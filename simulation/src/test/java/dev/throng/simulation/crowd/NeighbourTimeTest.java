@@ -73,6 +73,23 @@ class NeighbourTimeTest {
     }
 
     @Test
+    void stepOfMonotonicClockShiftsNoOtherNodeAndIsOverWithinOneSecond() {
+        var run = new CrowdRun(createScenario(18, 40, population("crowd", 600, FIELD, 0, 3, DANCE)), 12, CAPACITY);
+        run.runUntil(8);
+        List<WorldCluster.Node> nodes = run.cluster.listRunningNodes();
+        WorldCluster.Node reference = nodes.getLast();
+        long referenceTickNs = reference.lastTickNs;
+        nodes.get(0).clock.stepForward(TimeUnit.MILLISECONDS.toNanos(1_000_020));
+        nodes.get(1).clock.stepForward(TimeUnit.MILLISECONDS.toNanos(3_000_033));
+        for (int second = 9; second <= 14; second++) {
+            run.runUntil(second);
+            assertThat(nodes).as("second=%d", second).allMatch(node -> getSkewNs(node, reference) < MAX_SKEW_NS);
+        }
+        assertThat(Math.floorMod(reference.lastTickNs - referenceTickNs + MAX_SKEW_NS, Limits.TICK_NS))
+                .isLessThan(2 * MAX_SKEW_NS);
+    }
+
+    @Test
     void pausedRegionDelaysNoFrameOfAnother() {
         String wander = step(0, "wander", ", \"speed\": 2");
         var run = new CrowdRun(createScenario(17, 40, population("crowd", 1_200, FIELD, 0, 3, wander)), 12, CAPACITY);

@@ -24,23 +24,37 @@ class LogicalClockTest {
 
     @Test
     void slewsAtTwoPercentWithoutOvershoot() {
-        clock.follow(20 * MILLISECOND_NS);
+        long settledNs = settleClock();
+        clock.follow(settledNs + 20 * MILLISECOND_NS);
         nowNs += 100 * MILLISECOND_NS;
-        assertThat(clock.getTimeNs()).isEqualTo(102 * MILLISECOND_NS);
+        assertThat(clock.getTimeNs() - settledNs).isEqualTo(102 * MILLISECOND_NS);
         nowNs += 900 * MILLISECOND_NS;
-        assertThat(clock.getTimeNs()).isEqualTo(1_020 * MILLISECOND_NS);
+        assertThat(clock.getTimeNs() - settledNs).isEqualTo(1_020 * MILLISECOND_NS);
     }
 
     @Test
-    void stepsByWholeTicksAndReportsUnsettled() {
-        nowNs += 10_000 * MILLISECOND_NS;
-        assertThat(clock.isSettled()).isTrue();
-        long beforeNs = clock.getTimeNs();
-
-        clock.follow(beforeNs + 7 * Limits.TICK_NS + MILLISECOND_NS);
-
-        assertThat(clock.getTimeNs() - beforeNs).isEqualTo(7 * Limits.TICK_NS);
+    void stepsToLeadOfMoreThanOneTickAndReportsUnsettled() {
+        long neighbourTimeNs = settleClock() + 7 * Limits.TICK_NS - MILLISECOND_NS;
+        clock.follow(neighbourTimeNs);
+        assertThat(clock.getTimeNs()).isEqualTo(neighbourTimeNs);
         assertThat(clock.isSettled()).isFalse();
+    }
+
+    @Test
+    void omitsStepOfMonotonicClockAndTakesPhaseOfNextSample() {
+        long settledNs = settleClock();
+        nowNs += 3_600_017 * MILLISECOND_NS;
+        assertThat(clock.getTimeNs()).isEqualTo(settledNs);
+        clock.follow(settledNs + 30 * MILLISECOND_NS);
+        assertThat(clock.getTimeNs()).isEqualTo(settledNs + 30 * MILLISECOND_NS);
+    }
+
+    /** Runs the clock until it is settled, and returns its time. */
+    private long settleClock() {
+        while (!clock.isSettled()) {
+            nowNs += Limits.TICK_NS;
+        }
+        return clock.getTimeNs();
     }
 
     @Test
