@@ -3,7 +3,6 @@ package dev.throng.gateway.view;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
-import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.Rectangle;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -118,12 +117,6 @@ final class AreaPlanner {
         for (Advertisement.Shard shard : viewAreas.isEmpty() ? List.<Advertisement.Shard>of() : directory.getShards()) {
             shard.performers()
                     .forEach(performer -> performers.add(new AdvertisedPerformer(shard.shardId(), performer)));
-            // A region's own leaves count too, since an arrival there precedes the coverage that shows it.
-            for (Leaf leaf : shard.leaves()) {
-                if (leaf.regionId() == shard.shardId()) {
-                    addAreas(shard.shardId(), leaf.bounds(), subscribedAreas, areasByRegionId);
-                }
-            }
             for (Rectangle covered : shard.coverage()) {
                 if (intersectsAny(covered.expand(CrowdDensity.MAX_EXTENT), viewAreas)) {
                     crowdRegionIds.add(shard.shardId());

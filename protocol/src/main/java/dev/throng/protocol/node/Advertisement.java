@@ -39,7 +39,9 @@ public sealed interface Advertisement {
      *
      * @param parentId the region that assigned this one its area, or 0
      * @param leaves the partition of the assigned area; empty for a home shard and a region without an area
-     * @param coverage rectangles that contain every entity that the region owns, at most 300 ms out of date
+     * @param coverage rectangles that contain every entity that the region owns, at most 300 ms out of date, and the
+     *     areas whose arrivals it takes
+     * @param avatarCount the avatars in the region's area, whichever region of its node owns them
      * @param peakLoad the greatest demand within the merge window
      */
     @Tag(2)

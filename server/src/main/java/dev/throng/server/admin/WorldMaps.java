@@ -27,7 +27,8 @@ final class WorldMaps {
             }
             for (WorldStatus.ShardStatus shard : world.shards()) {
                 int healthyCount = shard.healthyNodeIds().size();
-                if (!shard.area().isEmpty() && healthyCount > healthyCounts.getOrDefault(shard.shardId(), -1)) {
+                boolean active = !shard.home() && (!shard.area().isEmpty() || shard.avatarCount() > 0);
+                if (active && healthyCount > healthyCounts.getOrDefault(shard.shardId(), -1)) {
                     healthyCounts.put(shard.shardId(), healthyCount);
                     regions.put(
                             shard.shardId(),

@@ -45,6 +45,18 @@ final class CrowdRun {
             return avatarCounts.stream().filter(count -> count > 0).count();
         }
 
+        /** Returns the regions with avatars, each of which commits an entry in every tick. */
+        long countPopulatedRegions() {
+            return statuses.stream()
+                    .flatMap(status -> status.shards().stream())
+                    .filter(shard -> shard.avatarCount() > 0)
+                    .count();
+        }
+
+        double getRegionsPerBusyNode() {
+            return (double) countPopulatedRegions() / Math.max(1, countBusyNodes());
+        }
+
         long getCounter(String name) {
             return counters.getOrDefault(name, 0L);
         }
@@ -142,15 +154,19 @@ final class CrowdRun {
             node.sentMessageCount = 0;
             node.sentBytes = 0;
             node.computeNs = 0;
+            node.maxTickComputeNs = 0;
         }
     }
 
     private Sample takeSample(int second) {
         List<WorldStatus> statuses = cluster.listStatuses();
-        Map<Integer, List<Rectangle>> areaByRegionId = new HashMap<>();
-        statuses.forEach(status -> status.shards().stream()
-                .filter(shard -> !shard.area().isEmpty())
-                .forEach(shard -> areaByRegionId.put(shard.shardId(), shard.area())));
+        Map<Integer, List<Rectangle>> nodeAreaByRegionId = new HashMap<>();
+        for (WorldStatus status : statuses) {
+            List<Rectangle> nodeArea = status.shards().stream()
+                    .flatMap(shard -> shard.area().stream())
+                    .toList();
+            status.shards().forEach(shard -> nodeAreaByRegionId.put(shard.shardId(), nodeArea));
+        }
         return new Sample(
                 second,
                 statuses.stream()
@@ -158,8 +174,11 @@ final class CrowdRun {
                                 .mapToInt(WorldStatus.ShardStatus::avatarCount)
                                 .sum())
                         .toList(),
-                areaByRegionId.size(),
-                crowd.countMisplaced(areaByRegionId),
+                (int) statuses.stream()
+                        .flatMap(status -> status.shards().stream())
+                        .filter(shard -> !shard.area().isEmpty())
+                        .count(),
+                crowd.countMisplaced(nodeAreaByRegionId),
                 listVenues().stream().collect(Collectors.toMap(Function.identity(), crowd::countInside)),
                 cluster.sumCounters(),
                 statuses.stream()
@@ -172,12 +191,13 @@ final class CrowdRun {
     private String formatProgress(Sample sample, int intervalSeconds) {
         List<WorldCluster.Node> nodes = cluster.listRunningNodes();
         double nodeSeconds = (double) nodes.size() * intervalSeconds;
-        return "%3d s: avatars=%d misplaced=%d regions=%d nodes=%d max=%d handoffs=%d moves=%d splits=%d merges=%d refused=%d venueNodes=%s | per node: messages/s=%.0f kB/s=%.1f peers=%.0f maxPeers=%d ms/s=%.1f"
+        return "%3d s: avatars=%d misplaced=%d regions=%d populated=%d nodes=%d max=%d handoffs=%d moves=%d splits=%d merges=%d refused=%d venueNodes=%s | per node: messages/s=%.0f kB/s=%.1f peers=%.0f maxPeers=%d ms/s=%.1f maxTickMs=%.1f"
                 .formatted(
                         sample.second,
                         sample.getAvatarCount(),
                         sample.misplacedCount,
                         sample.regionCount,
+                        sample.countPopulatedRegions(),
                         sample.countBusyNodes(),
                         sample.getMaxAvatarCount(),
                         crowd.handoffCount,
@@ -196,13 +216,18 @@ final class CrowdRun {
                                 .mapToInt(node -> node.peerIds.size())
                                 .max()
                                 .orElseThrow(),
-                        nodes.stream().mapToLong(node -> node.computeNs).sum() / nodeSeconds / 1e6);
+                        nodes.stream().mapToLong(node -> node.computeNs).sum() / nodeSeconds / 1e6,
+                        nodes.stream()
+                                        .mapToLong(node -> node.maxTickComputeNs)
+                                        .max()
+                                        .orElseThrow()
+                                / 1e6);
     }
 
     private String formatSummary() {
         Sample last = samples.getLast();
         return ("summary: handoffs=%d moves=%d splits=%d merges=%d meanNodes=%.1f maxOnNode=%d maxMisplaced=%d refused=%d partlyRefused=%d"
-                        + " loginMs=%.0f/%d teleportMs=%.0f/%d secondHops=%d/%d maxInputDelayMs=%d regions=%d movedFractions=%s releaseSeconds=%s%n%s%n%s")
+                        + " loginMs=%.0f/%d teleportMs=%.0f/%d secondHops=%d/%d maxInputDelayMs=%d regions=%d regionsPerNode=%.1f/%.1f movedFractions=%s releaseSeconds=%s%n%s%n%s")
                 .formatted(
                         crowd.handoffCount,
                         last.getCounter(WorldStatus.REPARTITION_MOVES),
@@ -224,6 +249,11 @@ final class CrowdRun {
                         crowd.teleportedAvatarCount,
                         crowd.maxInputDelayNs / 1_000_000,
                         last.regionCount,
+                        samples.stream()
+                                .mapToDouble(Sample::getRegionsPerBusyNode)
+                                .max()
+                                .orElseThrow(),
+                        last.getRegionsPerBusyNode(),
                         listMovedFractions(),
                         listReleaseSeconds(),
                         last.avatarCounts.subList(0, Math.min(64, last.avatarCounts.size())),

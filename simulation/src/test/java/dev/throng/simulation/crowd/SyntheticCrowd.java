@@ -157,7 +157,7 @@ final class SyntheticCrowd {
                 .count();
     }
 
-    /** Returns the avatars that stand more than 10 m outside the area of their owner. */
+    /** Returns the avatars that stand more than 10 m outside the areas of their owner's node. */
     int countMisplaced(Map<Integer, List<Rectangle>> areaByRegionId) {
         return (int) members.stream()
                 .filter(member -> member.regionId != 0

@@ -21,6 +21,7 @@ import dev.throng.simulation.runtime.Latency;
 import dev.throng.simulation.runtime.SimulatedThread;
 import dev.throng.world.WorldNode;
 import dev.throng.world.shard.WorldTiming;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,11 @@ import org.jspecify.annotations.Nullable;
 /** World components with real replication and no gateways, in virtual time. */
 final class WorldCluster {
     private static final long MAX_CLOCK_ORIGIN_NS = TimeUnit.DAYS.toNanos(30);
+
+    /** The thread's CPU time leaves out garbage collection and other processes, but each reading is a system call. */
+    private static final LongSupplier COMPUTE_CLOCK = Boolean.getBoolean("cpuTime")
+            ? ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime
+            : System::nanoTime;
 
     /** One node. It meters what its world component sends to other nodes, and the real time that it computes. */
     final class Node implements Component {
@@ -45,6 +52,10 @@ final class WorldCluster {
         long sentMessageCount;
         long sentBytes;
         long computeNs;
+        /** The most real time that the node has computed between two of its ticks. */
+        long maxTickComputeNs;
+
+        private long tickComputeNs;
         /** When the node last ticked, in the time of the event loop. */
         long lastTickNs;
 
@@ -96,17 +107,24 @@ final class WorldCluster {
 
         @Override
         public void onMessage(int senderNodeId, Service service, byte[] message) {
-            long startNs = System.nanoTime();
+            long startNs = COMPUTE_CLOCK.getAsLong();
             getWorld().onMessage(senderNodeId, service, message);
-            computeNs += System.nanoTime() - startNs;
+            recordComputation(startNs);
         }
 
         @Override
         public long poll() {
-            long startNs = System.nanoTime();
+            long startNs = COMPUTE_CLOCK.getAsLong();
             long dueNs = getWorld().poll();
-            computeNs += System.nanoTime() - startNs;
+            recordComputation(startNs);
             return dueNs;
+        }
+
+        private void recordComputation(long startNs) {
+            long durationNs = COMPUTE_CLOCK.getAsLong() - startNs;
+            computeNs += durationNs;
+            tickComputeNs += durationNs;
+            maxTickComputeNs = Math.max(maxTickComputeNs, tickComputeNs);
         }
 
         private void start(NodeDescriptor descriptor) {
@@ -132,6 +150,7 @@ final class WorldCluster {
             boolean ownNotice = service == Service.WORLD_NOTICE && targetNodeId == nodeId;
             if (ownNotice && message[0] == TICK_PHASE_TAG) {
                 lastTickNs = loop.nanoTime();
+                tickComputeNs = 0;
             } else if (!ownNotice || message[0] == LOGIN_REFUSED_TAG) {
                 transport.send(targetNodeId, service, message);
             }

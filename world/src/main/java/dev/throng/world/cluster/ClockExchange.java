@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Sends the logical clock to the leaders of adjacent regions, and follows every clock that it receives. */
 final class ClockExchange {
@@ -60,16 +61,22 @@ final class ClockExchange {
     }
 
     private void refreshAdjacentNodes() {
-        Collection<Advertisement.Shard> shards = context.getDirectory().getShards();
+        Collection<Advertisement.Shard> allShards = context.getDirectory().getShards();
+        // A region's avatars may be owned, and so covered, by another region of its node.
+        Set<Integer> busyNodeIds = allShards.stream()
+                .filter(shard -> shard.avatarCount() > 0)
+                .map(Advertisement.Shard::leaderNodeId)
+                .collect(Collectors.toSet());
+        List<Advertisement.Shard> shards = allShards.stream()
+                .filter(shard -> busyNodeIds.contains(shard.leaderNodeId()))
+                .toList();
         List<Rectangle> ownBounds = shards.stream()
-                .filter(shard -> shard.leaderNodeId() == context.getNodeId() && shard.avatarCount() > 0)
+                .filter(shard -> shard.leaderNodeId() == context.getNodeId())
                 .flatMap(shard -> shard.coverage().stream())
                 .toList();
         adjacentNodeIds.clear();
         for (Advertisement.Shard shard : shards) {
-            if (shard.avatarCount() > 0
-                    && shard.leaderNodeId() != context.getNodeId()
-                    && intersectsAny(shard.coverage(), ownBounds)) {
+            if (shard.leaderNodeId() != context.getNodeId() && intersectsAny(shard.coverage(), ownBounds)) {
                 adjacentNodeIds.add(shard.leaderNodeId());
             }
         }

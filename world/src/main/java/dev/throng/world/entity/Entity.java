@@ -33,8 +33,11 @@ public abstract sealed class Entity implements PublishedEntity permits Avatar, G
     int tableIndex;
     boolean changed;
 
-    /** Whether a split or merge, and not its own movement, put the entity outside its region's area. Not replicated. */
+    /** Whether repartitioning, and not its own movement, put the entity outside its node's areas. Not replicated. */
     public boolean displaced;
+
+    /** The region in whose area its node last counted the entity. Not replicated. */
+    public int areaRegionId;
 
     /** The region's time when the entity arrived. Not replicated. */
     public long arrivalMs;

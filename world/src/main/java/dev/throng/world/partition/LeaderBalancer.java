@@ -101,6 +101,7 @@ final class LeaderBalancer {
         for (Leadership leadership : leaderships) {
             if (leadership.getLeader() instanceof RegionLeader region
                     && !region.isParked()
+                    && !hasGuests(region)
                     && region.getDemand() >= minDemand
                     && overload.demand() - region.getDemand() >= minDemand) {
                 int forecast = (int) ((long) region.getDemand() * overload.forecast() / overload.demand());
@@ -138,10 +139,15 @@ final class LeaderBalancer {
         // The next leader starts from the advertised peak, and would keep it for a whole merge window.
         Advertisement.Shard advertised = context.getDirectory().findShard(region.getRegionId());
         boolean idle = region.getDemand() <= fragment && advertised != null && advertised.peakLoad() <= fragment;
-        if (area.isCutFromCrowd() && (idle || region.getOccupancy().isVacant())) {
-            return region.getOccupancy().isVacant() || !area.listChildren().isEmpty() ? chooseHostNodeId(region) : 0;
+        boolean vacant = region.getOccupancy().isVacant();
+        boolean parkable = area.isCutFromCrowd() && (idle || vacant);
+        int hostNodeId = parkable && (vacant || !area.listChildren().isEmpty()) ? findHostNodeId(region) : 0;
+        region.setLeavingPool(hostNodeId != 0 && !area.listOwnBounds().isEmpty());
+        if (parkable) {
+            return hostNodeId != 0 && startParking(region, hostNodeId) ? hostNodeId : 0;
         }
         boolean returns = preferred != null
+                && !hasGuests(region)
                 && (idle
                         || (region.getDemand() > fragment
                                 && takenOverShardIds.contains(region.getRegionId())
@@ -150,18 +156,31 @@ final class LeaderBalancer {
         return returns ? preferredId : 0;
     }
 
-    private int chooseHostNodeId(RegionLeader region) {
-        Advertisement.Node host = findAvailableNode(parking.findHostNodeId(region.getArea()));
+    /** Returns the other, available node that would park {@code region}, or 0. */
+    private int findHostNodeId(RegionLeader region) {
+        int nodeId = parking.findHostNodeId(region.getArea());
+        return nodeId == context.getNodeId() || findAvailableNode(nodeId) == null ? 0 : nodeId;
+    }
+
+    /** Returns whether the region can move to its host now, and counts that once. */
+    private boolean startParking(RegionLeader region, int hostNodeId) {
+        Advertisement.Node host = findAvailableNode(hostNodeId);
         if (host == null
-                || host.descriptor().nodeId() == context.getNodeId()
+                || region.countGuests() > 0
+                || region.countAvatars() > context.getCapacity() * Capacity.FRAGMENT
                 || region.countAvatars() > Math.max(0, Capacity.countFreeSeats(host, Capacity.HOTSPOT_ENTRY))) {
-            return 0;
+            return false;
         }
         if (parkingRegionIds.add(region.getRegionId())) {
             context.getMetrics().increment("regionsParked");
             context.getMetrics().add(WorldStatus.REPARTITION_MOVES, region.countAvatars());
         }
-        return host.descriptor().nodeId();
+        return true;
+    }
+
+    /** Guests would move with their region, and then be handed back. */
+    private boolean hasGuests(RegionLeader region) {
+        return region.countGuests() > context.getCapacity() * Capacity.FRAGMENT;
     }
 
     private boolean isTransferring() {

@@ -95,7 +95,7 @@ final class RegionParking {
     private boolean hasArrivedAtHost(RegionLeader region) {
         return region.getPreviousNodeId() != 0
                 && region.getPreviousNodeId() != context.getNodeId()
-                && region.countAvatars() <= context.getCapacity() * Capacity.FRAGMENT
+                && region.getInheritedAvatarCount() <= context.getCapacity() * Capacity.FRAGMENT
                 && findHostNodeId(region.getArea()) == context.getNodeId();
     }
 

@@ -18,14 +18,13 @@ final class Coverage {
 
     private Coverage() {}
 
-    /** Returns the region's own leaves, and boxes around the entities that stand well outside them. */
-    static List<Rectangle> compute(Territory territory, List<Entity> entities) {
+    /** Returns the {@code served} area, and boxes around the entities that stand well outside it. */
+    static List<Rectangle> compute(RectangleSet served, List<Entity> entities) {
         List<Rectangle> coverage = new ArrayList<>();
-        territory.getArea().listOwnBounds().forEach(bounds -> coverage.add(bounds.expand(MARGIN)));
+        served.toList().forEach(bounds -> coverage.add(bounds.expand(MARGIN)));
         List<Entity> distant = new ArrayList<>();
         for (Entity entity : entities) {
-            if (!territory.contains(entity.x(), entity.y())
-                    && !territory.isWithin(entity.x(), entity.y(), MARGIN / 2)) {
+            if (!served.contains(entity.x(), entity.y()) && !served.isWithin(entity.x(), entity.y(), MARGIN / 2)) {
                 distant.add(entity);
             }
         }

@@ -1,5 +1,6 @@
 package dev.throng.world.region;
 
+import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.NodeContext;
@@ -121,7 +122,9 @@ final class DemandHistory {
             crowdNear = near != null
                     && context.getDirectory().getShards().stream()
                             .filter(shard -> !isFragment(shard.avatarCount()))
-                            .flatMap(shard -> shard.coverage().stream())
+                            .flatMap(
+                                    shard -> shard.leaves().stream().filter(leaf -> leaf.regionId() == shard.shardId()))
+                            .map(Leaf::bounds)
                             .anyMatch(bounds -> Area.isCrowdLeaf(bounds) && bounds.intersects(near));
         }
         return crowdNear;

@@ -2,8 +2,6 @@ package dev.throng.world.region;
 
 import dev.throng.protocol.game.Limits;
 import dev.throng.world.entity.Avatar;
-import dev.throng.world.entity.Entity;
-import dev.throng.world.entity.EntityTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +14,7 @@ public final class Flow {
     /** A longer displacement is a teleport. */
     private static final int MAX_DISTANCE = 20 * Limits.MAX_STEP;
 
-    private record Sample(long entityId, int x, int y) {}
+    private record Sample(Avatar avatar, int x, int y) {}
 
     private final List<Sample> samples = new ArrayList<>();
     private long sampledNs;
@@ -32,7 +30,7 @@ public final class Flow {
         return speedY;
     }
 
-    void measure(EntityTable entities, long nowNs) {
+    void measure(List<Avatar> avatars, long nowNs) {
         if (!samples.isEmpty() && nowNs - sampledNs < INTERVAL_NS) {
             return;
         }
@@ -40,8 +38,8 @@ public final class Flow {
         double distanceY = 0;
         int count = 0;
         for (Sample sample : samples) {
-            Avatar avatar = entities.findAvatar(sample.entityId);
-            if (avatar != null && avatar.isWithin(sample.x, sample.y, MAX_DISTANCE)) {
+            Avatar avatar = sample.avatar;
+            if (avatar.departure() == null && avatar.isWithin(sample.x, sample.y, MAX_DISTANCE)) {
                 distanceX += Math.abs(avatar.x() - sample.x);
                 distanceY += Math.abs(avatar.y() - sample.y);
                 count++;
@@ -51,10 +49,9 @@ public final class Flow {
         speedY = distanceY / Math.max(1, count);
         sampledNs = nowNs;
         samples.clear();
-        List<Entity> all = entities.getAll();
-        for (int index = 0; index < all.size(); index += Math.ceilDiv(all.size(), SAMPLE_SIZE)) {
-            samples.add(new Sample(
-                    all.get(index).id(), all.get(index).x(), all.get(index).y()));
+        for (int index = 0; index < avatars.size(); index += Math.ceilDiv(avatars.size(), SAMPLE_SIZE)) {
+            Avatar avatar = avatars.get(index);
+            samples.add(new Sample(avatar, avatar.x(), avatar.y()));
         }
     }
 }

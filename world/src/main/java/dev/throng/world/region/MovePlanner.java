@@ -41,7 +41,6 @@ final class MovePlanner {
     private final GroupUnits units;
     private final Long2ObjectHashMap<Gathering> gatherings = new Long2ObjectHashMap<>();
     private int releaseCount;
-    private long walkedOutCount;
 
     MovePlanner(NodeContext context, RegionState state) {
         this.context = context;
@@ -50,9 +49,11 @@ final class MovePlanner {
         this.seats = new SeatClient(context, state.getRegionId());
     }
 
-    /** Returns the total of the avatars that have left across a border that stood still. */
-    long getWalkedOutCount() {
-        return walkedOutCount;
+    /** Returns whether the unit of {@code anchor} stands near enough to {@code bounds} to stay with their owner. */
+    static boolean isKeptBy(RectangleSet bounds, Entity anchor) {
+        return anchor.displaced
+                ? bounds.contains(anchor.x(), anchor.y())
+                : bounds.isWithin(anchor.x(), anchor.y(), BORDER_MARGIN);
     }
 
     void onSeatReply(WorldMessage.SeatReply reply) {
@@ -69,22 +70,23 @@ final class MovePlanner {
         }
     }
 
-    void collect(List<Command> commands) {
+    /** Plans one tick for a region that keeps the entities within {@code served}. */
+    void collect(RectangleSet served, List<Command> commands) {
         long nowNs = context.nanoTime();
         seats.removeExpired();
         gatherings.values().removeIf(gathering -> nowNs - gathering.expiryNs >= 0);
         releaseCount = 0;
-        Territory territory = state.getTerritory();
+
         for (Entity entity : state.getEntities().getAll()) {
             Gathering gathering = gatherings.isEmpty() ? null : gatherings.get(entity.id());
             if (entity instanceof Avatar avatar && avatar.pendingTeleport != null) {
-                planTeleport(avatar, avatar.pendingTeleport, commands);
+                planTeleport(avatar, avatar.pendingTeleport, served, commands);
             } else if (gathering != null && findAnchor(entity).id() == entity.id()) {
                 planRelease(entity, gathering.regionId, Seat.Kind.STRAGGLER, commands);
-            } else if (territory.contains(entity.x(), entity.y())) {
+            } else if (served.contains(entity.x(), entity.y())) {
                 entity.displaced = false;
             } else if (releaseCount < MAX_RELEASES_PER_TICK
-                    && isDueToCross(entity)
+                    && isDueToCross(entity, served)
                     && findAnchor(entity).id() == entity.id()) {
                 int regionId = context.getDirectory().findRegionId(entity.x(), entity.y());
                 planRelease(entity, regionId, Seat.Kind.CROSSING, commands);
@@ -93,11 +95,11 @@ final class MovePlanner {
         seats.flush();
     }
 
-    private boolean isDueToCross(Entity entity) {
+    private boolean isDueToCross(Entity entity, RectangleSet served) {
         int margin = entity instanceof GroundObject || entity.displaced
                 ? 0
                 : state.getNowMs() - entity.arrivalMs >= MIN_STAY_MS ? BORDER_MARGIN : DISTANT;
-        return !state.getTerritory().isWithin(entity.x(), entity.y(), margin);
+        return !served.isWithin(entity.x(), entity.y(), margin);
     }
 
     /** Returns the entity whose position decides where {@code entity} belongs. */
@@ -118,17 +120,20 @@ final class MovePlanner {
         if (target != null) {
             commands.add(new Command.Release(entityIds, target, seat.key()));
             releaseCount += entityIds.size();
-            walkedOutCount += kind == Seat.Kind.CROSSING && !anchor.displaced ? seatCount : 0;
+
             if (gatherings.remove(anchor.id()) != null) {
                 context.getMetrics().increment("groupGatherings");
             }
         }
     }
 
-    private void planTeleport(Avatar actor, Avatar.PendingTeleport pending, List<Command> commands) {
+    private void planTeleport(
+            Avatar actor, Avatar.PendingTeleport pending, RectangleSet served, List<Command> commands) {
         Position destination = pending.action().destination();
         int regionId = context.getDirectory().findRegionId(destination.x(), destination.y());
-        if (regionId == state.getRegionId() || pending.ageMs() >= TELEPORT_TIMEOUT_MS) {
+        if (regionId == state.getRegionId()
+                || served.contains(destination.x(), destination.y())
+                || pending.ageMs() >= TELEPORT_TIMEOUT_MS) {
             commands.add(new Command.LandTeleport(actor.id(), state.getLatestFrame(), 0));
             context.getMetrics().increment("teleportsLandedWithoutHandoff");
             return;

@@ -16,6 +16,7 @@ public final class NodeLoad {
 
     private final NodeContext context;
     private final Map<Integer, RegionLeader> leaders = new TreeMap<>();
+    private final AreaPool areaPool = new AreaPool(leaders.values());
     private final HotspotMap hotspots;
     private final PeakWindow peakLoad = new PeakWindow(TimeUnit.SECONDS.toNanos(1));
 
@@ -61,6 +62,7 @@ public final class NodeLoad {
 
     /** Measures the demand of each region, and returns the sum. */
     public int measureDemand() {
+        areaPool.countResidents();
         leaders.values().forEach(RegionLeader::measureDemand);
         int demand = leaders.values().stream()
                 .mapToInt(RegionLeader::getDemandOnNode)
@@ -82,6 +84,10 @@ public final class NodeLoad {
     /** While paused, logins and teleports wait, and count as demand. */
     public void setEntriesPaused(boolean paused) {
         entriesPaused = paused;
+    }
+
+    AreaPool getAreaPool() {
+        return areaPool;
     }
 
     boolean areEntriesPaused() {
@@ -106,12 +112,18 @@ public final class NodeLoad {
 
     void add(RegionLeader leader) {
         leaders.put(leader.getRegionId(), leader);
+        areaPool.refresh();
+        areaPool.adoptEntities(leader);
     }
 
     void remove(RegionLeader leader) {
         leaders.remove(leader.getRegionId());
-        if (leader.countAvatars() > context.getCapacity() * Capacity.FRAGMENT) {
+        if (leader.countAreaAvatars() > context.getCapacity() * Capacity.FRAGMENT) {
             onAreaShed();
+        }
+        areaPool.refresh();
+        if (leader.getResidents().getOwnedElsewhereCount() + leader.countGuests() > 0) {
+            areaPool.countResidents();
         }
     }
 }

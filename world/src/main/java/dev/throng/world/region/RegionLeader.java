@@ -13,25 +13,26 @@ import dev.throng.world.entity.EntityTable;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.Seat;
 import dev.throng.world.shard.ShardLeader;
 import dev.throng.world.shard.WorldMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** The leader of a region: it fills each tick's entry, grants credit and measures demand. */
 public final class RegionLeader implements ShardLeader {
     private static final int MAX_INPUT_BYTES_PER_TICK = 1 << 20;
     private static final long PROMISE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(2);
 
-    /** This many actions a second cost as much as one more avatar. */
-    private static final float ACTIONS_PER_AVATAR_LOAD = 3;
-
     private final NodeContext context;
     private final NodeLoad nodeLoad;
     private final RegionState state;
     private final SeatLedger ledger;
+    private final SeatIntake intake;
     private final MovePlanner moves;
+    private final Residents residents = new Residents();
     private final Attachments attachments;
     private final DemandHistory history;
     private final Flow flow = new Flow();
@@ -39,6 +40,9 @@ public final class RegionLeader implements ShardLeader {
     private final ByteWriter deferredInputs = new ByteWriter();
     private final List<Command> treeCommands = new ArrayList<>();
     private final int previousNodeId;
+    private final int inheritedAvatarCount;
+    private RectangleSet advertisedBounds = RectangleSet.EMPTY;
+    private boolean leavingPool;
     private Occupancy occupancy;
     private String treeChangeReason = "";
     private int inputBytes;
@@ -54,17 +58,20 @@ public final class RegionLeader implements ShardLeader {
         this.nodeLoad = nodeLoad;
         this.state = state;
         this.ledger = new SeatLedger(context, nodeLoad, state);
+        this.intake = new SeatIntake(context, state);
         this.moves = new MovePlanner(context, state);
         this.attachments = new Attachments(context, state);
         this.promiseExpiryNs = context.nanoTime();
         Advertisement.Shard previous = context.getDirectory().findShard(state.getRegionId());
         this.previousNodeId = previous == null ? 0 : previous.leaderNodeId();
+        this.inheritedAvatarCount =
+                Math.max(state.getEntities().getAvatarCount(), previous == null ? 0 : previous.avatarCount());
         this.occupancy = new Occupancy(context, false, Rectangle.EMPTY);
         this.history = new DemandHistory(context);
         if (previous != null && previous.parentId() == getArea().parentId()) {
             // An advertisement does not say how demand has left, so a peak that is far above the present may be that of
             // a route.
-            history.reset(getArea(), previous.peakLoad(), previous.peakLoad() > 2 * countAvatars());
+            history.reset(getArea(), previous.peakLoad(), previous.peakLoad() > 2 * inheritedAvatarCount);
         } else {
             resetHistory();
         }
@@ -81,7 +88,7 @@ public final class RegionLeader implements ShardLeader {
                     inputBytes += batch.records().length;
                 }
             }
-            case GatewayRequest.Attach attach -> attachments.onAttach(gatewayNodeId, attach, ledger.hasRecentCommit());
+            case GatewayRequest.Attach attach -> attachments.onAttach(gatewayNodeId, attach, intake.hasRecentCommit());
             case GatewayRequest.Locate locate ->
                 locate.avatarIds().forEach(id -> attachments.sendLocation(gatewayNodeId, id));
             case GatewayRequest.Gather gather -> moves.onGather(gather);
@@ -93,7 +100,7 @@ public final class RegionLeader implements ShardLeader {
     @Override
     public void onMessage(int senderNodeId, WorldMessage.ForShard message) {
         switch (message) {
-            case WorldMessage.SeatRequest request -> ledger.onRequest(request);
+            case WorldMessage.SeatRequest request -> onSeatRequest(request);
             case WorldMessage.SeatReply reply -> moves.onSeatReply(reply);
             default ->
                 throw new IllegalStateException("regionId=%d received message=%s".formatted(getRegionId(), message));
@@ -105,14 +112,14 @@ public final class RegionLeader implements ShardLeader {
         return !state.getEntities().getAll().isEmpty()
                 || !inputs.isEmpty()
                 || !treeCommands.isEmpty()
-                || ledger.hasDeferredRequests()
+                || intake.hasDeferredRequests()
                 || attachments.hasPendingWork();
     }
 
     @Override
     public void collect(List<Command> commands, List<Entry.InputBatch> entryInputs) {
         attachments.collect(commands);
-        moves.collect(commands);
+        moves.collect(getServedBounds(), commands);
         treeCommandInFlight = !treeCommands.isEmpty();
         commands.addAll(treeCommands);
         treeCommands.clear();
@@ -128,7 +135,7 @@ public final class RegionLeader implements ShardLeader {
     @Override
     public void onCommitted() {
         treeCommandInFlight = false;
-        ledger.onCommitted();
+        intake.onCommitted();
         attachments.onCommitted();
     }
 
@@ -146,6 +153,7 @@ public final class RegionLeader implements ShardLeader {
                 performers.add(new Advertisement.Performer(entity.id(), entity.x(), entity.y()));
             }
         }
+        advertisedBounds = getCoveredBounds();
         return new Advertisement.Shard(
                 getRegionId(),
                 term,
@@ -153,9 +161,9 @@ public final class RegionLeader implements ShardLeader {
                 context.getNodeId(),
                 getArea().parentId(),
                 getArea().leaves(),
-                Coverage.compute(state.getTerritory(), entities),
+                Coverage.compute(advertisedBounds, entities),
                 performers,
-                state.getEntities().getAvatarCount(),
+                countAreaAvatars(),
                 getPeakDemand());
     }
 
@@ -187,40 +195,42 @@ public final class RegionLeader implements ShardLeader {
 
     /** Reports the demand within the region's own area, with each group at the point by which it moves. */
     public void forEachUnitDemand(DemandSink sink) {
-        forEachDemand(sink, true);
-    }
-
-    /** Reports the avatars that belong here, which includes those that overhang a border, and the seats of others. */
-    private void forEachDemand(DemandSink sink, boolean atAnchors) {
-        Territory territory = state.getTerritory();
-        for (Entity entity : state.getEntities().getAll()) {
-            if (entity instanceof Avatar avatar) {
-                boolean inside = !atAnchors && territory.contains(avatar.x(), avatar.y());
-                Entity anchor = inside ? avatar : moves.findAnchor(avatar);
-                if (inside
-                        || territory.isWithin(
-                                anchor.x(), anchor.y(), anchor.displaced ? 0 : MovePlanner.BORDER_MARGIN)) {
-                    sink.add(anchor.x(), anchor.y(), 1 + Math.max(0, avatar.actionRate - 1) / ACTIONS_PER_AVATAR_LOAD);
+        for (RegionLeader owner : nodeLoad.getAreaPool().listOwners(this)) {
+            for (Entity entity : owner.getEntities()) {
+                if (entity instanceof Avatar avatar) {
+                    Entity anchor = owner.findAnchor(avatar);
+                    if (MovePlanner.isKeptBy(getOwnBounds(), anchor)) {
+                        sink.add(anchor.x(), anchor.y(), Residents.getWeight(avatar));
+                    }
                 }
             }
         }
+        forEachSeatDemand(sink);
+    }
+
+    private void forEachDemand(DemandSink sink) {
+        residents.forEachDemand(sink);
+        forEachSeatDemand(sink);
+    }
+
+    private void forEachSeatDemand(DemandSink sink) {
         ledger.forEachDemand((x, y, weight) -> {
-            if (territory.contains(x, y)) {
+            if (getOwnBounds().contains(x, y)) {
                 sink.add(x, y, weight);
             }
         });
     }
 
-    /** Measures the demand that {@link #getDemand} and {@link #getPeakDemand} return. */
-    public void measureDemand() {
+    /** Measures the demand that {@link #getDemand} and {@link #getPeakDemand} return, from the latest residents. */
+    void measureDemand() {
         demand = 0;
-        forEachDemand((_, _, weight) -> demand += weight, false);
+        forEachDemand((_, _, weight) -> demand += weight);
         history.record(
                 getArea(),
-                Math.max(getDemand(), countAvatars()),
-                ledger.getWalkedInCount() - moves.getWalkedOutCount());
-        occupancy.measure(getDemand(), sink -> forEachDemand(sink, false));
-        flow.measure(state.getEntities(), context.nanoTime());
+                Math.max(getDemand(), countAreaAvatars()),
+                ledger.getWalkedInCount() + residents.getCrossingBalance());
+        occupancy.measure(getDemand(), this::forEachDemand);
+        flow.measure(residents.getAvatars(), context.nanoTime());
     }
 
     public int getDemand() {
@@ -247,14 +257,39 @@ public final class RegionLeader implements ShardLeader {
     /** While the region is parked, crossings into it wait. They count as its demand, but not as its node's. */
     public void setParked(boolean parked) {
         ledger.setParked(parked);
+        nodeLoad.getAreaPool().refresh();
+    }
+
+    /** While {@code leaving} the {@link AreaPool}, the region hands its guests to the node's other regions. */
+    public void setLeavingPool(boolean leaving) {
+        if (leavingPool != leaving) {
+            leavingPool = leaving;
+            nodeLoad.getAreaPool().refresh();
+        }
+    }
+
+    /** Returns the avatars that the region or its area had when this leader started. */
+    public int getInheritedAvatarCount() {
+        return inheritedAvatarCount;
     }
 
     public Flow getFlow() {
         return flow;
     }
 
+    /** Returns the avatars that the region owns. */
     public int countAvatars() {
         return state.getEntities().getAvatarCount();
+    }
+
+    /** Returns the avatars that the region owns in the areas of the node's other regions. */
+    public int countGuests() {
+        return residents.getGuestCount();
+    }
+
+    /** Returns the avatars that the region would own if the node's regions did not pool their areas. */
+    int countAreaAvatars() {
+        return Math.max(0, countAvatars() - countGuests()) + residents.getOwnedElsewhereCount();
     }
 
     /** Adds a child's peak to this region's, since the child's history does not come with its area. */
@@ -267,9 +302,9 @@ public final class RegionLeader implements ShardLeader {
         return history.chooseMergeWindowMs(getArea(), bounds);
     }
 
-    /** Returns whether the area has changed since the last call. */
+    /** Returns whether the area has changed since the last call, or the pool since the last advertisement. */
     public boolean takeAreaChanged() {
-        return state.getTerritory().takeChanged();
+        return state.getTerritory().takeChanged() || !advertisedBounds.equals(getCoveredBounds());
     }
 
     public boolean isChangingTree() {
@@ -309,7 +344,7 @@ public final class RegionLeader implements ShardLeader {
 
     int getLoad() {
         return Math.max(
-                Math.max(countSeats(), getDemandOnNode()),
+                Math.max(countAreaAvatars() + ledger.getReservedCount(), getDemandOnNode()),
                 context.nanoTime() - promiseExpiryNs < 0 ? promisedSeatCount : 0);
     }
 
@@ -321,6 +356,53 @@ public final class RegionLeader implements ShardLeader {
         return state.getEntities().getAll();
     }
 
+    Entity findAnchor(Entity entity) {
+        return moves.findAnchor(entity);
+    }
+
+    RectangleSet getOwnBounds() {
+        return state.getTerritory().getOwnBounds();
+    }
+
+    Residents getResidents() {
+        return residents;
+    }
+
+    SeatIntake getIntake() {
+        return intake;
+    }
+
+    boolean isPooled() {
+        return !isParked() && !leavingPool;
+    }
+
+    private RectangleSet getServedBounds() {
+        return nodeLoad.getAreaPool().getServedBounds(this);
+    }
+
+    /** Returns the area in which the region has or expects entities. Gateways do not subscribe to a region without one. */
+    private RectangleSet getCoveredBounds() {
+        if (!getEntities().isEmpty() || intake.hasRecentGrant()) {
+            return getServedBounds();
+        }
+        return nodeLoad.getAreaPool().chooseOwner(this).equals(this) ? getOwnBounds() : RectangleSet.EMPTY;
+    }
+
+    /** A member that joins its group needs a seat in this very region. */
+    private void onSeatRequest(WorldMessage.SeatRequest request) {
+        SeatIntake ownerIntake = nodeLoad.getAreaPool().chooseOwner(this).intake;
+        request.seats().stream()
+                .collect(Collectors.partitioningBy(seat -> seat.kind() == Seat.Kind.STRAGGLER && seat.anywhere()))
+                .forEach((joinsGroup, seats) -> {
+                    if (!seats.isEmpty()) {
+                        (joinsGroup ? intake : ownerIntake)
+                                .submit(
+                                        ledger,
+                                        new WorldMessage.SeatRequest(getRegionId(), request.sourceShardId(), seats));
+                    }
+                });
+    }
+
     /** Assumes the greatest peak for an area without history, which keeps it from merging within one window. */
     private void resetHistory() {
         history.reset(getArea(), context.getCapacity(), getArea().mergeWindowMs() > Area.MIN_MERGE_WINDOW_MS);
@@ -329,7 +411,7 @@ public final class RegionLeader implements ShardLeader {
     private final class Observer implements RegionObserver {
         @Override
         public void onInstalled(Entity entity, long seatKey) {
-            ledger.onInstalled(seatKey);
+            nodeLoad.getLeaders().forEach(leader -> leader.ledger.onInstalled(seatKey));
         }
 
         @Override
@@ -355,7 +437,14 @@ public final class RegionLeader implements ShardLeader {
         }
 
         @Override
+        public void onAreaChanged() {
+            nodeLoad.getAreaPool().refresh();
+        }
+
+        @Override
         public void onAssigned() {
+            leavingPool = false;
+            nodeLoad.getAreaPool().refresh();
             resetHistory();
             // Only a vacant part is assigned within one node.
             boolean trimmed = nodeLoad.findLeader(getArea().parentId()) != null;

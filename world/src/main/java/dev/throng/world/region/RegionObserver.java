@@ -17,6 +17,8 @@ interface RegionObserver {
 
     default void onInputFenced(int gatewayNodeId, Avatar avatar) {}
 
+    default void onAreaChanged() {}
+
     default void onAssigned() {}
 
     default void onSplit(Leaf child) {}

@@ -55,7 +55,7 @@ public final class RegionState implements ShardState {
     public RegionState(Area initialArea, Outbox outbox, RegionStreams streams, GameRules rules) {
         this.regionId = initialArea.regionId();
         this.outbox = outbox;
-        this.territory = new Territory(initialArea, outbox, entities, () -> observer);
+        this.territory = new Territory(initialArea, outbox, () -> observer);
         this.teleports = new Teleports(entities, territory);
         this.interactions = new Interactions(outbox);
         this.actions = new Actions(new ActionHost(), interactions, rules);

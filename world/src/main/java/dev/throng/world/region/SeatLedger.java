@@ -13,15 +13,11 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The credit that a region's leader grants. Reservations expire, so none can leak, and one thread decides for all the
+ * The credit that a region's leader grants for its area. Reservations expire, so none can leak, and one thread decides for all the
  * regions of a node, so two requests cannot race for its last seats. Requests that must wait count as demand.
  */
 final class SeatLedger {
-    /** Paces bulk moves: 4,000 avatars a second. */
-    private static final int MAX_SEATS_PER_TICK = 200;
 
-    private static final int MAX_DEFERRED_REQUESTS = 4096;
-    private static final long CREDIT_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(120);
     private static final long WAITING_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(450);
     private static final long RESERVATION_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(600);
 
@@ -45,10 +41,7 @@ final class SeatLedger {
     private final RegionState state;
     private final Map<Long, Claim> reservations = new LinkedHashMap<>();
     private final Map<Long, Claim> waiting = new LinkedHashMap<>();
-    private final List<WorldMessage.SeatRequest> deferredRequests = new ArrayList<>();
     private int reservedCount;
-    private int grantedInTickCount;
-    private long lastCommitNs;
     private long walkedInCount;
     private boolean parked;
 
@@ -56,7 +49,6 @@ final class SeatLedger {
         this.context = context;
         this.nodeLoad = nodeLoad;
         this.state = state;
-        this.lastCommitNs = context.nanoTime();
     }
 
     int getReservedCount() {
@@ -74,30 +66,6 @@ final class SeatLedger {
 
     void setParked(boolean parked) {
         this.parked = parked;
-    }
-
-    boolean hasDeferredRequests() {
-        return !deferredRequests.isEmpty();
-    }
-
-    /** Returns whether a recent commit shows that the region has a quorum and that its state is current. */
-    boolean hasRecentCommit() {
-        return context.nanoTime() - lastCommitNs < CREDIT_WINDOW_NS;
-    }
-
-    void onRequest(WorldMessage.SeatRequest request) {
-        if (hasRecentCommit()) {
-            answer(request);
-        } else if (deferredRequests.size() < MAX_DEFERRED_REQUESTS) {
-            deferredRequests.add(request);
-        }
-    }
-
-    void onCommitted() {
-        lastCommitNs = context.nanoTime();
-        grantedInTickCount = 0;
-        deferredRequests.forEach(this::answer);
-        deferredRequests.clear();
     }
 
     void onInstalled(long seatKey) {
@@ -126,13 +94,14 @@ final class SeatLedger {
         waiting.values().forEach(claim -> sink.add(claim.seat.x(), claim.seat.y(), claim.remainingCount));
     }
 
-    private void answer(WorldMessage.SeatRequest request) {
+    /** Grants seats in the region of {@code intake}. */
+    void answer(WorldMessage.SeatRequest request, SeatIntake intake) {
         List<Long> grantedKeys = new ArrayList<>();
         List<Long> refusedKeys = new ArrayList<>();
         int otherSeatCount = nodeLoad.countSeats() - reservedCount;
         boolean crossingsPaused = parked && !mayEnterParkedRegion(request.sourceShardId());
         for (Seat seat : request.seats()) {
-            if (!seat.anywhere() && !state.getTerritory().contains(seat.x(), seat.y())) {
+            if (!seat.anywhere() && !state.getTerritory().getOwnBounds().contains(seat.x(), seat.y())) {
                 continue;
             }
             Claim previous = reservations.remove(seat.key());
@@ -146,22 +115,22 @@ final class SeatLedger {
             if (entersHere && !repeated) {
                 nodeLoad.recordEntries(seat.count());
             }
-            boolean paced = (seat.kind() != Seat.Kind.STRAGGLER && grantedInTickCount >= MAX_SEATS_PER_TICK)
+            boolean paced = (seat.kind() != Seat.Kind.STRAGGLER && intake.isTickFull())
                     || (entersHere && nodeLoad.areEntriesPaused())
                     || (crossingsPaused && seat.kind() == Seat.Kind.CROSSING && seat.count() > 0);
             if (!paced && hasRoom(seat, otherSeatCount + reservedCount)) {
                 long lifetimeNs = seat.key() < 0 ? GROUP_RESERVATION_LIFETIME_NS : RESERVATION_LIFETIME_NS;
                 reservations.put(seat.key(), new Claim(seat, context.nanoTime() + lifetimeNs));
                 reservedCount += seat.count();
-                grantedInTickCount += Math.max(1, seat.count());
+                intake.recordGrant(seat.count());
                 grantedKeys.add(seat.key());
             } else {
                 waiting.put(seat.key(), new Claim(seat, context.nanoTime() + WAITING_LIFETIME_NS));
             }
         }
         if (!grantedKeys.isEmpty() || !refusedKeys.isEmpty()) {
-            context.sendToShard(new WorldMessage.SeatReply(
-                    request.sourceShardId(), state.getLatestFrame(), grantedKeys, refusedKeys));
+            context.sendToShard(
+                    new WorldMessage.SeatReply(request.sourceShardId(), intake.getTarget(), grantedKeys, refusedKeys));
         }
     }
 

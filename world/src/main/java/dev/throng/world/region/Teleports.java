@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Teleports in a region's replicated state. One that is a new entry somewhere waits until the leader has seats. */
 final class Teleports {
     /** A teleport this short is movement within the same crowd. */
-    private static final int LOCAL_DISTANCE = 20_000;
+    static final int LOCAL_DISTANCE = 20_000;
 
     private final GroupUnits units;
     private final Territory territory;
@@ -36,7 +36,7 @@ final class Teleports {
         Position destination = action.destination();
         if (straggler
                 || actor.isWithin(destination.x(), destination.y(), LOCAL_DISTANCE)
-                || territory.contains(destination.x(), destination.y())) {
+                || territory.getOwnBounds().contains(destination.x(), destination.y())) {
             moveTravellers(actor, actor.lastInputSequence(), action);
             return ActionStatus.OK;
         }

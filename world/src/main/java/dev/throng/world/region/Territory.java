@@ -2,8 +2,6 @@ package dev.throng.world.region;
 
 import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.Rectangle;
-import dev.throng.world.entity.Entity;
-import dev.throng.world.entity.EntityTable;
 import dev.throng.world.shard.ChannelMessage;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Outbox;
@@ -13,17 +11,15 @@ import java.util.function.Supplier;
 /** A region's replicated {@link Area}, and the protocol by which parent and child pass an area between them. */
 final class Territory {
     private final Outbox outbox;
-    private final EntityTable entities;
     private final Supplier<RegionObserver> observer;
     private Area area;
-    private Rectangle[] ownBounds;
+    private RectangleSet ownBounds;
     private boolean changed;
 
-    Territory(Area area, Outbox outbox, EntityTable entities, Supplier<RegionObserver> observer) {
+    Territory(Area area, Outbox outbox, Supplier<RegionObserver> observer) {
         this.area = area;
-        this.ownBounds = area.listOwnBounds().toArray(Rectangle[]::new);
+        this.ownBounds = new RectangleSet(area.listOwnBounds());
         this.outbox = outbox;
-        this.entities = entities;
         this.observer = observer;
     }
 
@@ -31,22 +27,8 @@ final class Territory {
         return area;
     }
 
-    boolean contains(int x, int y) {
-        for (Rectangle bounds : ownBounds) {
-            if (bounds.contains(x, y)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    boolean isWithin(int x, int y, int distance) {
-        for (Rectangle bounds : ownBounds) {
-            if (bounds.isWithin(x, y, distance)) {
-                return true;
-            }
-        }
-        return false;
+    RectangleSet getOwnBounds() {
+        return ownBounds;
     }
 
     void split(Command.Split split) {
@@ -55,7 +37,7 @@ final class Territory {
             observer.get().count("splitsAbandoned");
             return;
         }
-        shrink(area.replace(leaf, split.parts(), split.mergeWindowMs()));
+        setArea(area.replace(leaf, split.parts(), split.mergeWindowMs()));
         for (Leaf part : split.parts()) {
             if (part.regionId() != area.regionId()) {
                 outbox.send(part.regionId(), new ChannelMessage.AssignArea(part.bounds(), split.mergeWindowMs()));
@@ -86,7 +68,7 @@ final class Territory {
 
     void onRecall(int parentId, Rectangle bounds) {
         if (parentId == area.parentId() && area.leaves().equals(List.of(new Leaf(bounds, area.regionId())))) {
-            shrink(Area.createSpare(area.regionId()));
+            setArea(Area.createSpare(area.regionId()));
             outbox.send(parentId, new ChannelMessage.ReturnArea(bounds));
         }
     }
@@ -109,14 +91,7 @@ final class Territory {
     void setArea(Area newArea) {
         changed = true;
         area = newArea;
-        ownBounds = newArea.listOwnBounds().toArray(Rectangle[]::new);
-    }
-
-    private void shrink(Area newArea) {
-        List<Entity> inside = entities.getAll().stream()
-                .filter(entity -> contains(entity.x(), entity.y()))
-                .toList();
-        setArea(newArea);
-        inside.forEach(entity -> entity.displaced = true);
+        ownBounds = new RectangleSet(newArea.listOwnBounds());
+        observer.get().onAreaChanged();
     }
 }

@@ -84,7 +84,7 @@ class MovePlannerTest {
         nowNs += Limits.TICK_NS;
         int previousCount = state.getEntities().getAvatarCount();
         List<Command> commands = new ArrayList<>();
-        planner.collect(commands);
+        planner.collect(RectangleSet.EMPTY, commands);
         state.finishEntry(
                 new Entry(Entry.FORMAT_VERSION, 1, Limits.TICK_MS, 0, List.of(), List.of(), commands, List.of()));
         return previousCount - state.getEntities().getAvatarCount();
