@@ -1,21 +1,17 @@
 package dev.throng.world.partition;
 
 import dev.throng.protocol.game.Limits;
-import dev.throng.world.region.Area;
 import dev.throng.world.region.NodeLoad;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.NodeContext;
-import dev.throng.world.shard.PeakWindow;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.IntArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a node must shed load.
  *
- * <p>The threshold is {@link Capacity#SPLIT}. For load that comes on foot, it rises to a margin above what the node
- * carried over a minute ago: otherwise the noise on a swaying crowd's peaks would split some node every few minutes for
- * ever. Credit keeps such a node within its capacity, and load that stays high splits it all the same.
+ * <p>The threshold is {@link Capacity#SPLIT}. For load that comes on foot it is the {@link SplitThreshold}.
+ * Credit keeps such a node within its capacity, and load that stays high splits it all the same.
  *
  * <p>In a rush of logins or teleports it first pauses entries, so that one split sees most of the crowd before it lands.
  */
@@ -23,11 +19,7 @@ final class OverloadDetector {
     static final int INTERVAL_TICKS = 2;
     private static final int SAMPLES_PER_SECOND = 1000 / Limits.TICK_MS / INTERVAL_TICKS;
 
-    private static final double NOISE_MARGIN = Capacity.HOTSPOT_ENTRY - Capacity.SPLIT;
-    private static final double MAX_THRESHOLD = 1.1;
-    private static final int HISTORY_DELAY_SAMPLES = 60 * SAMPLES_PER_SECOND;
     private static final int SUSTAINED_SAMPLES = 20 * SAMPLES_PER_SECOND;
-    private static final long HISTORY_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(Area.MIN_ROUTE_WINDOW_MS);
 
     /** Load counts as arriving by entries while they bring this fraction of capacity in 10 s. */
     private static final double ENTERING_FRACTION = 0.01;
@@ -38,6 +30,7 @@ final class OverloadDetector {
     private static final double RUSH_FRACTION = 0.12;
 
     private static final int RUSH_WINDOW_SAMPLES = SAMPLES_PER_SECOND / 2;
+    private static final int REROUTING_SAMPLES = 2;
     private static final long MAX_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(1_400);
 
     /** A pause goes on until its split has committed, but no longer than this. */
@@ -48,14 +41,18 @@ final class OverloadDetector {
 
     private final NodeContext context;
     private final NodeLoad nodeLoad;
-    private final IntArrayQueue recentDemands = new IntArrayQueue();
-    private final PeakWindow earlierPeak = new PeakWindow(TimeUnit.SECONDS.toNanos(5));
+    private final SplitThreshold threshold;
 
     /** A ring of {@link NodeLoad#getEntryCount} at each sample. */
     private final long[] entryCounts = new long[ENTRY_WINDOW_SAMPLES + 1];
 
     private long sampleIndex;
     private long assignmentCount;
+    private long shedCount;
+
+    /** Earlier entries say nothing about the present areas: they were for others, or waited at a former owner. */
+    private long forecastStartIndex;
+
     private int highSampleCount;
     private boolean accumulating;
     private long accumulationEndNs;
@@ -64,6 +61,7 @@ final class OverloadDetector {
     OverloadDetector(NodeContext context, NodeLoad nodeLoad) {
         this.context = context;
         this.nodeLoad = nodeLoad;
+        this.threshold = new SplitThreshold(context.getCapacity(), SAMPLES_PER_SECOND);
         this.nextPauseNs = context.nanoTime();
         this.accumulationEndNs = nextPauseNs - SPLIT_TIMEOUT_NS;
     }
@@ -76,8 +74,12 @@ final class OverloadDetector {
         int capacity = context.getCapacity();
         entryCounts[(int) (++sampleIndex % entryCounts.length)] = nodeLoad.getEntryCount();
         boolean entering = countEntries(ENTRY_WINDOW_SAMPLES) >= capacity * ENTERING_FRACTION;
-        recordDemand(nowNs, entering ? 0 : demand);
+        threshold.recordDemand(nowNs, entering ? 0 : demand);
         highSampleCount = demand > capacity * Capacity.HOTSPOT_ENTRY ? highSampleCount + 1 : 0;
+        if (assignmentCount != nodeLoad.getAssignmentCount() || shedCount != nodeLoad.getShedCount()) {
+            shedCount = nodeLoad.getShedCount();
+            forecastStartIndex = sampleIndex + REROUTING_SAMPLES;
+        }
         if (assignmentCount != nodeLoad.getAssignmentCount()) {
             assignmentCount = nodeLoad.getAssignmentCount();
             nextPauseNs = nowNs + PAUSE_INTERVAL_NS;
@@ -96,26 +98,16 @@ final class OverloadDetector {
             nextPauseNs = accumulationEndNs + PAUSE_INTERVAL_NS;
             context.getMetrics().increment("entryPauses");
         }
-        double earlier = (double) earlierPeak.getPeak(nowNs, HISTORY_WINDOW_NS) / capacity;
+
         boolean recurring = !entering && highSampleCount < SUSTAINED_SAMPLES && nodeLoad.countAvatars() <= capacity;
-        boolean overloaded = demand
-                > capacity
-                        * (recurring
-                                ? Math.clamp(earlier + NOISE_MARGIN, Capacity.SPLIT, MAX_THRESHOLD)
-                                : Capacity.SPLIT);
+        boolean overloaded = demand > capacity * (recurring ? threshold.getFraction(nowNs) : Capacity.SPLIT);
         nodeLoad.setEntriesPaused(accumulating || (overloaded && nowNs - accumulationEndNs < SPLIT_TIMEOUT_NS));
         // Avatars that walk in, or come with a dead node's regions, cannot be kept waiting.
-        if (!overloaded || (accumulating && nodeLoad.countAvatars() < capacity * Capacity.HOTSPOT_ENTRY)) {
+        if (!overloaded || (accumulating && nodeLoad.countAvatars() <= capacity * Capacity.CROSSING)) {
             return null;
         }
-        return new Overload(demand, demand + Math.min(demand, rushCount), recurring);
-    }
-
-    private void recordDemand(long nowNs, int demand) {
-        recentDemands.addInt(demand);
-        if (recentDemands.size() > HISTORY_DELAY_SAMPLES) {
-            earlierPeak.record(nowNs, recentDemands.pollInt());
-        }
+        int expectedCount = countEntries((int) Math.clamp(sampleIndex - forecastStartIndex, 0, RUSH_WINDOW_SAMPLES));
+        return new Overload(demand, demand + Math.min(demand, expectedCount), recurring);
     }
 
     private int countEntries(int sampleCount) {

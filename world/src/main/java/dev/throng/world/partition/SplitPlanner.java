@@ -142,20 +142,22 @@ final class SplitPlanner {
         // A node beyond its capacity, after a failover, may fill the others as far as crossings can.
         double maxLevel = nodeLoad.countAvatars() > context.getCapacity() ? Capacity.CROSSING : Capacity.HOTSPOT_ENTRY;
         double unplacedDemand = (double) region.getDemand() * overload.forecast() / overload.demand();
+        // Every node that is brought below the cluster's mean leaves another above it, which must then split again.
+        double targetLevel = Math.max(Capacity.TARGET, context.getClusterLoad().getFilledFraction());
         List<Candidate> chosen = new ArrayList<>();
         double totalLoad = overload.forecast();
         double totalCapacity = context.getCapacity();
         for (Candidate candidate : listCandidates(overload)) {
             int capacity = candidate.node.descriptor().capacity();
             double level = Math.min(maxLevel, (totalLoad + candidate.load) / (totalCapacity + capacity));
-            if (totalLoad / totalCapacity <= Capacity.TARGET
+            if (totalLoad / totalCapacity <= (chosen.isEmpty() ? Capacity.TARGET : targetLevel)
                     || (!chosen.isEmpty() && unplacedDemand < capacity * MIN_PART)
                     || chosen.size() == MAX_CHILDREN_PER_SPLIT) {
                 break;
             }
             if (level - (double) candidate.load / capacity >= minPart) {
                 chosen.add(candidate);
-                unplacedDemand -= capacity * Math.min(level, Capacity.MOVE) - candidate.load;
+                unplacedDemand -= capacity * Math.min(level, Math.max(Capacity.MOVE, targetLevel)) - candidate.load;
                 totalLoad += candidate.load;
                 totalCapacity += capacity;
             }

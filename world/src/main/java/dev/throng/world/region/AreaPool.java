@@ -83,7 +83,9 @@ final class AreaPool {
                     .filter(region -> !region.getOwnBounds().toList().isEmpty())
                     .toList();
             for (Entity entity : owner.getEntities()) {
-                if (entity instanceof Avatar avatar) {
+                if (entity instanceof Avatar avatar && owner.isLeaving(avatar)) {
+                    owner.getResidents().addLeaving();
+                } else if (entity instanceof Avatar avatar) {
                     assignResident(avatar, owner, findArea(avatar, owner, areas));
                 }
             }

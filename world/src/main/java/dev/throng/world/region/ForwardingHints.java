@@ -32,6 +32,10 @@ final class ForwardingHints {
         getHints(entityId).putLast(entityId, new Hint(entityId, shardId, ownershipEpoch, nowMs + LIFETIME_MS));
     }
 
+    boolean hasExpiringHints() {
+        return !hints.isEmpty();
+    }
+
     void remove(long entityId) {
         getHints(entityId).remove(entityId);
     }

@@ -14,6 +14,7 @@ import dev.throng.world.shard.WorldMessage;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Decides which entities leave a region, and releases them against credit. Without credit an entity stays, and is
@@ -40,6 +41,7 @@ final class MovePlanner {
     private final SeatClient seats;
     private final GroupUnits units;
     private final Long2ObjectHashMap<Gathering> gatherings = new Long2ObjectHashMap<>();
+    private final LongHashSet leavingIds = new LongHashSet();
     private int releaseCount;
 
     MovePlanner(NodeContext context, RegionState state) {
@@ -54,6 +56,11 @@ final class MovePlanner {
         return anchor.displaced
                 ? bounds.contains(anchor.x(), anchor.y())
                 : bounds.isWithin(anchor.x(), anchor.y(), BORDER_MARGIN);
+    }
+
+    /** Returns whether a teleport of {@code avatar} waited for seats on another node in the last tick. */
+    boolean isLeaving(Avatar avatar) {
+        return !leavingIds.isEmpty() && leavingIds.contains(avatar.id());
     }
 
     void onSeatReply(WorldMessage.SeatReply reply) {
@@ -76,6 +83,7 @@ final class MovePlanner {
         seats.removeExpired();
         gatherings.values().removeIf(gathering -> nowNs - gathering.expiryNs >= 0);
         releaseCount = 0;
+        leavingIds.clear();
 
         for (Entity entity : state.getEntities().getAll()) {
             Gathering gathering = gatherings.isEmpty() ? null : gatherings.get(entity.id());
@@ -138,8 +146,9 @@ final class MovePlanner {
             context.getMetrics().increment("teleportsLandedWithoutHandoff");
             return;
         }
-        int seatCount =
-                state.getTeleports().listTravellers(actor, pending.action()).size();
+        List<Avatar> travellers = state.getTeleports().listTravellers(actor, pending.action());
+        travellers.forEach(traveller -> leavingIds.add(traveller.id()));
+        int seatCount = travellers.size();
         var seat = new Seat(
                 Seat.getTeleportKey(actor.id()), destination.x(), destination.y(), seatCount, Seat.Kind.ENTRY, false);
         SeatClient.Request request = seats.request(regionId, seat);

@@ -22,6 +22,7 @@ public final class NodeLoad {
 
     private long entryCount;
     private long assignmentCount;
+    private long shedCount;
     private boolean entriesPaused;
 
     public NodeLoad(NodeContext context) {
@@ -81,6 +82,11 @@ public final class NodeLoad {
         return assignmentCount;
     }
 
+    /** Returns how often the node has given a populated area away. */
+    public long getShedCount() {
+        return shedCount;
+    }
+
     /** While paused, logins and teleports wait, and count as demand. */
     public void setEntriesPaused(boolean paused) {
         entriesPaused = paused;
@@ -103,6 +109,7 @@ public final class NodeLoad {
     }
 
     void onAreaShed() {
+        shedCount++;
         peakLoad.clear();
     }
 

@@ -26,6 +26,9 @@ public final class RegionLeader implements ShardLeader {
     private static final int MAX_INPUT_BYTES_PER_TICK = 1 << 20;
     private static final long PROMISE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A region's time advances only with its entries, so one that has emptied writes a few until its hints expire. */
+    private static final long IDLE_ENTRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
     private final NodeContext context;
     private final NodeLoad nodeLoad;
     private final RegionState state;
@@ -113,7 +116,8 @@ public final class RegionLeader implements ShardLeader {
                 || !inputs.isEmpty()
                 || !treeCommands.isEmpty()
                 || intake.hasDeferredRequests()
-                || attachments.hasPendingWork();
+                || attachments.hasPendingWork()
+                || (state.getHints().hasExpiringHints() && intake.getCommitAgeNs() >= IDLE_ENTRY_INTERVAL_NS);
     }
 
     @Override
@@ -197,7 +201,7 @@ public final class RegionLeader implements ShardLeader {
     public void forEachUnitDemand(DemandSink sink) {
         for (RegionLeader owner : nodeLoad.getAreaPool().listOwners(this)) {
             for (Entity entity : owner.getEntities()) {
-                if (entity instanceof Avatar avatar) {
+                if (entity instanceof Avatar avatar && !owner.isLeaving(avatar)) {
                     Entity anchor = owner.findAnchor(avatar);
                     if (MovePlanner.isKeptBy(getOwnBounds(), anchor)) {
                         sink.add(anchor.x(), anchor.y(), Residents.getWeight(avatar));
@@ -289,7 +293,8 @@ public final class RegionLeader implements ShardLeader {
 
     /** Returns the avatars that the region would own if the node's regions did not pool their areas. */
     int countAreaAvatars() {
-        return Math.max(0, countAvatars() - countGuests()) + residents.getOwnedElsewhereCount();
+        return Math.max(0, countAvatars() - countGuests() - residents.getLeavingCount())
+                + residents.getOwnedElsewhereCount();
     }
 
     /** Adds a child's peak to this region's, since the child's history does not come with its area. */
@@ -358,6 +363,10 @@ public final class RegionLeader implements ShardLeader {
 
     Entity findAnchor(Entity entity) {
         return moves.findAnchor(entity);
+    }
+
+    boolean isLeaving(Avatar avatar) {
+        return moves.isLeaving(avatar);
     }
 
     RectangleSet getOwnBounds() {

@@ -17,6 +17,7 @@ final class Residents {
     private final List<Avatar> avatars = new ArrayList<>();
     private int ownedElsewhereCount;
     private int guestCount;
+    private int leavingCount;
     private long crossingBalance;
 
     static float getWeight(Avatar avatar) {
@@ -37,6 +38,15 @@ final class Residents {
         return guestCount;
     }
 
+    /** Returns this region's avatars that wait for a teleport. They are the demand of their destination. */
+    int getLeavingCount() {
+        return leavingCount;
+    }
+
+    void addLeaving() {
+        leavingCount++;
+    }
+
     /** Returns the total of the avatars that have walked into the area, less those that have walked out. */
     long getCrossingBalance() {
         return crossingBalance;
@@ -50,6 +60,7 @@ final class Residents {
         avatars.clear();
         ownedElsewhereCount = 0;
         guestCount = 0;
+        leavingCount = 0;
     }
 
     /** Adds a resident. {@code owner} belongs to the region that owns it. */

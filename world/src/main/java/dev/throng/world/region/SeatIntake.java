@@ -56,7 +56,11 @@ final class SeatIntake {
 
     /** Returns whether a recent commit shows that the region has a quorum and that its state is current. */
     boolean hasRecentCommit() {
-        return context.nanoTime() - lastCommitNs < CREDIT_WINDOW_NS;
+        return getCommitAgeNs() < CREDIT_WINDOW_NS;
+    }
+
+    long getCommitAgeNs() {
+        return context.nanoTime() - lastCommitNs;
     }
 
     boolean hasRecentGrant() {

@@ -38,6 +38,11 @@ public final class ClusterLoad {
         return countAvatars() + seatCount > sumCapacity() * fraction;
     }
 
+    /** Returns the fraction of the cluster's capacity that its avatars fill. */
+    public double getFilledFraction() {
+        return (double) countAvatars() / Math.max(1, sumCapacity());
+    }
+
     /** Returns the busiest region of a node that is {@code eligible}, searching from a random one, or 0. */
     public int chooseRegionId(RandomGenerator random, Predicate<Advertisement.Node> eligible) {
         refresh();
