@@ -112,6 +112,30 @@ class PartitioningTest {
     }
 
     @Test
+    void flashMobIsPlannedAgainstTheLoadThatStaysBehind() {
+        var run = new CrowdRun(
+                createScenario(3, 20, population("mob", 6_500, TOWNS, 0, 8, DANCE, teleport(14, 2, FIELD))), 12, 800);
+
+        CrowdRun.Sample last = run.runToEnd();
+
+        assertThat(run.crowd.countInside(FIELD_BOUNDS.expand(500))).isEqualTo(6_500);
+        assertThat(run.crowd.teleportNs.getMax()).isLessThan(TimeUnit.SECONDS.toNanos(3));
+        assertThat(run.crowd.secondHopCount).isLessThan(1_300);
+        assertThat(last.getRegionsPerBusyNode()).isLessThan(1.5);
+    }
+
+    @Test
+    void nodesOfFullClusterLeadSeveralAreasInOnePopulatedRegion() {
+        var run = new CrowdRun(createScenario(16, 30, population("crowd", 2_900, FIELD, 0, 25, DANCE)), 12, CAPACITY);
+
+        CrowdRun.Sample last = run.runToEnd();
+
+        assertThat(last.regionCount()).isGreaterThan(2 * 12);
+        assertThat(run.samples).allMatch(sample -> sample.getRegionsPerBusyNode() < 1.5);
+        assertThat(last.misplacedCount()).isZero();
+    }
+
+    @Test
     void fewBusyAvatarsCountAsManyIdleOnes() {
         String busy = step(0, "setRates", ", \"actionsPerMinute\": {\"emote\": 1000}");
         var run =
@@ -198,28 +222,45 @@ class PartitioningTest {
         List<WorldCluster.Node> owners = listOwners(run, run.runUntil(10));
         run.crowd.minStep = 0;
         run.crowd.maxFrameHandoffCount = 0;
+        List<Integer> formerNodeIds = run.crowd.listOwnerNodeIds();
 
         owners.forEach(node -> node.setDraining(true));
         CrowdRun.Sample after = run.runUntil(15);
 
         assertThat(owners).allMatch(node -> node.getWorld().isDrained());
         assertThat(after.getAvatarCount()).isEqualTo(15_000);
+        assertThat(countOwnerChanges(run, formerNodeIds)).isEqualTo(15_000);
         assertThat(after.getMaxAvatarCount()).isLessThanOrEqualTo((int) (0.7 * capacity));
         assertThat(run.crowd.maxFrameHandoffCount).isLessThanOrEqualTo(MAX_FRAME_HANDOFF_COUNT);
         assertThat(run.crowd.maxInputDelayNs).isLessThan(TimeUnit.MILLISECONDS.toNanos(500));
     }
 
+    /** One node owns the whole crowd until it starts to cheer, which multiplies its demand. */
     @Test
     void splittingFifteenThousandDancersOffBoundsTheWorkOfEachTick() {
+        String cheer = step(10, "setRates", ", \"actionsPerMinute\": {\"emote\": 1100}");
         var run = new CrowdRun(
-                createScenario(13, 30, population("crowd", 15_000, rectangle(27_000, 36_000, 150, 150), 0, 6, DANCE)),
-                24,
-                3_000);
+                createScenario(
+                        13, 30, population("crowd", 19_000, rectangle(27_000, 36_000, 150, 150), 0, 7, DANCE, cheer)),
+                12,
+                28_000);
+        assertThat(run.runUntil(9).countBusyNodes()).isEqualTo(1);
+        run.crowd.minStep = 0;
+        run.crowd.maxFrameHandoffCount = 0;
+        List<Integer> formerNodeIds = run.crowd.listOwnerNodeIds();
 
-        CrowdRun.Sample last = run.runUntil(10);
+        run.runUntil(17);
 
-        assertThat(last.getCounter(WorldStatus.REPARTITION_MOVES)).isGreaterThan(5 * MAX_FRAME_HANDOFF_COUNT);
+        assertThat(countOwnerChanges(run, formerNodeIds)).isGreaterThanOrEqualTo(15_000);
         assertThat(run.crowd.maxFrameHandoffCount).isLessThanOrEqualTo(MAX_FRAME_HANDOFF_COUNT);
+        assertThat(run.crowd.maxInputDelayNs).isLessThan(TimeUnit.MILLISECONDS.toNanos(500));
+    }
+
+    private static long countOwnerChanges(CrowdRun run, List<Integer> formerNodeIds) {
+        List<Integer> nodeIds = run.crowd.listOwnerNodeIds();
+        return IntStream.range(0, nodeIds.size())
+                .filter(index -> !nodeIds.get(index).equals(formerNodeIds.get(index)))
+                .count();
     }
 
     private static List<WorldCluster.Node> listOwners(CrowdRun run, CrowdRun.Sample sample) {

@@ -53,6 +53,7 @@ final class SyntheticCrowd {
         final double offsetX;
         final double offsetY;
         int regionId;
+        int ownerNodeId;
         int x;
         int y;
         long sequence;
@@ -151,6 +152,11 @@ final class SyntheticCrowd {
         return members.get((int) avatarId - 1).regionId;
     }
 
+    /** Returns the node that wrote the latest version of each avatar, in the order of their identifiers. */
+    List<Integer> listOwnerNodeIds() {
+        return members.stream().map(member -> member.ownerNodeId).toList();
+    }
+
     int countInside(Rectangle bounds) {
         return (int) members.stream()
                 .filter(member -> member.regionId != 0 && bounds.contains(member.x, member.y))
@@ -224,6 +230,7 @@ final class SyntheticCrowd {
                     Math.max(maxInputDelayNs, member.unappliedSinceNs == 0 ? 0 : nowNs - member.unappliedSinceNs);
             member.unappliedSinceNs = 0;
         }
+        member.ownerNodeId = entity.ownerNodeId();
         member.x = entity.x();
         member.y = entity.y();
         member.sequence = entity.lastInputSequence();
