@@ -26,7 +26,7 @@ final class FirstTierSender {
     private final ByteWriter writer;
     private final ViewLists lists;
     private final FirstTierList list;
-    private final VersionHistory.Reader reader;
+    private final Interests interests;
     private final long openedMs;
 
     /** Entries that cannot continue because their entity logged out and in again, in ascending order. */
@@ -43,14 +43,14 @@ final class FirstTierSender {
     private boolean resetRequired;
     private long neededMask;
 
-    FirstTierSender(ViewContext context, ViewLists lists, VersionHistory.Reader reader, long nowMs) {
+    FirstTierSender(ViewContext context, ViewLists lists, Interests interests, long nowMs) {
         this.mirror = context.mirror();
         this.table = mirror.table;
         this.resolver = context.resolver();
         this.writer = context.writer();
         this.lists = lists;
         this.list = lists.first;
-        this.reader = reader;
+        this.interests = interests;
         this.openedMs = nowMs;
     }
 
@@ -122,8 +122,14 @@ final class FirstTierSender {
             awaitedEntity = null;
         }
         while (!allCurrent && !discontinuedIndexes.isEmpty()) {
-            lists.leaveList(ViewFormat.FIRST_TIER_LIST, discontinuedIndexes.removeAt(discontinuedIndexes.size() - 1));
+            removeEntry(discontinuedIndexes.removeAt(discontinuedIndexes.size() - 1));
         }
+    }
+
+    /** Removes an entry whose entity has left the world, and may have returned. */
+    private void removeEntry(int index) {
+        interests.onLeftWorld(mirror.getEntity(list.slots[index]));
+        lists.leaveList(ViewFormat.FIRST_TIER_LIST, index);
     }
 
     /** Writes an entry from the entity's history, as far as that has no gap. */
@@ -149,7 +155,7 @@ final class FirstTierSender {
             writer.writeVarint(count);
         }
         for (long version = firstVersion; version < firstVersion + count; version++) {
-            history.writeVersion(writer, version, reader, index == 0);
+            history.writeVersion(writer, version, interests, index == 0);
             if (index == 0) {
                 writer.writeVarint(history.getLastInputSequence(version, entity.head));
             }
@@ -239,7 +245,7 @@ final class FirstTierSender {
             Source source = table.sources[slot];
             boolean current = isCurrent(index);
             if (source.gone && current && index != 0) {
-                lists.leaveList(ViewFormat.FIRST_TIER_LIST, index);
+                removeEntry(index);
                 continue;
             }
             long freshMs = current ? Math.max(list.freshTimesMs[index], source.freshMs) : list.freshTimesMs[index];

@@ -35,6 +35,9 @@ final class Interests implements VersionHistory.Reader {
     /** The group's members in order of identifier. */
     private List<MirrorEntity> members = List.of();
 
+    /** Those of {@link #entities} that could not enter the first tier, or have left it, since they were not in the world. */
+    private final List<MirrorEntity> absentEntities = new ArrayList<>();
+
     private boolean changed = true;
 
     Interests(Mirror mirror, AvatarState state) {
@@ -83,6 +86,32 @@ final class Interests implements VersionHistory.Reader {
 
     boolean isChanged() {
         return changed;
+    }
+
+    /** Notes which entities a selection has just had to omit. */
+    void onSelected() {
+        absentEntities.clear();
+        for (MirrorEntity entity : entities) {
+            if (!entity.isVisible()) {
+                absentEntities.add(entity);
+            }
+        }
+    }
+
+    void onLeftWorld(MirrorEntity entity) {
+        if (entity.interestCount > 0 && entities.contains(entity)) {
+            absentEntities.add(entity);
+        }
+    }
+
+    /** Returns whether an entity that the view lacks can now enter it. */
+    boolean hasAppearedEntity() {
+        for (int index = 0; index < absentEntities.size(); index++) {
+            if (absentEntities.get(index).isVisible()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     void setPinned(long pinnedId, boolean pinned) {

@@ -35,6 +35,7 @@ final class TierSelection {
     private int radius;
     private long arrivedMs;
     private long areaStartMs;
+    private long selectedMs;
     private long nextSelectionMs;
 
     /** When the spatial index of the latest selection was built. */
@@ -82,6 +83,7 @@ final class TierSelection {
     boolean isDue(int x, int y, long nowMs) {
         return isPeriodOver(nowMs)
                 || interests.isChanged()
+                || (interests.hasAppearedEntity() && nowMs - selectedMs >= FOLLOW_UP_DELAY_MS)
                 || !Position.isWithin(x - selectedX, y - selectedY, EARLY_SELECTION_DISTANCE)
                 || (nowMs - areaStartMs < FILL_DURATION_MS
                         && nowMs + ClientView.HALF_TICK_MS - indexTimeMs >= indexTimeMs - areaStartMs
@@ -100,6 +102,8 @@ final class TierSelection {
         interests.applyChanges(nowMs);
         radius = context.selector().rankEntities(x, y, radius);
         boolean complete = lists.applySelection(context.selector(), interests.getEntities(), nowMs);
+        interests.onSelected();
+        selectedMs = nowMs;
         if (interestsChanged || !complete) {
             nextSelectionMs = nowMs + FOLLOW_UP_DELAY_MS;
         } else if (nowMs - areaStartMs < FILL_DURATION_MS) {
