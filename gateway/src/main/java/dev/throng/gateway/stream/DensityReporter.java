@@ -38,19 +38,26 @@ final class DensityReporter {
     /**
      * Takes the entities that arrive or depart in a frame.
      *
-     * @param leader false if the frame can be an old one, as when a replica catches up or replays its log
+     * @param leader a follower keeps no departures, since its frame can be an old one, as when it catches up
      */
     void onFrame(long frameNumber, List<PublishedEntity> handedOff, boolean leader, long nowNs) {
         reply = null;
-        if (!leader) {
-            departures.clear();
-        }
-        Map<Integer, List<PublishedEntity>> departedByTargetId = new TreeMap<>();
         for (PublishedEntity entity : handedOff) {
             FrameReference arrival = entity.arrival();
             if (arrival != null) {
                 arrivalsBySourceId.put(arrival.shardId(), new Retained<>(arrival, nowNs));
             }
+        }
+        if (leader) {
+            addDepartures(frameNumber, handedOff, nowNs);
+        } else {
+            departures.clear();
+        }
+    }
+
+    private void addDepartures(long frameNumber, List<PublishedEntity> handedOff, long nowNs) {
+        Map<Integer, List<PublishedEntity>> departedByTargetId = new TreeMap<>();
+        for (PublishedEntity entity : handedOff) {
             FrameReference target = entity.departure();
             if (target != null && !ShardIds.isHome(target.shardId()) && Ids.isAvatar(entity.id())) {
                 departedByTargetId
