@@ -5,6 +5,7 @@ import dev.throng.loadtest.scenario.Fault;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.server.LogConfigurator;
+import dev.throng.server.NodeOptions;
 import dev.throng.server.UsageException;
 import dev.throng.simulation.Campaign;
 import dev.throng.simulation.CampaignReport;
@@ -48,7 +49,7 @@ final class SimulateCommand implements Callable<Integer> {
         double scale = 1;
 
         @Option(names = "--node-capacity", paramLabel = "AVATARS", description = "The most avatars of a node.")
-        int nodeCapacity = 1_000;
+        int nodeCapacity = NodeOptions.DEFAULT_CAPACITY;
     }
 
     @Option(names = "--seed", paramLabel = "K", description = "The first seed. Default: 1, or the scenario file's.")
