@@ -18,16 +18,17 @@ public class RulesLoaderTest {
     @TempDir
     Path directory;
 
-    public static final class EchoRules implements GameRules {
+    /** Only its class matters: no test runs an action. */
+    public static final class ProvidedRules implements GameRules {
         @Override
         public Optional<byte[]> applyAction(Actor actor, byte[] payload) {
-            return Optional.of(payload);
+            return Optional.empty();
         }
     }
 
     @Test
     void loadsProviderThatJarNames() throws IOException {
-        assertThat(RulesLoader.load(createJar(EchoRules.class.getName()))).isInstanceOf(EchoRules.class);
+        assertThat(RulesLoader.load(createJar(ProvidedRules.class.getName()))).isInstanceOf(ProvidedRules.class);
     }
 
     @Test

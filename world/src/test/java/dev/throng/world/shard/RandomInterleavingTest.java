@@ -10,7 +10,6 @@ import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
-import dev.throng.protocol.game.Trade;
 import dev.throng.protocol.node.PublishedEntity;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,13 +103,7 @@ class RandomInterleavingTest {
     private Action drawAction(AvatarState state, long entityId) {
         long itemId = state.itemIds().isEmpty() ? 0 : drawElement(state.itemIds());
         if (!state.openTrades().isEmpty() && random.nextBoolean()) {
-            Trade trade = drawElement(state.openTrades());
-            if (trade.offererId() == state.avatarId()) {
-                return new Action.CancelTrade(trade.receiverId(), trade.offerSequence());
-            }
-            return random.nextInt(4) == 0
-                    ? new Action.DeclineTrade(trade.offererId(), trade.offerSequence())
-                    : new Action.AcceptTrade(trade.offererId(), trade.offerSequence(), itemId);
+            return TradeReplies.drawReply(state, itemId, random);
         }
         List<EntityEvent.Invited> invitations = world.listEvents(state.avatarId(), EntityEvent.Invited.class);
         return switch (random.nextInt(14)) {

@@ -15,7 +15,6 @@ import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
-import dev.throng.protocol.game.Trade;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.InputRecords;
 import dev.throng.protocol.node.PublishedEntity;
@@ -135,13 +134,7 @@ final class ReplayScript {
     private Action drawAction(AvatarState state) {
         long itemId = state.itemIds().isEmpty() ? 0 : drawElement(state.itemIds());
         if (!state.openTrades().isEmpty() && random.nextBoolean()) {
-            Trade trade = drawElement(state.openTrades());
-            if (trade.offererId() == state.avatarId()) {
-                return new Action.CancelTrade(trade.receiverId(), trade.offerSequence());
-            }
-            return random.nextInt(4) == 0
-                    ? new Action.DeclineTrade(trade.offererId(), trade.offerSequence())
-                    : new Action.AcceptTrade(trade.offererId(), trade.offerSequence(), itemId);
+            return TradeReplies.drawReply(state, itemId, random);
         }
         List<EntityEvent.Invited> invitations = world.listEvents(state.avatarId(), EntityEvent.Invited.class);
         return switch (random.nextInt(24)) {
