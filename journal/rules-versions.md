@@ -23,9 +23,9 @@ Only the last was built.
 ## Design
 
 Each entry starts with the first 8 bytes of its leader's jar's SHA-256, and a node copies its jar into its data directory before it
-starts. `VersionedRules` adds and removes the header between the world and replication, so neither knows of jars. That costs 9 bytes
-and one copy of the entry for each proposal and application; the time was not measured. An entry without the header, from an earlier
-build, gets the node's jar.
+starts. At first, wrappers around `Replica` and `StateMachine` added and removed that 9-byte header. They copied the entry on each
+proposal and application, and the simulator ran without them. The identifier is now a component of `Entry`, in the same bytes; the time saved
+was not measured. An entry without the header, from an earlier build, gets the node's jar.
 
 A follower cannot apply an entry whose jar it lacks, so one misconfigured leader would halt its followers. The peer handshake
 therefore names the jar too, and nodes with different jars refuse each other. That raised the peer protocol version to 2.

@@ -30,6 +30,7 @@ import dev.throng.server.registry.NodeRegistry;
 import dev.throng.server.security.Credentials;
 import dev.throng.server.security.TlsContexts;
 import dev.throng.world.WorldNode;
+import dev.throng.world.shard.VersionedRules;
 import dev.throng.world.shard.WorldTiming;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -162,8 +163,8 @@ final class Node {
                         environment,
                         descriptor,
                         definition,
-                        rules.wrapFactory(ShardHosts.createFactory(
-                                storage, ReplicationLimits.DEFAULT, Duration.ofMillis(options.failureTimeoutMs))),
+                        ShardHosts.createFactory(
+                                storage, ReplicationLimits.DEFAULT, Duration.ofMillis(options.failureTimeoutMs)),
                         new StreamPublisher(environment),
                         rules,
                         WorldTiming.DEFAULT),

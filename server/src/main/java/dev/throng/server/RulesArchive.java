@@ -1,6 +1,7 @@
 package dev.throng.server;
 
 import dev.throng.rules.GameRules;
+import dev.throng.world.shard.VersionedRules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -14,11 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A copy of every rules jar that a node has run, in its data directory. A jar's identifier starts its SHA-256. */
 final class RulesArchive {
-    /** The identifier of {@link GameRules#NONE}. */
-    static final long NO_RULES_ID = 0;
-
     private final DataDirectory data;
-    private final Map<Long, GameRules> loadedRules = new HashMap<>(Map.of(NO_RULES_ID, GameRules.NONE));
+    private final Map<Long, GameRules> loadedRules = new HashMap<>(Map.of(VersionedRules.NO_RULES_ID, GameRules.NONE));
 
     RulesArchive(DataDirectory data) {
         this.data = data;
@@ -27,7 +25,7 @@ final class RulesArchive {
     /** Stores {@code jar} durably, loads the copy, and returns its identifier. */
     long addJar(@Nullable Path jar) throws IOException {
         if (jar == null) {
-            return NO_RULES_ID;
+            return VersionedRules.NO_RULES_ID;
         }
         byte[] bytes = Files.readAllBytes(jar);
         long rulesId = computeId(bytes);

@@ -16,7 +16,6 @@ import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.Replica;
 import dev.throng.replication.ShardHost;
 import dev.throng.replication.StateMachine;
-import dev.throng.rules.GameRules;
 import dev.throng.world.cluster.Advertiser;
 import dev.throng.world.cluster.Gossip;
 import dev.throng.world.cluster.InitialLayout;
@@ -31,6 +30,7 @@ import dev.throng.world.shard.Leadership;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Outbox;
 import dev.throng.world.shard.ShardReplica;
+import dev.throng.world.shard.VersionedRules;
 import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldMetrics;
 import dev.throng.world.shard.WorldTiming;
@@ -45,7 +45,7 @@ import java.util.stream.IntStream;
 public final class WorldNode implements Component {
     private final NodeContext context;
     private final RegionStreams streams;
-    private final GameRules rules;
+    private final VersionedRules rules;
     private final InitialLayout layout;
     private final LogicalClock clock;
     private final Gossip gossip;
@@ -65,7 +65,7 @@ public final class WorldNode implements Component {
             ClusterDefinition cluster,
             ShardHost.Factory hostFactory,
             RegionStreams streams,
-            GameRules rules,
+            VersionedRules rules,
             WorldTiming timing) {
         this.context = new NodeContext(environment, node, cluster, timing);
         this.nodeLoad = new NodeLoad(context);
@@ -244,11 +244,12 @@ public final class WorldNode implements Component {
         var listener = new LeadershipListener();
         if (ShardIds.isHome(replica.getShardId())) {
             var home = new HomeState(outbox, rules, context.getMetrics());
-            return new ShardReplica(context, replica, outbox, home, () -> new HomeLeader(context, home), listener);
+            return new ShardReplica(
+                    context, replica, outbox, home, rules, () -> new HomeLeader(context, home), listener);
         }
         var region = new RegionState(layout.getArea(replica.getShardId()), outbox, streams, rules);
         return new ShardReplica(
-                context, replica, outbox, region, () -> new RegionLeader(context, nodeLoad, region), listener);
+                context, replica, outbox, region, rules, () -> new RegionLeader(context, nodeLoad, region), listener);
     }
 
     private final class LeadershipListener implements ShardReplica.Listener {

@@ -8,10 +8,10 @@ import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
 import dev.throng.replication.ShardHost;
 import dev.throng.replication.ShardHosts;
-import dev.throng.rules.GameRules;
 import dev.throng.simulation.invariant.DurableCopies;
 import dev.throng.simulation.runtime.SimulatedThread;
 import dev.throng.world.WorldNode;
+import dev.throng.world.shard.VersionedRules;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -40,7 +40,7 @@ public final class SimulatedProcess {
                 cluster.getDefinition(),
                 cluster.getLogAgreement().observeHosts(hosts),
                 cluster.getSingleOwnership().observeStreams(new StreamPublisher(worldEnvironment)),
-                GameRules.NONE,
+                VersionedRules.createWithoutJar(),
                 cluster.getProfile().worldTiming());
         gateway =
                 new Gateway(gatewayEnvironment, cluster.getDefinition(), cluster.getTokens(), GatewayOptions.DEFAULTS);

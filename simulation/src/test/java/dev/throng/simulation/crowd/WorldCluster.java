@@ -13,13 +13,13 @@ import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.ReplicationLimits;
 import dev.throng.replication.ShardHosts;
 import dev.throng.replication.storage.MemoryStorage;
-import dev.throng.rules.GameRules;
 import dev.throng.simulation.network.PeerNetwork;
 import dev.throng.simulation.runtime.DriftingClock;
 import dev.throng.simulation.runtime.EventLoop;
 import dev.throng.simulation.runtime.Latency;
 import dev.throng.simulation.runtime.SimulatedThread;
 import dev.throng.world.WorldNode;
+import dev.throng.world.shard.VersionedRules;
 import dev.throng.world.shard.WorldTiming;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -135,7 +135,7 @@ final class WorldCluster {
                     definition,
                     ShardHosts.createFactory(storage, REPLICATION_LIMITS),
                     streams,
-                    GameRules.NONE,
+                    VersionedRules.createWithoutJar(),
                     WorldTiming.DEFAULT);
             thread = new SimulatedThread("nodeId=" + nodeId, loop, clock, this);
             running = true;

@@ -1,5 +1,7 @@
 package dev.throng.world.shard;
 
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.replication.channel.Channels;
 import java.util.List;
@@ -7,11 +9,15 @@ import java.util.List;
 /**
  * One tick of a shard: everything that can change its state.
  *
+ * <pre>0 marker | 1 rulesId, big-endian | 9 the other components, as {@link RecordCodec} encodes them</pre>
+ *
+ * @param rulesId the rules jar that its leader ran
  * @param ownerNodeId the leader that proposed it
  * @param stateHash the leader's hash of the state before this entry, or 0 when it is not compared
  */
 public record Entry(
         int formatVersion,
+        long rulesId,
         int ownerNodeId,
         int elapsedMs,
         long stateHash,
@@ -27,8 +33,55 @@ public record Entry(
 
     static final int MIN_FORMAT_VERSION = 1;
 
-    static final RecordCodec<Entry> CODEC = RecordCodec.of(Entry.class);
+    /** Entries from before the header start with their format version, which is never 0. */
+    private static final int HEADER_MARKER = 0;
+
+    private static final RecordCodec<Changes> CHANGES_CODEC = RecordCodec.of(Changes.class);
+
+    record Changes(
+            List<Channels.Acknowledgement> acknowledgements,
+            List<Channels.Batch> batches,
+            List<Command> commands,
+            List<InputBatch> inputs) {}
 
     /** {@link InputRecords} from a gateway; {@code gatewayNodeId} is 0 for inputs that are tried a second time. */
     public record InputBatch(int gatewayNodeId, byte[] records) {}
+
+    /** Decodes an entry. One without the header gets {@code defaultRulesId}. */
+    static Entry decode(byte[] bytes, long defaultRulesId) {
+        var reader = new ByteReader(bytes);
+        long rulesId = defaultRulesId;
+        if (bytes[0] == HEADER_MARKER) {
+            reader.skip(1 + Long.BYTES);
+            rulesId = Long.reverseBytes(ByteReader.getLong(bytes, 1));
+        }
+        int formatVersion = Snapshots.readFormatVersion(reader);
+        int ownerNodeId = reader.readSignedInt();
+        int elapsedMs = reader.readSignedInt();
+        long stateHash = reader.readSigned();
+        Changes changes = CHANGES_CODEC.read(reader);
+        reader.requireEnd();
+        return new Entry(
+                formatVersion,
+                rulesId,
+                ownerNodeId,
+                elapsedMs,
+                stateHash,
+                changes.acknowledgements,
+                changes.batches,
+                changes.commands,
+                changes.inputs);
+    }
+
+    byte[] encode() {
+        var writer = new ByteWriter();
+        writer.writeByte(HEADER_MARKER);
+        writer.writePacked(Long.reverseBytes(rulesId), Long.BYTES);
+        writer.writeSigned(formatVersion);
+        writer.writeSigned(ownerNodeId);
+        writer.writeSigned(elapsedMs);
+        writer.writeSigned(stateHash);
+        CHANGES_CODEC.write(writer, new Changes(acknowledgements, batches, commands, inputs));
+        return writer.toByteArray();
+    }
 }

@@ -25,6 +25,7 @@ public final class Leadership {
     private final NodeContext context;
     private final Replica replica;
     private final long term;
+    private final long rulesId;
     private final Channels channels;
     private final ShardState state;
     private final ShardLeader leader;
@@ -47,6 +48,7 @@ public final class Leadership {
             NodeContext context,
             Replica replica,
             long term,
+            long rulesId,
             Channels channels,
             ShardState state,
             ShardLeader leader,
@@ -54,6 +56,7 @@ public final class Leadership {
         this.context = context;
         this.replica = replica;
         this.term = term;
+        this.rulesId = rulesId;
         this.channels = channels;
         this.state = state;
         this.leader = leader;
@@ -147,15 +150,17 @@ public final class Leadership {
         List<Command> commands = new ArrayList<>();
         List<Entry.InputBatch> inputs = new ArrayList<>();
         leader.collect(commands, inputs);
-        byte[] entry = Entry.CODEC.encode(new Entry(
-                Entry.FORMAT_VERSION,
-                context.getNodeId(),
-                (int) Math.min(elapsedMs, MAX_ELAPSED_MS),
-                entryCount++ % HASH_INTERVAL_ENTRIES == 0 ? state.computeHash() : 0,
-                pump.takeAcknowledgements(),
-                pump.takeBatches(),
-                commands,
-                inputs));
+        byte[] entry = new Entry(
+                        Entry.FORMAT_VERSION,
+                        rulesId,
+                        context.getNodeId(),
+                        (int) Math.min(elapsedMs, MAX_ELAPSED_MS),
+                        entryCount++ % HASH_INTERVAL_ENTRIES == 0 ? state.computeHash() : 0,
+                        pump.takeAcknowledgements(),
+                        pump.takeBatches(),
+                        commands,
+                        inputs)
+                .encode();
         inFlight = true;
         declinedEntry = replica.propose(entry) ? null : entry;
         proposalDelayNs = context.nanoTime() - dueNs;

@@ -1,6 +1,5 @@
 package dev.throng.world.shard;
 
-import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.Replica;
 import dev.throng.replication.StateMachine;
@@ -35,6 +34,7 @@ public final class ShardReplica implements StateMachine {
     private final Replica replica;
     private final Channels channels;
     private final ShardState state;
+    private final VersionedRules rules;
     private final Supplier<ShardLeader> leaderFactory;
     private final Listener listener;
     private @Nullable Leadership leadership;
@@ -48,12 +48,14 @@ public final class ShardReplica implements StateMachine {
             Replica replica,
             Outbox outbox,
             ShardState state,
+            VersionedRules rules,
             Supplier<ShardLeader> leaderFactory,
             Listener listener) {
         this.context = context;
         this.replica = replica;
         this.channels = outbox.getChannels();
         this.state = state;
+        this.rules = rules;
         this.leaderFactory = leaderFactory;
         this.listener = listener;
         this.lastApplyNs = context.nanoTime();
@@ -62,8 +64,8 @@ public final class ShardReplica implements StateMachine {
     @Override
     public void apply(byte[] bytes) {
         lastApplyNs = context.nanoTime();
-        Snapshots.requireFormatVersion(new ByteReader(bytes));
-        Entry entry = Entry.CODEC.decode(bytes);
+        Entry entry = Entry.decode(bytes, rules.getNodeRulesId());
+        rules.selectRules(entry.rulesId());
         if (entry.stateHash() != 0 && entry.stateHash() != state.computeHash()) {
             reportDivergence(entry);
         }
@@ -110,11 +112,19 @@ public final class ShardReplica implements StateMachine {
         if (leaderTerm == 0) {
             return true;
         }
-        var first =
-                new Entry(Entry.FORMAT_VERSION, context.getNodeId(), 0, 0, List.of(), List.of(), List.of(), List.of());
+        var first = new Entry(
+                Entry.FORMAT_VERSION,
+                rules.getNodeRulesId(),
+                context.getNodeId(),
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of());
         return inService
                 || (replica.getHealthyNodeIds().size() >= ReplicaPlacement.REPLICA_COUNT
-                        && replica.propose(Entry.CODEC.encode(first)));
+                        && replica.propose(first.encode()));
     }
 
     @Override
@@ -133,7 +143,15 @@ public final class ShardReplica implements StateMachine {
     }
 
     private void startLeadership() {
-        leadership = new Leadership(context, replica, leaderTerm, channels, state, leaderFactory.get(), lastApplyNs);
+        leadership = new Leadership(
+                context,
+                replica,
+                leaderTerm,
+                rules.getNodeRulesId(),
+                channels,
+                state,
+                leaderFactory.get(),
+                lastApplyNs);
         listener.onLeadershipStarted(leadership);
     }
 

@@ -30,7 +30,7 @@ final class Snapshots {
 
     static void read(List<byte[]> chunks, Channels channels, ShardState state) {
         var header = new ByteReader(chunks.getFirst());
-        requireFormatVersion(header);
+        readFormatVersion(header);
         int stateEndIndex = 1 + header.readBounded(chunks.size() - 1);
         var bytes = new ByteWriter();
         chunks.subList(1, stateEndIndex).forEach(chunk -> bytes.writeRaw(chunk, 0, chunk.length));
@@ -41,11 +41,12 @@ final class Snapshots {
     }
 
     /** Reads the version with which entries and snapshots start. */
-    static void requireFormatVersion(ByteReader reader) {
+    static int readFormatVersion(ByteReader reader) {
         long version = reader.readSigned();
         if (version < Entry.MIN_FORMAT_VERSION || version > Entry.FORMAT_VERSION) {
             throw new IllegalStateException("shard data has formatVersion=%d, but this build reads %d..%d"
                     .formatted(version, Entry.MIN_FORMAT_VERSION, Entry.FORMAT_VERSION));
         }
+        return (int) version;
     }
 }

@@ -112,7 +112,7 @@ class AttachmentsTest {
         attachments.collect(commands);
         applyMessages.run();
         state.finishEntry(
-                new Entry(Entry.FORMAT_VERSION, 1, Limits.TICK_MS, 0, List.of(), List.of(), commands, List.of()));
+                new Entry(Entry.FORMAT_VERSION, 0, 1, Limits.TICK_MS, 0, List.of(), List.of(), commands, List.of()));
         attachments.onCommitted();
     }
 }

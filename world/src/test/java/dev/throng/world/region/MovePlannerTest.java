@@ -86,7 +86,7 @@ class MovePlannerTest {
         List<Command> commands = new ArrayList<>();
         planner.collect(RectangleSet.EMPTY, commands);
         state.finishEntry(
-                new Entry(Entry.FORMAT_VERSION, 1, Limits.TICK_MS, 0, List.of(), List.of(), commands, List.of()));
+                new Entry(Entry.FORMAT_VERSION, 0, 1, Limits.TICK_MS, 0, List.of(), List.of(), commands, List.of()));
         return previousCount - state.getEntities().getAvatarCount();
     }
 

@@ -68,8 +68,17 @@ final class TestShard {
 
     /** Commits one entry, and returns its frame. */
     List<Version> commitEntry(int elapsedMs, List<Command> commands, List<Entry.InputBatch> inputs) {
-        byte[] entry = Entry.CODEC.encode(new Entry(
-                formatVersion, 1, elapsedMs, 0, pump.takeAcknowledgements(), pump.takeBatches(), commands, inputs));
+        byte[] entry = new Entry(
+                        formatVersion,
+                        VersionedRules.NO_RULES_ID,
+                        1,
+                        elapsedMs,
+                        0,
+                        pump.takeAcknowledgements(),
+                        pump.takeBatches(),
+                        commands,
+                        inputs)
+                .encode();
         leader.machine.apply(entry);
         follower.machine.apply(entry);
         assertThat(follower.encodeFrame()).as("frame of shardId=%d", shardId).isEqualTo(leader.encodeFrame());
@@ -105,6 +114,7 @@ final class TestShard {
                     this,
                     outbox,
                     state,
+                    VersionedRules.createWithoutJar(),
                     () -> {
                         throw new AssertionError("the test proposes the entries");
                     },

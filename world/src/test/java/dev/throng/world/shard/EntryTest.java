@@ -1,0 +1,56 @@
+package dev.throng.world.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.throng.replication.channel.Channels;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The bytes are those that earlier builds wrote. */
+class EntryTest {
+    private static final long NODE_RULES_ID = 5;
+    private static final long JAR_RULES_ID = 0xF1020304_05060708L;
+    private static final String HEADER = "00" + "f102030405060708";
+
+    /** After the version: node 3, 50 ms, hash -2, one acknowledgement, no batch, one command and no inputs. */
+    private static final String BODY = "0664030182010e0001041200";
+
+    private static Entry createEntry(int formatVersion, long rulesId) {
+        return new Entry(
+                formatVersion,
+                rulesId,
+                3,
+                50,
+                -2,
+                List.of(new Channels.Acknowledgement(65, 7)),
+                List.of(),
+                List.of(new Command.RefuseTeleport(9)),
+                List.of());
+    }
+
+    private static Entry decodeHex(String hex) {
+        return Entry.decode(HexFormat.of().parseHex(hex), NODE_RULES_ID);
+    }
+
+    @Test
+    void encodesRulesIdInHeader() {
+        assertThat(HexFormat.of().formatHex(createEntry(2, JAR_RULES_ID).encode()))
+                .isEqualTo(HEADER + "04" + BODY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 02", "2, 04"})
+    void decodesEachVersionWithAndWithoutHeader(int formatVersion, String versionHex) {
+        assertThat(decodeHex(HEADER + versionHex + BODY)).isEqualTo(createEntry(formatVersion, JAR_RULES_ID));
+        assertThat(decodeHex(versionHex + BODY)).isEqualTo(createEntry(formatVersion, NODE_RULES_ID));
+    }
+
+    @Test
+    void refusesLaterVersionWhateverFollowsIt() {
+        assertThatThrownBy(() -> decodeHex(HEADER + "7e" + "ff")).hasMessageContaining("formatVersion=63");
+    }
+}
