@@ -169,5 +169,5 @@ Neither broke a safety rule. Both failed on deadlines:
 | Finding | Status |
 | --- | --- |
 | Worst-window p99 of 108 and 118 ms, against 103; each window is one with a fault or its restart | Open |
-| A group member was missing from one view, at 48 s, just after two nodes had restarted | Open; not traced |
-| Two logins took 6.3 and 8.7 s | Both clients began by alternating between the two partitioned gateways, and got in when the partition healed. That is the audit's client; whether the documents or the product's clients have the same fault is not checked |
+| A group member was missing from one view, at 48 s, just after two nodes had restarted | The record was not kept. `GroupViewTest` found one cause of late members: one that was offline or not yet found at a selection waited up to 750 ms for the next. In 36 of 60 seeds a member was absent for over 750 ms; in none of 150 since it enters when found. The audit allows 1.5 s, so this explains its finding only together with a slow roster or search on the restarted nodes |
+| Two logins took 6.3 and 8.7 s | Both clients began by alternating between the two partitioned gateways, and got in when the partition healed. The client took `Welcome`, which a partitioned gateway still sends, as an answer. So did the TypeScript client, and `docs/protocol.md` allowed that reading. All three now require `Pong`, as the Java client did |

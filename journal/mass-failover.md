@@ -103,11 +103,19 @@ cannot spare. The heap may contribute: 2.6 GB remained after a collection, and t
 
 Unexplained missed deadlines in those runs:
 
-- In seed 51, two members of a group stood together for 130 s with different owners.
-- In seeds 52 and 53, and in the repeat of 53, a reading client was reset within 0.4 s of the clock skew.
-- Neighbours were 9 to 24 ms apart 4 s after the clock skew. The older commit missed P8 in one seed too.
 - Inputs took 0.7 to 1.4 s at 73 s, 3 s after the killed nodes had restarted. Regions that return to a cold JVM are the guess.
 - Two runs lacked a ground object in a view, which may be the limit of 512 that has since been raised.
+
+The resets and the skew after the clock fault are explained in [neighbour-time.md](neighbour-time.md#steps-of-the-monotonic-clock).
+
+### Two owners of one group
+
+Seed 51 reported two members that had "stood together for 130 s" with different owners. That was first read as 130 s of different owners. But the checker reports the second differing sample in a row,
+so the owners had been equal, or excused by a fault, until 250 ms before. Reading found no way to separate members that share a region: they leave in one entry, and a channel batch that is cut by size delays the rest by one tick.
+
+The checker did have a way to invent it. A client counted as up to date if no input had been pending for 250 ms. A bot whose thread stalls with nothing pending sends no input either, so its old owner counted as
+current while its group's other members reported a handoff. `GroupTest` reproduces the same report with an 800 ms stall. The bots of seed 51 lagged by up to 14 s, but its record was not kept, so this cause is likely and not proven.
+A bot is now up to date only if it has also sent the inputs that were due 250 ms ago.
 
 ## Next
 

@@ -22,8 +22,29 @@ Gradient algorithms have a better worst case on long chains. The gossip overlay 
 - One clock per node, not per region. A node's regions share a thread and a log write, so they should tick together, and a new child needs no
   start value.
 - Samples travel with gossip ten times a second, not with each frame. At 1,000 ppm a clock gains 0.1 ms between two.
-- A lead of whole ticks is added at once, since only the phase matters. A restarted node is in phase within 2.5 s.
+- A lead of a tick or more is added at once, and so is any lead while a node is settling.
 - The slew is 2%, not 5%. At 5% a node that follows a lead gains 5 ms between two samples, which is its neighbours' whole allowance.
+
+## Steps of the monotonic clock
+
+In real runs of `market-faults.json` (seeds 52 and 53), a reading client was reset within 0.4 s of the `clockSkew` fault, and nodes reported 9 to 24 ms of skew 4 s after it. The simulator had never shown either:
+a positive offset steps a real node's monotonic clock by up to an hour, and the simulator's fault only drifted.
+
+| Effect of a step | Evidence |
+| --- | --- |
+| The node's regions dropped all retained frames, and its gateway closed every connection as idle. Each of its clients resumed at once, and one that was a few versions behind was reset | With steps in the simulator, five faults closed 596 connections of 360 avatars. No simulated client lagged enough for a reset; one that is away for 1 s is reset in `ViewFaultsTest` |
+| The node was now furthest ahead, so the whole cluster slewed to its random phase, for up to 2.5 s | `NeighbourTimeTest` had nodes over 5 ms apart 1 s after two steps |
+| A node that got the whole ticks from a neighbour in phase with it saw a lead just under a multiple of 50 ms. It added one tick too few, and slewed through almost a whole tick more | By reading. It would explain skew after more than 3 s |
+
+The bots of those runs lagged, which is the likely reason why the step became a reset there. The records were not kept.
+
+| Option | Verdict |
+| --- | --- |
+| Stop stepping the monotonic clock in the fault | A virtual machine that resumes can do it, and a long pause looks the same |
+| Cap every gap in the node's clock | After a real pause, frames that had waited would look fresh, against P4 |
+| **Leave stalls out only where time measures an opportunity**: retention, leases, idle and replay timeouts, and the logical clock (`RunningClock`) | Chosen. Ages still count stalls |
+
+The same simulation now closes no connection. A step of under 1.2 s is still followed by the whole cluster: at once from 50 ms, and by slewing below that.
 
 ## Limits
 

@@ -77,7 +77,14 @@ gateways 20%, the clients and their recorders 14%, the checker 3%. A `TELEPORT` 
 | 1de5cc0 | 8,064 | 111.6 million | 0 |
 | 66b016a, with the stricter checker of [check-review.md](check-review.md) | 7,776 | 108.3 million | 0 |
 
-## Open: a slow reader's late reset
+## A slow reader's late reset
 
-The campaign at 1f8084e failed 7 of 7,936 seeds: the five fenced sessions above, `RECOVERY` 660063 ([mass-failover.md](mass-failover.md)), and `RECOVERY` 670023, which is not fixed. There a client that had not read for 13 s
-resumed, and its reset came 3 s later, so an input was acknowledged after 2,036 ms. The likely cause: a region says that versions have expired only for entities that it still owns, so otherwise the view waits for its timeout.
+The campaign at 1f8084e failed 7 of 7,936 seeds: the five fenced sessions above, `RECOVERY` 660063 ([mass-failover.md](mass-failover.md)), and `RECOVERY` 670023. There a client that had not read for 13 s
+resumed, and its reset came 3 s later, so an input was acknowledged after 2,036 ms. A region said that versions had expired only for entities that it still owned, so otherwise the view waited for its timeout.
+
+A leader has applied everything that its region has published, so it now says so for entities that have left too. Only a deposed leader can be wrong, and a gateway
+ignores its answers. With the change to `FrameLog` alone, the seed passes on 1f8084e.
+
+## The clock fault that the simulator lacked
+
+`clockSkew` steps a real node's monotonic clock, while the simulator only changed its rate. See [neighbour-time.md](neighbour-time.md#steps-of-the-monotonic-clock).
