@@ -44,7 +44,10 @@ The bots of those runs lagged, which is the likely reason why the step became a 
 | Cap every gap in the node's clock | After a real pause, frames that had waited would look fresh, against P4 |
 | **Leave stalls out only where time measures an opportunity**: retention, leases, idle and replay timeouts, and the logical clock (`RunningClock`) | Chosen. Ages still count stalls |
 
-The same simulation now closes no connection. A step of under 1.2 s is still followed by the whole cluster: at once from 50 ms, and by slewing below that.
+With steps in the simulator, `CROSSING` seed 105 then found a wrong answer. For 30 s after its start a gateway holds back a pickup whose region it does not know yet; a step ended that time, and two pickups
+got `NOT_FOUND`. It is running time now too. Replication already left stalls out, and a leader resigns after 4 s of them, which renews the leaders' own timers.
+
+The five faults of the first table now close no connection. A step of under 1.2 s is still followed by the whole cluster: at once from 50 ms, and by slewing below that.
 
 ## Limits
 

@@ -11,7 +11,7 @@ import java.util.ArrayDeque;
 /**
  * The parts of a gateway that its connections and sessions share.
  *
- * @param runningClock times the waits after which a connection is closed
+ * @param runningClock times the waits after which a connection is closed or a region counts as nonexistent
  * @param deferredTasks run at the next poll, for work that must not happen inside a call from the views
  */
 record GatewayContext(
@@ -34,10 +34,11 @@ record GatewayContext(
         var directory = new Directory(cluster, environment.clock());
         var link = new ClusterLink(environment.transport(), directory);
         var counters = new SessionCounters();
+        var runningClock = new RunningClock(environment.clock());
         var nearbyNodes = new NearbyNodes(environment.nodeId(), directory);
         return new GatewayContext(
                 environment,
-                new RunningClock(environment.clock()),
+                runningClock,
                 directory,
                 new ViewService(environment, directory),
                 link,
@@ -53,7 +54,7 @@ record GatewayContext(
                 new ConnectionTable(options),
                 counters,
                 new ArrayDeque<>(),
-                environment.clock().nanoTime());
+                runningClock.nanoTime());
     }
 
     long nanoTime() {

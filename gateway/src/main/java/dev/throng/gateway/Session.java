@@ -389,7 +389,9 @@ final class Session implements Views.Owner {
         if (context.directory().findShard(creatorId) != null) {
             return creatorId;
         }
-        return context.nanoTime() - context.startNs() < DIRECTORY_FILL_NS ? InputRelay.HINT_NOT_READY : 0;
+        return context.runningClock().nanoTime() - context.startNs() < DIRECTORY_FILL_NS
+                ? InputRelay.HINT_NOT_READY
+                : 0;
     }
 
     private boolean isAttached() {

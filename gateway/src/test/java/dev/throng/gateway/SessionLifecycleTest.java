@@ -188,6 +188,14 @@ class SessionLifecycleTest {
         cluster.runFor(500);
         assertThat(cluster.world.hints).containsEntry(known, FakeWorld.EAST_ID).doesNotContainKey(unknown);
 
+        // A stalled gateway has had no time to learn of the region.
+        cluster.nodes.forEach(node -> node.setHealth(FakeCluster.Health.PAUSED));
+        player.sending = false;
+        cluster.runFor(35_000);
+        cluster.nodes.forEach(node -> node.setHealth(FakeCluster.Health.UP));
+        cluster.runFor(2000);
+        assertThat(cluster.world.hints).doesNotContainKey(unknown);
+
         cluster.runFor(35_000);
         assertThat(cluster.world.hints).containsEntry(unknown, 0);
     }
