@@ -67,6 +67,22 @@ class FailoverTest {
     }
 
     @Test
+    void appliesSeveralEntriesAtOnceOnFollowerAndAllWhenIdle() {
+        var cluster = new SimulatedCluster(1, 5);
+        int shardId = cluster.createShard(1, true);
+        CheckedStateMachine leader = cluster.getLeaderMachine(shardId);
+        CheckedStateMachine follower = cluster.getNode(2).machines.get(shardId);
+        for (int round = 0; round < 10; round++) {
+            int previousCount = follower.entryCount;
+            cluster.waitUntil("the follower applies", 200, () -> follower.entryCount > previousCount);
+            assertThat(follower.entryCount - previousCount).isGreaterThan(round == 0 ? 0 : 1);
+        }
+        cluster.busyShardIds.remove(shardId);
+        cluster.runFor(250);
+        assertThat(follower.entryCount).isEqualTo(leader.entryCount);
+    }
+
+    @Test
     void transfersLeadershipWithinOneTick() {
         long maxMs = measureFailover("transfer", true, (cluster, leader) -> {
             leader.machines

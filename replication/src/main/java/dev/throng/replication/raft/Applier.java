@@ -13,11 +13,14 @@ final class Applier {
     /** Bounds the time for which one replica's catch-up holds the world thread. */
     private static final int MAX_ENTRIES_PER_POLL = 16;
 
+    private static final long NOT_DUE = Long.MAX_VALUE;
+
     private final HostContext context;
     private final ReplicaStore store;
     private final StateMachine stateMachine;
     private @Nullable Snapshot pendingSnapshot;
     private long appliedIndex;
+    private long followerDueNs = NOT_DUE;
     /** The term for which the state machine believes that it leads, or 0. */
     private long announcedTerm;
 
@@ -39,6 +42,23 @@ final class Applier {
     void scheduleRestore(Snapshot snapshot) {
         pendingSnapshot = snapshot.index() == 0 ? null : snapshot;
         appliedIndex = snapshot.index();
+    }
+
+    /** Returns whether a follower leaves its committed entries for a later poll, which this requests. */
+    boolean postponeEntries() {
+        long pendingCount = store.getCommitIndex() - appliedIndex;
+        if (pendingCount == 0
+                || pendingCount >= MAX_ENTRIES_PER_POLL
+                || pendingSnapshot != null
+                || announcedTerm != 0) {
+            return false;
+        }
+        followerDueNs = Math.min(followerDueNs, context.getNowNs() + Timing.FOLLOWER_APPLY_DELAY_NS);
+        if (context.getNowNs() >= followerDueNs) {
+            return false;
+        }
+        context.requestPoll(followerDueNs);
+        return true;
     }
 
     /** Applies committed entries. {@code leaderTerm} is the term in which the replica leads, or 0. */
@@ -64,6 +84,8 @@ final class Applier {
         }
         if (appliedIndex < store.getCommitIndex()) {
             context.requestPoll(context.getNowNs());
+        } else {
+            followerDueNs = NOT_DUE;
         }
     }
 

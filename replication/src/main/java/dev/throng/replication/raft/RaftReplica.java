@@ -260,7 +260,9 @@ final class RaftReplica implements Replica {
     }
 
     void applyCommittedEntries() {
-        applier.applyEntries(leader == null ? 0 : store.getTerm());
+        if (follower == null || !applier.postponeEntries()) {
+            applier.applyEntries(leader == null ? 0 : store.getTerm());
+        }
     }
 
     void pollRole(boolean heartbeat) {

@@ -7,6 +7,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 final class Timing {
     static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(50);
 
+    /**
+     * How long a follower leaves a committed entry unapplied. It learns of a commit with the next tick's entry, so
+     * applying at once would delay that entry's fsync. This delay ends between two ticks' commits, lets three entries
+     * share their cache misses, and is over before a follower campaigns. See journal/tick-timeline.md.
+     */
+    static final long FOLLOWER_APPLY_DELAY_NS = MILLISECONDS.toNanos(135);
+
     static final long RANK_DELAY_NS = MILLISECONDS.toNanos(20);
 
     /** The extra time that the members of a new shard have to create their replicas. */
