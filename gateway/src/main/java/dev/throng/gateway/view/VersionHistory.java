@@ -22,8 +22,10 @@ final class VersionHistory {
     private static final int NODE_SHIFT = 51;
     private static final long PRESENT = 1L << 63;
 
-    /** What a version has besides a step. {@code state} is empty if there is a step. */
-    private record Extension(byte[] state, byte[] events, int previousShardId) {}
+    private static final int MIN_EXTENSION_CAPACITY = 256;
+
+    /** Three varints, for the last of which a writer reserves 10 bytes. */
+    private static final int MAX_EXTENSION_HEADER_BYTES = 20;
 
     /** Missing versions, of which {@code shardId} has at least the newest, {@code maxVersion}. */
     record Gap(int shardId, long maxVersion) {}
@@ -37,7 +39,13 @@ final class VersionHistory {
     }
 
     private final long[] entries = new long[CAPACITY];
-    private @Nullable Extension @Nullable [] extensions;
+    /**
+     * What versions have besides a step: the previous shard, the events, and the state if there is no step. An object
+     * per version would survive into the old generation, and lengthen every collector pause.
+     */
+    private ByteWriter extensions = new ByteWriter(0);
+
+    private int[] extensionOffsets = {};
 
     /** Notes the owner of a version of which only the state is known. */
     void storeKeyframe(EntityRecord state) {
@@ -67,12 +75,37 @@ final class VersionHistory {
             EntryEncoding.writeState(writer, record);
             state = writer.toByteArray();
         }
-        if (extensions == null) {
-            extensions = new Extension[CAPACITY];
+        if (extensions.size() + record.events.length + state.length + MAX_EXTENSION_HEADER_BYTES
+                > extensions.array().length) {
+            compactExtensions();
         }
         entries[index] |= EXTENDED;
-        boolean arrives = record.arrivalShardId != EntityRecord.NO_SHARD;
-        extensions[index] = new Extension(state, record.events, arrives ? record.arrivalShardId : record.regionId);
+        extensionOffsets[index] = extensions.size();
+        extensions.writeVarint(
+                record.arrivalShardId != EntityRecord.NO_SHARD ? record.arrivalShardId : record.regionId);
+        extensions.writeBytes(record.events);
+        extensions.writeBytes(state);
+    }
+
+    /** Drops the extensions whose entries have been reused, and leaves at least half of the buffer free. */
+    private void compactExtensions() {
+        if (extensionOffsets.length == 0) {
+            extensionOffsets = new int[CAPACITY];
+        }
+        var retained = new ByteWriter(Math.max(MIN_EXTENSION_CAPACITY, extensions.size()));
+        for (int index = 0; index < CAPACITY; index++) {
+            ByteReader extension = findExtension(index);
+            if (extension != null) {
+                int offset = extension.position();
+                extension.readVarint();
+                extension.skip(extension.readLength());
+                extension.skip(extension.readLength());
+                extensionOffsets[index] = retained.size();
+                retained.writeRaw(extension.array(), offset, extension.position() - offset);
+            }
+        }
+        extensions = new ByteWriter(MIN_EXTENSION_CAPACITY + 2 * retained.size());
+        extensions.writeRaw(retained.array(), 0, retained.size());
     }
 
     boolean hasVersion(long version) {
@@ -89,17 +122,21 @@ final class VersionHistory {
         int shardId = head.regionId;
         long version = head.version;
         for (; version > minVersion && hasVersion(version); version--) {
-            Extension extension = findExtension(version);
+            ByteReader extension = findExtension(version);
             if (extension != null) {
-                shardId = extension.previousShardId;
+                shardId = (int) extension.readVarint();
             }
         }
         return new Gap(shardId, version);
     }
 
     int getEventBytes(long version) {
-        Extension extension = findExtension(version);
-        return extension == null ? 0 : extension.events.length;
+        ByteReader extension = findExtension(version);
+        if (extension == null) {
+            return 0;
+        }
+        extension.readVarint();
+        return extension.readLength();
     }
 
     long getLastInputSequence(long version, EntityRecord head) {
@@ -109,10 +146,12 @@ final class VersionHistory {
 
     /** Writes the events that {@code reader} may see, then the step or state. */
     void writeVersion(ByteWriter writer, long version, Reader reader, boolean own) {
-        Extension extension = findExtension(version);
+        ByteReader extension = findExtension(version);
         if (extension != null) {
-            writeEvents(writer, extension.events, version, reader, own);
-            writer.writeRaw(extension.state, 0, extension.state.length);
+            extension.readVarint();
+            writeEvents(writer, extension, version, reader, own);
+            int stateBytes = extension.readLength();
+            writer.writeRaw(extension.array(), extension.position(), stateBytes);
         }
         int step = (int) entries[indexOf(version)];
         if (step != EntryEncoding.NO_STEP) {
@@ -120,13 +159,14 @@ final class VersionHistory {
         }
     }
 
-    private static void writeEvents(ByteWriter writer, byte[] events, long version, Reader reader, boolean own) {
-        for (var input = new ByteReader(events); input.hasRemaining(); ) {
+    private static void writeEvents(ByteWriter writer, ByteReader input, long version, Reader reader, boolean own) {
+        int eventBytes = input.readLength();
+        for (int endPosition = input.position() + eventBytes; input.position() < endPosition; ) {
             long audience = input.readSigned();
             int length = input.readLength();
             if (own || audience == EntityRecord.AUDIENCE_ALL || audience == reader.getGroupId()) {
                 writer.writeByte(ViewFormat.EVENT);
-                writer.writeRaw(events, input.position(), length);
+                writer.writeRaw(input.array(), input.position(), length);
             }
             if (own && audience == EntityRecord.AUDIENCE_OWN_CLIENT) {
                 reader.onOwnEvent(version, EntityEvent.CODEC.read(input));
@@ -136,8 +176,12 @@ final class VersionHistory {
         }
     }
 
-    private @Nullable Extension findExtension(long version) {
-        return extensions == null || (entries[indexOf(version)] & EXTENDED) == 0 ? null : extensions[indexOf(version)];
+    private @Nullable ByteReader findExtension(long version) {
+        int index = indexOf(version);
+        return (entries[index] & EXTENDED) == 0
+                ? null
+                : new ByteReader(
+                        extensions.array(), extensionOffsets[index], extensions.size() - extensionOffsets[index]);
     }
 
     private static int indexOf(long version) {

@@ -58,7 +58,8 @@ public final class RecordCodec<T> {
     public byte[] encode(T value) {
         var writer = new ByteWriter();
         write(writer, value);
-        return writer.toByteArray();
+        // A large payload at the end of a message makes the buffer grow to exactly this size.
+        return writer.size() == writer.array().length ? writer.array() : writer.toByteArray();
     }
 
     public T decode(byte[] bytes) {
