@@ -11,10 +11,10 @@ import org.agrona.collections.Int2ObjectHashMap;
 /** Collects input records per region, and sends them at fixed times before each tick. */
 final class InputBatcher {
     /**
-     * The last flush gives an input its last chance for the tick. The two before it serve neighbours whose clocks lead
-     * by up to 5 ms, and the first two bound the delay for a distant region with an unrelated phase.
+     * The last flush gives an input its last chance for the tick. The one before it serves neighbours whose clocks lead by
+     * up to 5 ms, and the first saves most inputs if this thread is then late. Each flush wakes the receivers.
      */
-    private static final long[] FLUSH_LEADS_NS = {32_000_000, 16_000_000, 7_000_000, 3_500_000, 1_500_000};
+    private static final long[] FLUSH_LEADS_NS = {16_000_000, 6_000_000, 1_500_000};
 
     private static final int MAX_BATCH_BYTES = 256 << 10;
 
