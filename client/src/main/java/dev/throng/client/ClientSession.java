@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +124,13 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     @Override
     public Collection<? extends EntityView> getEntities() {
         return decoder == null ? List.of() : decoder.getEntities();
+    }
+
+    @Override
+    public void forEachEntity(Consumer<EntityView> visitor) {
+        if (decoder != null) {
+            decoder.forEachEntity(visitor);
+        }
     }
 
     @Override

@@ -44,6 +44,8 @@ final class FailureDetector {
     /** The latest times from a ping to its pong. Their minimum ignores a gateway that was paused. */
     private final long[] roundTripsNs = new long[ROUND_TRIP_SAMPLE_COUNT];
 
+    private long roundTripNs;
+
     private long minHandshakeNs = MAX_ROUND_TRIP_NS;
     private int roundTripCount;
     private int recentSuspicionCount;
@@ -87,12 +89,13 @@ final class FailureDetector {
         minHandshakeNs = Math.min(minHandshakeNs, handshakeNs);
     }
 
-    void onPong(long roundTripNs) {
+    void onPong(long sampleNs) {
         if (roundTripCount == 0) {
             // The first pong may be from a gateway that was paused, and a handshake takes at least a round trip.
             Arrays.fill(roundTripsNs, minHandshakeNs);
         }
-        roundTripsNs[roundTripCount++ % ROUND_TRIP_SAMPLE_COUNT] = Math.min(roundTripNs, MAX_ROUND_TRIP_NS);
+        roundTripsNs[roundTripCount++ % ROUND_TRIP_SAMPLE_COUNT] = Math.min(sampleNs, MAX_ROUND_TRIP_NS);
+        roundTripNs = Arrays.stream(roundTripsNs).min().orElseThrow();
     }
 
     void onInputSent(long nowNs) {
@@ -121,7 +124,7 @@ final class FailureDetector {
     }
 
     long getRoundTripNs() {
-        return Arrays.stream(roundTripsNs).min().orElseThrow();
+        return roundTripNs;
     }
 
     /** Returns how long a suspicion may last although the active gateway answers. */

@@ -4,6 +4,7 @@ import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Input;
 import java.util.Collection;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One avatar's session. Call it only on its own thread, on which it also calls its {@link ClientListener}. */
@@ -30,6 +31,11 @@ public interface ThrongClient {
     AvatarState getState();
 
     Collection<? extends EntityView> getEntities();
+
+    /** Visits {@link #getEntities} without a cache miss per entity. Each argument is valid only during its call. */
+    default void forEachEntity(Consumer<EntityView> visitor) {
+        getEntities().forEach(visitor);
+    }
 
     @Nullable
     EntityView findEntity(long entityId);

@@ -7,8 +7,10 @@ import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Hashing;
+import org.agrona.collections.MutableLong;
 
 /**
  * Chooses targets in a bot's view. All bots order avatars by the same seeded hash and draw an index in that order
@@ -26,6 +28,8 @@ final class TargetSelector {
     /** The hash in the high bits and the avatar identifier in the low ones. */
     private long[] sortKeys = new long[64];
 
+    private int keyCount;
+
     TargetSelector(long seed, double zipfExponent) {
         this.seed = seed;
         ranks = WeightedSampler.createZipf(MAX_RANK, zipfExponent);
@@ -33,44 +37,44 @@ final class TargetSelector {
 
     /** Returns another avatar within {@code reach} of the avatar {@code ownId}, or 0 if there is none. */
     long drawAvatar(ThrongClient client, long ownId, int reach, RandomGenerator random) {
-        EntityView own = client.findEntity(ownId);
-        if (own == null) {
-            return 0;
-        }
-        int count = 0;
-        for (EntityView entity : client.getEntities()) {
-            if (Ids.isAvatar(entity.id()) && entity.id() != ownId && isInReach(own, entity, reach)) {
-                if (count == sortKeys.length) {
-                    sortKeys = Arrays.copyOf(sortKeys, 2 * count);
+        keyCount = 0;
+        forEachInReach(client, ownId, reach, entityId -> {
+            if (Ids.isAvatar(entityId) && entityId != ownId) {
+                if (keyCount == sortKeys.length) {
+                    sortKeys = Arrays.copyOf(sortKeys, 2 * keyCount);
                 }
-                sortKeys[count++] = (long) Hashing.hash(entity.id() ^ seed) << 40 | entity.id();
+                sortKeys[keyCount++] = (long) Hashing.hash(entityId ^ seed) << 40 | entityId;
             }
-        }
-        if (count == 0) {
+        });
+        if (keyCount == 0) {
             return 0;
         }
-        Arrays.sort(sortKeys, 0, count);
-        return sortKeys[ranks.drawIndex(random, count)] & Ids.MAX_STUDIO_ID;
+        Arrays.sort(sortKeys, 0, keyCount);
+        return sortKeys[ranks.drawIndex(random, keyCount)] & Ids.MAX_STUDIO_ID;
     }
 
     /** Returns the lowest-id ground object in reach, for which neighbours therefore compete, or 0 if there is none. */
     long findObject(ThrongClient client, long ownId) {
-        EntityView own = client.findEntity(ownId);
-        if (own == null) {
-            return 0;
-        }
-        long objectId = 0;
-        for (EntityView entity : client.getEntities()) {
-            if (entity.itemId() != 0
-                    && (objectId == 0 || entity.id() < objectId)
-                    && isInReach(own, entity, Limits.PICKUP_REACH)) {
-                objectId = entity.id();
+        var objectId = new MutableLong();
+        forEachInReach(client, ownId, Limits.PICKUP_REACH, entityId -> {
+            if (!Ids.isAvatar(entityId) && (objectId.get() == 0 || entityId < objectId.get())) {
+                objectId.set(entityId);
             }
-        }
-        return objectId;
+        });
+        return objectId.get();
     }
 
-    private static boolean isInReach(EntityView own, EntityView entity, int reach) {
-        return Position.isWithin(entity.x() - own.x(), entity.y() - own.y(), (long) (reach * REACH_FRACTION));
+    private static void forEachInReach(ThrongClient client, long ownId, int reach, LongConsumer idConsumer) {
+        EntityView own = client.findEntity(ownId);
+        if (own != null) {
+            int x = own.x();
+            int y = own.y();
+            long distance = (long) (reach * REACH_FRACTION);
+            client.forEachEntity(entity -> {
+                if (Position.isWithin(entity.x() - x, entity.y() - y, distance)) {
+                    idConsumer.accept(entity.id());
+                }
+            });
+        }
     }
 }

@@ -1,8 +1,8 @@
 package dev.throng.loadtest.history;
 
 import dev.throng.protocol.game.EntityEvent;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Checks that a first-tier observer gets each chat once, in order and as the speaker's own client got it (P3). */
 final class ChatAudit {
@@ -25,6 +25,7 @@ final class ChatAudit {
     /** Publishes a chat of the own avatar. Call it before {@link Session#setVersion} for its version. */
     static void publishChat(Session speaker, SpokenMessage message) {
         speaker.recentChats = append(speaker.recentChats, message);
+        speaker.lastChatVersion = Math.max(speaker.lastChatVersion, message.message.version);
     }
 
     /** Receives all events of one version, which may have several chats. */
@@ -50,7 +51,11 @@ final class ChatAudit {
             return;
         }
         long lastVersion = Math.min(observation.getVersion(), speaker.version);
-        for (SpokenMessage recent : speaker.recentChats.reversed()) {
+        // Most speakers have said nothing new, and reading their chats would cost several cache misses.
+        List<SpokenMessage> chats =
+                speaker.lastChatVersion > observation.chatCheckedVersion ? speaker.recentChats : List.of();
+        for (int index = chats.size() - 1; index >= 0; index--) {
+            SpokenMessage recent = chats.get(index);
             Message spoken = recent.message;
             if (spoken.version <= observation.chatCheckedVersion) {
                 break;
@@ -66,9 +71,10 @@ final class ChatAudit {
         }
         observation.chatCheckedVersion = Math.max(observation.chatCheckedVersion, lastVersion);
         if (!observation.uncheckedChats.isEmpty()) {
-            observation.uncheckedChats = observation.uncheckedChats.stream()
-                    .filter(message -> message.version > lastVersion)
-                    .toList();
+            observation.uncheckedChats.removeIf(message -> message.version <= lastVersion);
+            if (observation.uncheckedChats.isEmpty()) {
+                observation.uncheckedChats = List.of();
+            }
         }
     }
 
@@ -105,7 +111,9 @@ final class ChatAudit {
     }
 
     private static <T> List<T> append(List<T> messages, T message) {
-        return Stream.concat(messages.stream().skip(messages.size() < RETAINED_CHATS ? 0 : 1), Stream.of(message))
-                .toList();
+        var appended =
+                new ArrayList<>(messages.size() < RETAINED_CHATS ? messages : messages.subList(1, RETAINED_CHATS));
+        appended.add(message);
+        return appended;
     }
 }

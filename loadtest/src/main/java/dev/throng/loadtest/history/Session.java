@@ -34,6 +34,7 @@ final class Session {
     volatile Roster roster = Roster.NONE;
     volatile long rosterChangedUs;
     volatile List<ChatAudit.SpokenMessage> recentChats = List.of();
+    volatile long lastChatVersion;
     volatile int x;
     volatile int y;
     volatile long teleportedUs = Long.MIN_VALUE;

@@ -130,13 +130,13 @@ final class BotWorkers implements AutoCloseable {
 
     /**
      * A collector's pause would count as the cluster's latency. Shenandoah disturbs the bots less than ZGC does (see
-     * journal/bot-cost.md), but Oracle's JDK lacks it.
+     * journal/bot-cost.md), but Oracle's JDK lacks it. Its generational mode fills the heap with garbage within minutes.
      */
     private static List<String> selectCollectorOptions() {
         try {
             var _ = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                     .getVMOption("ShenandoahGCMode");
-            return List.of("-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational");
+            return List.of("-XX:+UseShenandoahGC");
         } catch (IllegalArgumentException _) {
             return List.of("-XX:+UseZGC");
         }

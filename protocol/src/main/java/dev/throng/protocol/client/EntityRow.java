@@ -94,7 +94,7 @@ sealed class EntityRow implements EntityView permits DecodedEntity {
     private int getIndex() {
         if (index == NO_INDEX) {
             throw new IllegalStateException(
-                    "the entity passed to onUpdate or onAcknowledged is valid only during that call; keep the one from onEnter or findEntity");
+                    "the entity passed to onUpdate, onAcknowledged or forEachEntity is valid only during that call; keep the one from onEnter or findEntity");
         }
         return index;
     }

@@ -3,6 +3,7 @@ package dev.throng.protocol.client;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,18 @@ final class EntityRows {
                 .filter(index -> (fields[index * FIELD_COUNT + STATUS] & flag) != 0)
                 .mapToObj(this::getEntity)
                 .toList();
+    }
+
+    /** Visits the entities that the application knows, of the rows that have all of {@code requiredFlags}. */
+    void forEachVisibleRow(int requiredFlags, Consumer<EntityView> visitor) {
+        var cursor = new EntityRow(this, 0);
+        for (; cursor.index < size; cursor.index++) {
+            if ((fields[cursor.index * FIELD_COUNT + STATUS] & (requiredFlags | EntityRow.HIDDEN)) == requiredFlags) {
+                visitor.accept(
+                        cursor.hasAnyFlag(EntityRow.SHADOW) ? cursor.getEntity().getVisible() : cursor);
+            }
+        }
+        cursor.index = EntityRow.NO_INDEX;
     }
 
     void setFlagOfAll(int flag) {

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -117,12 +118,19 @@ public final class ViewDecoder {
         return Collections.unmodifiableCollection(entities.values());
     }
 
+    /** Visits the entities of {@link #getEntities} in memory order. Each argument is valid only during its call. */
+    public void forEachEntity(Consumer<EntityView> visitor) {
+        for (EntityRows list : lists) {
+            list.forEachVisibleRow(0, visitor);
+        }
+        detachedLists.forEach(list -> list.forEachVisibleRow(EntityRow.DETACHED, visitor));
+    }
+
     private void decodeCommand(int command, long nowNs) {
         switch (command) {
             case ViewFormat.START -> decodeStart(nowNs);
             case ViewFormat.ENTER -> decodeEnter(nowNs);
-            case ViewFormat.LEAVE ->
-                dropEntity(removeEntry(lists[readListIndex()]).getVisible());
+            case ViewFormat.LEAVE -> decodeLeave();
             case ViewFormat.PROMOTE -> decodePromote();
             case ViewFormat.DEMOTE -> decodeDemote();
             case ViewFormat.MARK_STALE, ViewFormat.MARK_FRESH -> decodeMark(command == ViewFormat.MARK_STALE);
@@ -241,16 +249,29 @@ public final class ViewDecoder {
         entry.readSnapshot(version, reader);
     }
 
+    private void decodeLeave() {
+        EntityRows list = lists[readListIndex()];
+        int index = readRemovedIndex(list);
+        DecodedEntity visible = list.getEntity(index).getVisible();
+        removeRow(list, index);
+        dropEntity(visible);
+    }
+
     private void decodePromote() {
-        DecodedEntity visible = removeEntry(readSecondTierList()).getVisible();
+        EntityRows list = readSecondTierList();
+        int index = readRemovedIndex(list);
+        DecodedEntity visible = list.getEntity(index).getVisible();
         appendSnapshotOf(visible, firstTier);
+        removeRow(list, index);
         changeTier(visible, true);
     }
 
     private void decodeDemote() {
         EntityRows target = readSecondTierList();
-        DecodedEntity entry = removeEntry(firstTier);
+        int index = readRemovedIndex(firstTier);
+        DecodedEntity entry = firstTier.getEntity(index);
         target.appendEntity(entry);
+        removeRow(firstTier, index);
         changeTier(entry.getVisible(), false);
     }
 
@@ -294,19 +315,24 @@ public final class ViewDecoder {
         return reader.readBounded(list.size() - 1);
     }
 
-    /** Reads an index and removes that entry; the last entry takes its index. */
-    private DecodedEntity removeEntry(EntityRows list) {
+    private int readRemovedIndex(EntityRows list) {
         int index = readIndex(list);
-        DecodedEntity entry = list.getEntity(index);
-        if (entry.id() == ownAvatarId) {
+        if (list == firstTier && index == 0) {
             throw new MalformedMessageException("own avatarId=%d cannot leave the first tier".formatted(ownAvatarId));
         }
-        if (unlistedRows.isFull()) {
-            unlistedRows = new EntityRows(INITIAL_ROW_COUNT);
+        return index;
+    }
+
+    /** Removes a row, whose index the last one takes. Its entity keeps a copy, unless it has moved to another list. */
+    private void removeRow(EntityRows list, int index) {
+        DecodedEntity entry = list.getEntity(index);
+        if (entry.rows == list) {
+            if (unlistedRows.isFull()) {
+                unlistedRows = new EntityRows(INITIAL_ROW_COUNT);
+            }
+            unlistedRows.appendEntity(entry);
         }
-        unlistedRows.appendEntity(entry);
         list.removeRow(index);
-        return entry;
     }
 
     private void dropEntity(DecodedEntity visible) {
