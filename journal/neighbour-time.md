@@ -36,7 +36,14 @@ a positive offset steps a real node's monotonic clock by up to an hour, and the 
 | The node was now furthest ahead, so the whole cluster slewed to its random phase, for up to 2.5 s | `NeighbourTimeTest` had nodes over 5 ms apart 1 s after two steps |
 | A node that got the whole ticks from a neighbour in phase with it saw a lead just under a multiple of 50 ms. It added one tick too few, and slewed through almost a whole tick more | By reading. It would explain skew after more than 3 s |
 
-The bots of those runs lagged, which is the likely reason why the step became a reset there. The records were not kept.
+The reset was then reproduced on real processes: 150 market avatars on 7 nodes, with five `clockSkew` faults on two nodes each. Nodes and bots shared three CPUs, so both runs were void for bot lag. Each commit ran once.
+
+| Commit | Resets of reading clients | Recovery p99 | Violations |
+| --- | --- | --- | --- |
+| 6b07824 | 2, both 0.7 s after the first step | 857 ms | 9 |
+| 9b0c99c, with the fix below | 0 | 264 ms | 0 |
+
+Neither run reported the skew, which only the 16-node runs have shown.
 
 | Option | Verdict |
 | --- | --- |
@@ -47,7 +54,7 @@ The bots of those runs lagged, which is the likely reason why the step became a 
 With steps in the simulator, `CROSSING` seed 105 then found a wrong answer. For 30 s after its start a gateway holds back a pickup whose region it does not know yet; a step ended that time, and two pickups
 got `NOT_FOUND`. It is running time now too. Replication already left stalls out, and a leader resigns after 4 s of them, which renews the leaders' own timers.
 
-The five faults of the first table now close no connection. A step of under 1.2 s is still followed by the whole cluster: at once from 50 ms, and by slewing below that.
+The five simulated faults now close no connection. Seeds 2000 to 2199 passed with a generator that was changed to prefer this fault (1,618 of them). A step of under 1.2 s is still followed by the whole cluster: at once from 50 ms, and by slewing below that.
 
 ## Limits
 

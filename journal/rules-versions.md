@@ -25,7 +25,8 @@ Only the last was built.
 Each entry starts with the first 8 bytes of its leader's jar's SHA-256, and a node copies its jar into its data directory before it
 starts. At first, wrappers around `Replica` and `StateMachine` added and removed that 9-byte header. They copied the entry on each
 proposal and application, and the simulator ran without them. The identifier is now a component of `Entry`, in the same bytes; the time saved
-was not measured. An entry without the header, from an earlier build, gets the node's jar.
+was not measured. An entry without the header, from an earlier build, gets the node's jar. `EntryTest` pins the bytes. Seven data directories that 6b07824 had
+written under load opened with all 150 avatars and no divergence.
 
 A follower cannot apply an entry whose jar it lacks, so one misconfigured leader would halt its followers. The peer handshake
 therefore names the jar too, and nodes with different jars refuse each other. That raised the peer protocol version to 2.
