@@ -148,6 +148,10 @@ final class MovePlanner {
         }
         List<Avatar> travellers = state.getTeleports().listTravellers(actor, pending.action());
         travellers.forEach(traveller -> leavingIds.add(traveller.id()));
+        // Each target paces only its own grants, and a rush has dozens of targets. The credit lasts several ticks.
+        if (releaseCount >= MAX_RELEASES_PER_TICK) {
+            return;
+        }
         int seatCount = travellers.size();
         var seat = new Seat(
                 Seat.getTeleportKey(actor.id()), destination.x(), destination.y(), seatCount, Seat.Kind.ENTRY, false);
