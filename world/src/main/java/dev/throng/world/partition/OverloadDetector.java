@@ -85,7 +85,9 @@ final class OverloadDetector {
             nextPauseNs = nowNs + PAUSE_INTERVAL_NS;
         }
         int rushCount = countEntries(RUSH_WINDOW_SAMPLES);
-        boolean rush = rushCount > Math.max(capacity * RUSH_FRACTION, 2 * Limits.MAX_GROUP_SIZE);
+        double minRushCount = Math.max(capacity * RUSH_FRACTION, 2 * Limits.MAX_GROUP_SIZE);
+        // Entries come in groups, so their rate is noisy. A pause lasts until it has halved.
+        boolean rush = rushCount > (accumulating ? minRushCount / 2 : minRushCount);
         if (accumulating && (!rush || nowNs - accumulationEndNs >= 0)) {
             accumulating = false;
             accumulationEndNs = nowNs;
