@@ -42,6 +42,16 @@ final class AreaPool {
         return owner;
     }
 
+    /** Returns whether a pooled region has or expects avatars, and so takes the arrivals of the empty ones. */
+    boolean hasOwner() {
+        for (RegionLeader member : members) {
+            if (getPriority(member) > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the regions that keep their entities in the area of {@code region}. */
     List<RegionLeader> listOwners(RegionLeader region) {
         return region.isPooled() ? members : List.of(region);

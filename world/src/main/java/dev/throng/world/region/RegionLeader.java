@@ -394,7 +394,9 @@ public final class RegionLeader implements ShardLeader {
         if (!getEntities().isEmpty() || intake.hasRecentGrant()) {
             return getServedBounds();
         }
-        return nodeLoad.getAreaPool().chooseOwner(this).equals(this) ? getOwnBounds() : RectangleSet.EMPTY;
+        boolean covered = !getArea().leaves().isEmpty()
+                && !(isPooled() && nodeLoad.getAreaPool().hasOwner());
+        return covered ? getOwnBounds() : RectangleSet.EMPTY;
     }
 
     /** A member that joins its group needs a seat in this very region. */

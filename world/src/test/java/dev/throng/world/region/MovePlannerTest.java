@@ -2,6 +2,7 @@ package dev.throng.world.region;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
@@ -18,6 +19,7 @@ import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Outbox;
+import dev.throng.world.shard.Seat;
 import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,13 +63,28 @@ class MovePlannerTest {
         List<Integer> releaseCounts = new ArrayList<>();
         while (state.getEntities().getAvatarCount() > 0 && releaseCounts.size() < MAX_TICK_COUNT) {
             releaseCounts.add(commitTick());
-            grantAllSeats();
+            grantSeats(LongStream.rangeClosed(1, AVATAR_COUNT));
         }
 
         assertThat(releaseCounts)
                 .allMatch(releaseCount -> releaseCount <= expectedMaxReleaseCount)
                 .contains(expectedMaxReleaseCount);
         assertThat(state.getEntities().getAvatarCount()).isZero();
+    }
+
+    @Test
+    void landsAtMost300TeleportsPerTick() {
+        var teleport = new Action.Teleport(SPAWN, false);
+        for (long avatarId = 1; avatarId <= 1_000; avatarId++) {
+            addGroup(List.of(avatarId));
+            ((Avatar) state.getEntities().getAll().getLast()).pendingTeleport =
+                    new Avatar.PendingTeleport(1, teleport, 0);
+        }
+        commitTick();
+        grantSeats(LongStream.rangeClosed(1, 1_000).map(Seat::getTeleportKey));
+
+        assertThat(List.of(commitTick(), commitTick(), commitTick(), commitTick()))
+                .containsExactly(300, 300, 300, 100);
     }
 
     private void addGroup(List<Long> memberIds) {
@@ -90,9 +108,9 @@ class MovePlannerTest {
         return previousCount - state.getEntities().getAvatarCount();
     }
 
-    private void grantAllSeats() {
+    private void grantSeats(LongStream keys) {
         var target = new FrameReference(context.getDirectory().findRegionId(SPAWN.x(), SPAWN.y()), 0);
-        List<Long> seatKeys = LongStream.rangeClosed(1, AVATAR_COUNT).boxed().toList();
+        List<Long> seatKeys = keys.boxed().toList();
         planner.onSeatReply(new WorldMessage.SeatReply(REGION_ID, target, seatKeys, List.of()));
     }
 }
