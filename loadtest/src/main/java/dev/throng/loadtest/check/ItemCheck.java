@@ -129,6 +129,8 @@ final class ItemCheck implements Check {
 
     private void onLoggedIn(AvatarState state) {
         openSessionCount++;
+        // Others can make offers to an avatar before its client has the answer to the login.
+        state.openTrades().forEach(trade -> onTradeOpened(state.avatarId(), trade));
         if (finalInventories.putIfAbsent(state.avatarId(), state.itemIds()) != null) {
             return;
         }

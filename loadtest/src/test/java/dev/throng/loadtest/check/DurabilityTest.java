@@ -12,6 +12,7 @@ import dev.throng.protocol.game.EntityEvent.ItemAdded;
 import dev.throng.protocol.game.EntityEvent.ItemRemoved;
 import dev.throng.protocol.game.EntityEvent.Pushed;
 import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Trade;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -106,6 +107,22 @@ class DurabilityTest extends SyntheticRunTestBase {
     }
 
     @Test
+    void acceptsItemWhoseReceiverLearnedOfTradeAtLoginAndAwaitsItsResult() {
+        offerBeforeLogin();
+        run.send(4, 290, new Action.AcceptTrade(3, 280, 0));
+        run.emit(3, 291, new ActionResult(280, ActionStatus.OK));
+        assertPasses();
+    }
+
+    @Test
+    void rejectsLostItemWhoseReceiverLearnedOfTradeAtLogin() {
+        offerBeforeLogin();
+        run.send(4, 290, new Action.AcceptTrade(3, 280, 0), ActionStatus.OK);
+        run.emit(3, 291, new ActionResult(280, ActionStatus.OK));
+        assertViolates(Promise.P2, "item 48 is not conserved: avatars []");
+    }
+
+    @Test
     void acceptsDropAndPickup() {
         dropItem(4);
         run.send(4, 200, new Action.Pickup(OBJECT_ID), ActionStatus.OK, new ItemAdded(ITEM_ID));
@@ -140,6 +157,13 @@ class DurabilityTest extends SyntheticRunTestBase {
     void rejectsViewThatLacksNearbyObject() {
         dropItem(3);
         assertViolates(Promise.P3, "first tier of client 4 lacks object");
+    }
+
+    /** Avatar 3 offers an item to avatar 4, whose client gets no event for it. */
+    private void offerBeforeLogin() {
+        run.tradesAtLogin = avatarId -> avatarId == 4 ? List.of(new Trade(3, 280, 4, ITEM_ID, 0)) : List.of();
+        run.send(3, 280, new Action.OfferTrade(4, ITEM_ID, 0));
+        run.emit(3, 280, new ItemRemoved(ITEM_ID));
     }
 
     /** Avatar 3 drops an item, which the clients 1 to {@code observerCount} see. */

@@ -8,6 +8,7 @@ import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.Trade;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,9 @@ import java.util.stream.IntStream;
 final class FakeClient {
     final BotRecorder recorder;
     final Map<Long, FakeEntity> entities = new HashMap<>();
+    /** The trades that the state of a login or reset lists. */
+    List<Trade> openTrades = List.of();
+
     private final long avatarId;
     private final List<Long> itemIds = new ArrayList<>();
     private Version own;
@@ -97,7 +101,7 @@ final class FakeClient {
                 0,
                 SyntheticRun.getRoster(avatarId),
                 List.copyOf(itemIds),
-                List.of(),
+                openTrades,
                 List.of(),
                 new byte[0]);
     }

@@ -13,6 +13,7 @@ import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.game.Trade;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -65,6 +66,7 @@ final class SyntheticRun {
 
     IntUnaryOperator spawnX = avatarId -> ORIGIN + 100 * avatarId;
     IntPredicate admitted = _ -> true;
+    IntFunction<List<Trade>> tradesAtLogin = _ -> List.of();
     IntBinaryOperator ownerByAvatarAndTick = (avatarId, _) -> avatarId <= 2 ? 1 : 2;
     IntBinaryOperator sendLagMsByAvatarAndTick = (_, _) -> 0;
     IntFunction<Integer> crowdTotalByTick = _ -> avatarCount;
@@ -209,6 +211,7 @@ final class SyntheticRun {
                 List.of());
         versions.put(avatarId, version);
         clients.put(avatarId, client);
+        client.openTrades = tradesAtLogin.apply(avatarId);
         client.logIn(version);
     }
 
