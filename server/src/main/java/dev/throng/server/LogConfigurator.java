@@ -56,6 +56,18 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         }
     }
 
+    /** Runs {@code task}, and drops the events that this process logs meanwhile. */
+    static void runWithoutLogging(Runnable task) {
+        var root = (ch.qos.logback.classic.Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+        Level level = root.getLevel();
+        root.setLevel(Level.OFF);
+        try {
+            task.run();
+        } finally {
+            root.setLevel(level);
+        }
+    }
+
     /** Writes the queued events, waiting at most 1 s, and stops logging. */
     static void flush() {
         if (LoggerFactory.getILoggerFactory() instanceof LoggerContext context) {

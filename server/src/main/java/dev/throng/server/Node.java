@@ -106,6 +106,7 @@ final class Node {
         Preloader.growDescriptorTable(options.maxConnectionCount + SPARE_SOCKET_COUNT);
         Preloader.initializeClasses();
         Preloader.verifyToken(node.tokens);
+        WarmUp.runProvider();
         NodeRegistry registry = node.coordination.registry();
         ClusterDefinition stored = registry.findDefinition();
         if (stored != null) {

@@ -71,10 +71,29 @@ public final class Simulation {
         return simulation.createResult();
     }
 
+    /** Runs the cluster, bots and faults of {@code spec} until its scenario ends, and judges nothing afterwards. */
+    static void playSpec(SimulationSpec spec) {
+        new Simulation(spec).playScenario(_ -> {});
+    }
+
     private void runPhases() {
-        if (!runUntil(cluster::isReady)) {
+        boolean started = playScenario(faults -> {
+            if (!runUntil(this::areBotsFinished, BACKLOG_TIMEOUT_NS)) {
+                failures.add("the bots did not finish");
+            }
+            requireRecovery(faults);
+        });
+        if (started) {
+            checkHistory();
+        } else {
             failures.add("the cluster did not become ready");
-            return;
+        }
+    }
+
+    /** Runs the scenario and then {@code finalPhase}, unless the cluster fails to start. Returns whether it started. */
+    private boolean playScenario(Consumer<FaultInjector> finalPhase) {
+        if (!runUntil(cluster::isReady)) {
+            return false;
         }
         Scenario scenario = spec.scenario();
         long durationNs = Scenario.toNanos(scenario.durationSeconds());
@@ -88,12 +107,9 @@ public final class Simulation {
             loop.schedulePeriodically(STATUS_PERIOD_NS, () -> recordStatuses(recorder));
             startBots(recorder);
             loop.runFor(durationNs);
-            if (!runUntil(this::areBotsFinished, BACKLOG_TIMEOUT_NS)) {
-                failures.add("the bots did not finish");
-            }
-            requireRecovery(injector);
+            finalPhase.accept(injector);
         }
-        checkHistory();
+        return true;
     }
 
     private void startBots(HistoryRecorder recorder) {

@@ -22,6 +22,7 @@ import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Roster;
 import dev.throng.server.Preloader;
 import dev.throng.server.UsageException;
+import dev.throng.server.WarmUp;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -88,6 +89,7 @@ public final class BotWorker {
         // The first token loads the cryptography classes, which would stall a loop.
         tokens.issueToken(new Identity(1, false, Roster.NONE), tokenLifetime);
         Preloader.initializeModules(List.of(Identity.class, ClientLoop.class, BotWorker.class));
+        WarmUp.runProvider();
         RunPlan runPlan = RunPlans.create(
                 scenario, assignment.shardIndex(), assignment.shardCount(), settings.clientRoundTripMs(), true);
         var clients = new NettyClientGroup(
