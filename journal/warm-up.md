@@ -1,0 +1,33 @@
+# Warming a node up
+
+## Problem
+
+In `market-faults.json`, inputs of avatars that no fault had hit took 0.7 to 1.4 s, about 3 s after each restart. The histories showed the cause: a region had just returned by leadership transfer
+to the restarted node, whose JVM had never run the code of a leader. Loading the classes (`Preloader`) does not link their lambdas and switches, and leaves every method interpreted.
+The first failure of a run was also the slowest: 645 ms against 250 to 450 for most later ones.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| An AOT cache | Rejected earlier ([demo-and-cold-starts.md](demo-and-cold-starts.md)): it needs a training run per build and JDK |
+| A simulation of 8 virtual seconds before the node serves: 60 avatars log in, split a region, lose a node, teleport and leave | Adopted. It runs the production classes, so there is no second workload to maintain |
+| The same in the background, while the node only follows | Not built. It would restore the fifth copy sooner, but needs a further node state |
+| No return of a populated region, and 10 s before an idle one returns | Adopted afterwards, since the warm-up does not cover sockets and catch-up |
+
+`benchmarks/short-market-faults.json --nodes 16 --scale 0.06 --node-capacity 600`, alternately on a fresh 32-core machine. Both commits still returned populated regions. The bots' processes run the same warm-up.
+
+| Seed | Warm-up | Host's CPU wait, s | Verdict | Worst-window p99, ms | Longest input delay, ms | Recovery p99 from the kill and the rollback, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 71 | No (cffe7a8) | 25 | fail | 89 | 1,094 | 403, 274 |
+| 71 | Yes | 1 | pass | 80 | 450 | 302, 270 |
+| 72 | No | 845 | void | 403 | 727 | 1,046, 686 |
+| 72 | Yes | 205 | pass | 93 | 390 | 406, 355 |
+| 73 | No | 160 | fail | 98 | 759 | 441, 334 |
+| 73 | Yes | 200 | fail, without a violation | 104 | 266 | 414, 286 |
+
+The void run is the host's doing. Without the warm-up, the first splits also had seconds with a p99 of up to 699 ms.
+
+## Cost
+
+A start takes about 4 s longer, and 7 CPU seconds. Sixteen nodes on 16 CPUs accept logins after 10 s instead of 5. A restarted node's replicas are missing for that much longer.

@@ -1,0 +1,31 @@
+package dev.throng.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.server.WarmUp;
+import java.util.List;
+import java.util.ServiceLoader;
+import org.junit.jupiter.api.Test;
+
+class SimulatedWarmUpTest {
+    @Test
+    void isTheOnlyProvider() {
+        assertThat(ServiceLoader.load(WarmUp.class)).singleElement().isInstanceOf(SimulatedWarmUp.class);
+    }
+
+    @Test
+    void runsTheCodeOfSplitsFailoversAndMigrations() {
+        SeedResult result = Simulation.runSpec(SimulatedWarmUp.createSpec(), _ -> {});
+
+        for (String name : List.of(
+                "splits",
+                "raftElectionsWon",
+                "raftSnapshotsInstalled",
+                "gateway.redirects",
+                "gateway.resumes",
+                "gateway.streamReplayedRanges",
+                "gateway.logouts")) {
+            assertThat(result.counters().get(name)).as(name).isPositive();
+        }
+    }
+}
