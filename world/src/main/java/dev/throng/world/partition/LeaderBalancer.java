@@ -10,8 +10,10 @@ import dev.throng.world.shard.Leadership;
 import dev.throng.world.shard.NodeContext;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaderBalancer {
     private static final long MIN_TENURE_NS = TimeUnit.SECONDS.toNanos(3);
+    /** A node that has just come back is busy with connections and its replicas' catch-up, which would delay ticks. */
+    private static final long RETURN_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
+
     private static final long TRANSFER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** The least demand, as a fraction of capacity, that is worth a transfer, and that a transfer must leave behind. */
@@ -30,8 +35,8 @@ final class LeaderBalancer {
 
     private final NodeContext context;
     private final RegionParking parking;
-    /** The led shards whose preferred node has been unavailable meanwhile. */
-    private final Set<Integer> takenOverShardIds = new HashSet<>();
+    /** For each led shard whose preferred node has been unavailable meanwhile, when avatars may return to it. */
+    private final Map<Integer, Long> returnTimesNs = new HashMap<>();
 
     /** The led regions whose transfer to their host has been counted. */
     private final Set<Integer> parkingRegionIds = new HashSet<>();
@@ -48,11 +53,11 @@ final class LeaderBalancer {
     void returnToPreferredNodes(Collection<Leadership> leaderships) {
         Set<Integer> ledShardIds =
                 leaderships.stream().map(Leadership::getShardId).collect(Collectors.toSet());
-        takenOverShardIds.retainAll(ledShardIds);
+        returnTimesNs.keySet().retainAll(ledShardIds);
         parkingRegionIds.retainAll(ledShardIds);
         for (Leadership leadership : leaderships) {
             if (findAvailableNode(ShardIds.getPreferredNodeId(leadership.getShardId())) == null) {
-                takenOverShardIds.add(leadership.getShardId());
+                returnTimesNs.put(leadership.getShardId(), context.nanoTime() + RETURN_DELAY_NS);
             }
             boolean parked = leadership.getLeader() instanceof RegionLeader region && region.isParked();
             if (!parked && (leadership.getShardId() != transferredShardId || !isTransferring())) {
@@ -125,7 +130,7 @@ final class LeaderBalancer {
     /**
      * Returns the node that should lead the shard, or 0 to leave it here.
      *
-     * <p>A populated region returns only to an idle node that has been away, since its sessions follow it. An emptied one
+     * <p>A populated region stays, since its sessions would follow it; the next split uses the idle node. An emptied one
      * waits for its merge. One that cannot merge, since it lies on a route or has children, is parked.
      */
     private int chooseLeaderNodeId(Leadership leadership) {
@@ -147,12 +152,9 @@ final class LeaderBalancer {
             return hostNodeId != 0 && startParking(region, hostNodeId) ? hostNodeId : 0;
         }
         boolean returns = preferred != null
+                && idle
                 && !hasGuests(region)
-                && (idle
-                        || (region.getDemand() > fragment
-                                && takenOverShardIds.contains(region.getRegionId())
-                                && preferred.peakLoad() <= fragment
-                                && region.getDemand() <= Capacity.countFreeSeats(preferred, Capacity.SPLIT)));
+                && context.nanoTime() >= returnTimesNs.getOrDefault(region.getRegionId(), Long.MIN_VALUE);
         return returns ? preferredId : 0;
     }
 
