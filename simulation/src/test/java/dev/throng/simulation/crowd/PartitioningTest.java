@@ -136,6 +136,18 @@ class PartitioningTest {
     }
 
     @Test
+    void wanderersInFullClusterSettle() {
+        String wander = step(0, "wander", ", \"speed\": 1.4");
+        var run = new CrowdRun(createScenario(17, 120, population("crowd", 2_000, FIELD, 0, 10, wander)), 8, CAPACITY);
+        run.crowd.minStep = 80;
+
+        long settledMoves = run.runUntil(60).getCounter(WorldStatus.REPARTITION_MOVES);
+
+        assertThat(run.runUntil(120).getCounter(WorldStatus.REPARTITION_MOVES) - settledMoves)
+                .isLessThan(100);
+    }
+
+    @Test
     void fewBusyAvatarsCountAsManyIdleOnes() {
         String busy = step(0, "setRates", ", \"actionsPerMinute\": {\"emote\": 1000}");
         var run =

@@ -75,7 +75,8 @@ final class OverloadDetector {
         entryCounts[(int) (++sampleIndex % entryCounts.length)] = nodeLoad.getEntryCount();
         boolean entering = countEntries(ENTRY_WINDOW_SAMPLES) >= capacity * ENTERING_FRACTION;
         threshold.recordDemand(nowNs, entering ? 0 : demand);
-        highSampleCount = demand > capacity * Capacity.HOTSPOT_ENTRY ? highSampleCount + 1 : 0;
+        double filled = context.getClusterLoad().getFilledFraction();
+        highSampleCount = demand > capacity * SplitThreshold.getSustainedFraction(filled) ? highSampleCount + 1 : 0;
         if (assignmentCount != nodeLoad.getAssignmentCount() || shedCount != nodeLoad.getShedCount()) {
             shedCount = nodeLoad.getShedCount();
             forecastStartIndex = sampleIndex + REROUTING_SAMPLES;

@@ -46,6 +46,12 @@ final class SplitPlanner {
 
     private static final double MIN_URGENT_PART = 0.06;
 
+    /**
+     * How far a passing peak must exceed the cluster's mean for small parts to be cut. Each cut adds borders, and so raises
+     * the peaks that wandering groups cause.
+     */
+    private static final double RECURRING_URGENT_MARGIN = 3 * MIN_PART;
+
     /** How much a claimed node's load may have grown since its advertisement. */
     private static final double LOAD_TOLERANCE = 0.05;
 
@@ -128,9 +134,11 @@ final class SplitPlanner {
         }
         // In a nearly full cluster, levelling nodes that are close to the mean would only fragment the crowd.
         double fraction = (double) overload.demand() / context.getCapacity();
+        double margin = overload.recurring()
+                ? RECURRING_URGENT_MARGIN
+                : nodeLoad.countAvatars() > context.getCapacity() ? 0 : MIN_PART;
         boolean urgent = fraction >= (overload.recurring() ? Capacity.CROSSING : Capacity.HOTSPOT_ENTRY)
-                && !context.getClusterLoad()
-                        .isFull(0, fraction - (nodeLoad.countAvatars() > context.getCapacity() ? 0 : MIN_PART));
+                && !context.getClusterLoad().isFull(0, fraction - margin);
         if (!claimSpares(overload, MIN_PART) && urgent) {
             claimSpares(new Overload(overload.demand(), overload.forecast(), false), MIN_URGENT_PART);
         }

@@ -33,6 +33,14 @@ final class SplitThreshold {
         this.delaySampleCount = DELAY_SECONDS * samplesPerSecond;
     }
 
+    /**
+     * Returns the fraction of capacity above which lasting load splits a node whatever its history. In a cluster that is
+     * filled to {@code clusterFraction}, load within the noise around that mean is no reason.
+     */
+    static double getSustainedFraction(double clusterFraction) {
+        return Math.clamp(clusterFraction + NOISE_MARGIN, Capacity.HOTSPOT_ENTRY, Capacity.CROSSING);
+    }
+
     void recordDemand(long nowNs, int demand) {
         recentDemands.addInt(demand);
         if (recentDemands.size() > delaySampleCount) {
