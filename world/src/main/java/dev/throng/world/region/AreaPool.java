@@ -59,17 +59,20 @@ final class AreaPool {
 
     /** Call it after a change of the led regions, their areas or their membership. */
     void refresh() {
-        RectangleSet formerBounds = ledBounds;
+        RectangleSet formerLedBounds = ledBounds;
+        RectangleSet formerPooledBounds = pooledBounds;
         members = leaders.stream().filter(RegionLeader::isPooled).toList();
         ledBounds = collectBounds(leaders);
         RectangleSet bounds = collectBounds(members);
         if (!bounds.toList().equals(pooledBounds.toList())) {
             pooledBounds = bounds;
         }
-        if (ledBounds.toList().containsAll(formerBounds.toList())) {
+        if (ledBounds.toList().containsAll(formerLedBounds.toList())) {
             return;
         }
         for (RegionLeader leader : leaders) {
+            // An avatar that waits to enter a parked area has walked there, so its return displaces nobody.
+            RectangleSet formerBounds = leader.isPooled() ? formerPooledBounds : formerLedBounds;
             for (Entity entity : leader.getEntities()) {
                 entity.displaced |=
                         formerBounds.contains(entity.x(), entity.y()) && !ledBounds.contains(entity.x(), entity.y());

@@ -167,7 +167,8 @@ public final class RegionLeader implements ShardLeader {
                 getArea().leaves(),
                 Coverage.compute(advertisedBounds, entities),
                 performers,
-                countAreaAvatars(),
+                // The guests that it is handing over must not make its next leader take it for populated.
+                leavingPool ? residents.getAvatars().size() : countAreaAvatars(),
                 getPeakDemand());
     }
 
