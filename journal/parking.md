@@ -47,6 +47,6 @@ A sway that keeps an area empty for over 30 minutes, or takes the crowd more tha
 second case is then merged again in each period, and neither was simulated.
 
 `tides.json` on 12 nodes of capacity 400 misses P7 on seed 2: the worst minute moves 5.25% of the slow crowd's size and 18% of the fast one's, which counts as
-settled 30 s earlier. The cause has not been examined, and that seed was not run before parking.
+settled 30 s earlier. [area-pooling.md](area-pooling.md) has the cause and the fix.
 
 A host starts no split while any of its parked regions is returning. That normally takes a few ticks, but up to 5 s if the region's node has just died.

@@ -33,7 +33,7 @@ The 10,000 field has not passed, so the 60,000 field and the whole evening were 
 ran without C2, beside the tunnel. With four cores and C2 the bots' lag had a p99 of at most 29 ms in the first of three rounds.
 
 The runs that miss the goal have many regions: `procession.json` 53 to 60 on 12 nodes, `sold-out.json` 50 to 83 on 12, and `flash-mob.json` 444 on 60. A fairly full cluster sheds load in small parts, each to another node, and every
-part is one more stream for each gateway that sees it, and one more commit to wait for. Among the three seeds of `sold-out.json`, p99 rose with the region count (123, 148 and 201 ms for 50, 60 and 83). That is a correlation; merging a node's adjacent parts has not been tried.
+part is one more stream for each gateway that sees it, and one more commit to wait for. Among the three seeds of `sold-out.json`, p99 rose with the region count (123, 148 and 201 ms for 50, 60 and 83). That is a correlation; [area-pooling.md](area-pooling.md) has the change that followed.
 
 ## Power loss
 
