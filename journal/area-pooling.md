@@ -42,7 +42,7 @@ differences of about 10% in handoffs and moves are noise: `tides` had 59,884 and
 | `auction` | 1.1 → 1.0 | 5,867 → 5,741 | 1,338 → 1,265 |
 | `tides` | 1.8 → 1.0 | 71,296 → 75,611 | 2,348 → 2,209 |
 
-A wrong guess: that pooling would save many handoffs. Two areas of one node are seldom adjacent.
+A wrong guess: that pooling would save many handoffs. Presumably two areas of one node are seldom adjacent.
 
 ## Each change's gain
 
