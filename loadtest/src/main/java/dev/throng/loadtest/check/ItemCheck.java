@@ -34,7 +34,7 @@ final class ItemCheck implements Check {
     private final Map<Long, List<Long>> finalInventories = new TreeMap<>();
     private final Map<ActionKey, Action> unansweredActions = new HashMap<>();
 
-    /** For each offer without a final result, the items that its receiver tried to pay with. */
+    /** For each offer, the items that its receiver tried to pay with. The offer's final result removes them. */
     private final Map<ActionKey, List<Long>> payments = new HashMap<>();
 
     /** For each trade that its receiver has not seen close, the offered item. */
@@ -84,7 +84,7 @@ final class ItemCheck implements Check {
             return;
         }
         unansweredActions.values().forEach(this::markUncertain);
-        payments.values().forEach(uncertainItemIds::addAll);
+        unansweredActions.keySet().forEach(key -> uncertainItemIds.addAll(payments.getOrDefault(key, List.of())));
         var holderIds = new Long2ObjectHashMap<List<Long>>();
         finalInventories.forEach((avatarId, itemIds) -> itemIds.forEach(itemId -> holderIds
                 .computeIfAbsent(itemId.longValue(), (long _) -> new ArrayList<>(1))
@@ -149,13 +149,10 @@ final class ItemCheck implements Check {
         if (replaced != null) {
             markUncertain(replaced); // A later session reuses the numbers of inputs that were never applied.
         }
-        if (action instanceof Action.OfferTrade) {
-            payments.put(key, new ArrayList<>());
-        } else if (action instanceof Action.AcceptTrade accept) {
-            List<Long> offerPayments = payments.get(new ActionKey(accept.offererId(), accept.offerSequence()));
-            if (offerPayments != null) {
-                offerPayments.add(accept.itemId());
-            }
+        if (action instanceof Action.AcceptTrade accept) {
+            // The history of a process that lagged is aligned too early, so this can precede its offer.
+            payments.computeIfAbsent(new ActionKey(accept.offererId(), accept.offerSequence()), _ -> new ArrayList<>(1))
+                    .add(accept.itemId());
         }
         long partnerId = switch (action) {
             case Action.OfferTrade offer -> offer.targetId();

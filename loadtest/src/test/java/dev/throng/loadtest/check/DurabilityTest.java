@@ -123,6 +123,34 @@ class DurabilityTest extends SyntheticRunTestBase {
     }
 
     @Test
+    void acceptsPaymentThatIsOrderedBeforeItsUnansweredOffer() {
+        long paymentId = Ids.getStarterItemId(4, 0);
+        run.send(
+                4,
+                285,
+                new Action.AcceptTrade(3, 290, paymentId),
+                ActionStatus.OK,
+                new ItemRemoved(paymentId),
+                new ItemAdded(ITEM_ID));
+        run.send(3, 290, new Action.OfferTrade(4, ITEM_ID, 0));
+        assertPasses();
+    }
+
+    @Test
+    void rejectsLostPaymentOfAnsweredOffer() {
+        long paymentId = Ids.getStarterItemId(4, 0);
+        run.send(
+                4,
+                285,
+                new Action.AcceptTrade(3, 290, paymentId),
+                ActionStatus.OK,
+                new ItemRemoved(paymentId),
+                new ItemAdded(ITEM_ID));
+        run.send(3, 290, new Action.OfferTrade(4, ITEM_ID, 0), ActionStatus.OK, new ItemRemoved(ITEM_ID));
+        assertViolates(Promise.P2, "item 64 is not conserved: avatars []");
+    }
+
+    @Test
     void acceptsDropAndPickup() {
         dropItem(4);
         run.send(4, 200, new Action.Pickup(OBJECT_ID), ActionStatus.OK, new ItemAdded(ITEM_ID));
