@@ -87,9 +87,10 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             logoutSequence = sequence;
         }
         detector.onInputSent(loop.nanoTime());
-        sendInputsFrom(sequence);
         if (inputs.isFull()) {
             end(CloseReason.EXPIRED, "unacknowledgedInputs=%d has reached its limit".formatted(inputs.size()));
+        } else {
+            sendInputsFrom(sequence);
         }
         return sequence;
     }

@@ -336,6 +336,7 @@ public final class ViewDecoder {
     }
 
     private void dropEntity(DecodedEntity visible) {
+        visible.setFlag(EntityRow.DETACHED, false);
         if (!visible.hasAnyFlag(EntityRow.HIDDEN)) {
             entities.remove(visible.id());
             departedVersions.putVersion(visible.id(), visible.version());
