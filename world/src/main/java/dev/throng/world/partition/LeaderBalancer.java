@@ -35,7 +35,7 @@ final class LeaderBalancer {
 
     private final NodeContext context;
     private final RegionParking parking;
-    /** For each led shard whose preferred node has been unavailable meanwhile, when avatars may return to it. */
+    /** For each led shard whose preferred node has been unavailable meanwhile, when an idle region may return. */
     private final Map<Integer, Long> returnTimesNs = new HashMap<>();
 
     /** The led regions whose transfer to their host has been counted. */
