@@ -70,8 +70,20 @@ At 3,500 bots per process on an otherwise idle machine, the bots stalled once in
 began with 4.2 of 4.5 GB used. More threads absorbed the cycle, but one run still had three allocation stalls. A soft limit
 of 60% of the heap now starts it sooner; that change has not been measured at this size.
 
-Bots now use generational Shenandoah with huge pages and a heap that is touched at start. In a failover on a quiet machine it ended the void verdicts: 0.1% and 0.5% of the inputs were late,
+Bots then used generational Shenandoah with huge pages and a heap that is touched at start. In a failover on a quiet machine it ended the void verdicts: 0.1% and 0.5% of the inputs were late,
 against 1.4% and 1.0% with ZGC (one run of each with two commits; [mass-failover.md](mass-failover.md)). With a full field, ZGC's cycles came every 8 s and lasted 1 to 6 s.
+
+That mode collapsed in every long run of a moving crowd. Its log showed why: the heap after a young cycle grew from 1.8 to 3.9 of 4 GB in 220 s, then came degenerated cycles of 0.6 to 0.8 s, and a full
+collection that left 0.9 GB. So nothing leaked; view entries live for some seconds, are promoted, and old cycles did not keep up. The earlier guess, that the bots' threads were simply saturated, was wrong.
+Bots now use Shenandoah's default mode. In `market-faults.json`, one run each, the collector's threads then took at most 0.4 cores instead of 1.6, and the bots' worst lag was 70 ms instead of 6.8 s.
+
+Three smaller changes went in at the same time, and were not timed by themselves. Their shares of the profile before were:
+
+| Change | Share |
+| --- | --- |
+| Targets are chosen by a scan of the view's rows, not of its objects | 3.7% of the time |
+| A tier change moves a row once, not through a temporary block | 12% of the allocation |
+| A speaker's chats are read only if it has spoken since the last comparison | 1.6% of the time |
 
 ## Warm-up
 

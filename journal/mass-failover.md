@@ -97,13 +97,11 @@ The simulator's recovery tail grew, and two seeds missed 500 ms.
 [docs/benchmarks.md](../docs/benchmarks.md#failures-on-one-machine) has three alternating pairs of 3100430 and 6f3b5ce. Recovery from the first double kill fell from 2.2–2.5 s to 460–549 ms.
 But all three runs of 6f3b5ce were void: from 240 s on, the bots fell up to 14 s behind, two or three times each. The older commit, whose bots used ZGC, did not.
 
-That is a regression of the load generator, and it is not fixed. One more run, with a 7 GB heap and a test suite competing for the CPUs, lagged as badly although collections were rare. In its last 80 s the bots used
-13.5 to 13.8 of their 16 cores, and single threads were saturated. So the likely cause is plain cost: Shenandoah and the absence of uncommon traps add 4 to 12% to the bots' threads (the six runs above), which a full market
-cannot spare. The heap may contribute: 2.6 GB remained after a collection, and the default limit is 4 GB. The options stay, because the field passed with them.
+The cause was the bots' collector ([bot-cost.md](bot-cost.md#collectors)). The first guess, that their threads were saturated, was wrong.
 
-Unexplained missed deadlines in those runs:
+Other missed deadlines in those runs:
 
-- Inputs took 0.7 to 1.4 s at 73 s, 3 s after the killed nodes had restarted. Regions that return to a cold JVM are the guess.
+- Inputs took 0.7 to 1.4 s at 73 s, 3 s after the killed nodes had restarted. Regions had returned to a cold JVM ([warm-up.md](warm-up.md)).
 - Two runs lacked a ground object in a view, which may be the limit of 512 that has since been raised.
 
 The resets and the skew after the clock fault are explained in [neighbour-time.md](neighbour-time.md#steps-of-the-monotonic-clock).
@@ -120,6 +118,5 @@ A bot is now up to date only if it has also sent the inputs that were due 250 ms
 ## Next
 
 1. Run a node's sessions on more than one thread, or choose standbys by their spare capacity.
-2. Warm the failover paths up before a node serves.
+2. Pace the second tier of a mass resume. 850 resumes bring 900,000 entries within about 100 ms, but a migration needs that speed, and the two are not told apart.
 3. Let a gateway say that it is cut off, so that a region's failover causes no pings.
-4. Make the bots cheaper ([bot-cost.md](bot-cost.md)), and time their JVM options one by one on the whole scenario.

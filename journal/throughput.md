@@ -51,7 +51,7 @@ Tried or examined without a change:
 
 - **Zero-filled or `O_DIRECT` log segments.** In a probe with 8 writers, CPU time per `fdatasync` stayed at 230 to 270 µs.
 - **Avoiding pure ACKs**, 4% of the gateway thread. The delayed-ACK timer is 40 ms and a tick is 50, so some inputs are always acknowledged alone.
-- **Reading once per tick.** Inputs are flushed five times per tick so that late ones still make it, and pings and voice share the sockets.
+- **Reading once per tick.** Inputs are flushed several times per tick so that late ones still make it, and pings and voice share the sockets.
 - **Fewer standby keepalives**, about 1% of the gateway thread. A dead standby would be noticed later.
 
 ## TCP, io_uring and UDP
@@ -104,8 +104,18 @@ It does not reach twice the best peer.
 ## The target's run
 
 `steady-field.json --nodes 10 --scale 0.4 --node-capacity 3000 --server-cpus 0-9 --bot-cpus 10-31` ran twice at 8d2e5c1. Both sides saturated during the logins, and the bots fell up to 49 s behind.
-The second run was void. **The first was a `fail`, so it broke a safety rule, and which one is unknown:** the report kept only twelve messages per promise, missed deadlines had taken them, and the histories were deleted.
-A session that expired because its bot was about a minute late is the guess. Reports now list safety violations first.
+The second run was void. The first was a `fail`, so it broke a safety rule, but the report had kept only twelve messages per promise, and the histories were deleted. Reports now list safety violations first.
+
+Only P2 had used all twelve, in the first 36 ms of the final audit. So the hidden message was a P2 finding of that audit or of the end of the check: item conservation, or the effect of a rejected push. Reading found three ways in which the
+checker reports a conserved item as lost or doubled, each only when bots are seconds behind at the end:
+
+| False report | Fix |
+| --- | --- |
+| `ClockAlignment` shifts the history of a lagging process earlier, so an acceptance precedes its offer. If the offer is unanswered at the end, the payment was not left out | Payments are kept whatever the order |
+| A client learns of a trade from its login's state, and its acceptance is unanswered at the end. That run had 650 logins in its last 18 s | The state's trades count like those of a reset |
+| The input that ends a session at 4,096 unacknowledged ones was sent but not recorded | It is not sent |
+
+`DurabilityTest` reproduces the first two. **Which of them, if any, that run hit cannot be proven.** Five further overloaded runs with the old checker, two of them of this command, did not repeat it, with bots up to 57 s behind.
 
 ## Default capacity
 
