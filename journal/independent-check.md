@@ -171,3 +171,43 @@ Neither broke a safety rule. Both failed on deadlines:
 | Worst-window p99 of 108 and 118 ms, against 103; each window is one with a fault or its restart | Open |
 | A group member was missing from one view, at 48 s, just after two nodes had restarted | The record was not kept. `GroupViewTest` found one cause of late members: one that was offline or not yet found at a selection waited up to 750 ms for the next. In 36 of 60 seeds a member was absent for over 750 ms; in none of 150 since it enters when found. The audit allows 1.5 s, so this explains its finding only together with a slow roster or search on the restarted nodes |
 | Two logins took 6.3 and 8.7 s | Both clients began by alternating between the two partitioned gateways, and got in when the partition healed. The client took `Welcome`, which a partitioned gateway still sends, as an answer. So did the TypeScript client, and `docs/protocol.md` allowed that reading. All three now require `Pong`, as the Java client did |
+
+## Release check, at 6225c93
+
+A model that wrote neither the product nor the audit listed the promises of the contract, the README and `docs/` again, and checked them on the
+release commit. No rule, limit or seed was changed, and no run was repeated.
+
+### The audit on ten machines
+
+Ten virtual machines of 4 cores ran one node each, with TLS and `--node-capacity 100`. Two more each ran one recorder of 150 avatars for 260 s, in the same
+world. The round trip was 3 ms, so the latency goal is 103 ms.
+
+| At | Fault | Nodes |
+| --- | --- | --- |
+| 36 s | Power loss, restarted after 10 s | 2, 9 |
+| 81 s | Partition from peers and clients for 10 s | 3, 7 |
+| 121 s | Machines destroyed; node 5 was a ZooKeeper member | 5, 8 |
+| 181 s | Power loss, restarted after 5 s | all eight |
+
+| Seed | Verdict | Worst-window p99 | Longest input delay | Longest recovery | Voice p99 | Updates compared | Items audited | Handoffs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4201 | pass | 79 ms | 135 ms | 357 ms | 62 ms | 65.1 million | 1,682 | 8,740 |
+| 4202 | pass | 91 ms | 142 ms | 368 ms | 75 ms | 70.5 million | 1,646 | 8,107 |
+
+Neither record has a finding, so the three findings at 8d2e5c1 did not recur. By the nodes' status, all 80 shards had five healthy replicas on the eight
+remaining nodes 52 s after the destruction, and all 97 had at the end.
+
+After a power loss, three embedded ZooKeeper members logged `No snapshot found, but there are log entries`. Each then discards its database, as designed,
+and its node was registered again within 5 s. Three of the four surviving members had thus lost their database once, and no client saw an effect.
+
+### The simulator campaign
+
+8,192 new seeds passed and none failed, with 101,158,717 handoffs in 197 hours of virtual time. Each of 32 machines of 8 cores ran this in 4 to 12 minutes,
+with `FIRST` a multiple of 1,000 from 2,000,000 to 2,031,000:
+
+```sh
+./throng simulate --seed FIRST --seeds 256 --workload TELEPORT,SURGE,TELEPORT,CROSSING,TELEPORT,OVERLOAD,TELEPORT,RECOVERY
+```
+
+The seeds had 209,233 splits, 61,998 merges and 424,478 elections after a loss of quorum, and the checker judged 31.1 million trades, 30.0 million pushes and
+6.5 million items. In the 1,024 `RECOVERY` seeds, recovery p99 had a median of 280 ms and a maximum of 494 ms, which is 6 ms under the promise.
