@@ -35,6 +35,48 @@ ran without C2, beside the tunnel. With four cores and C2 the bots' lag had a p9
 The runs that miss the goal have many regions: `procession.json` 53 to 60 on 12 nodes, `sold-out.json` 50 to 83 on 12, and `flash-mob.json` 444 on 60. A fairly full cluster sheds load in small parts, each to another node, and every
 part is one more stream for each gateway that sees it, and one more commit to wait for. Among the three seeds of `sold-out.json`, p99 rose with the region count (123, 148 and 201 ms for 50, 60 and 83). That is a correlation; [area-pooling.md](area-pooling.md) has the change that followed.
 
+## Moving 15,000 avatars, at 6225c93
+
+Both runs had 60 servers, and both miss P3's, P4's, P5's and P7's deadlines. Neither broke a safety rule or refused anyone. The hosts took a median of 1 to 5% of a machine's
+CPU time in the intervals examined, and up to 23% of a server's and 44% of a load machine's.
+
+### `flash-mob.json`
+
+The seed was 101 and `--node-capacity` 480, as in the earlier run. **The run is void:** the bots on one of 70 load machines were ready 8 s after `--start-at`, and exited.
+So 1.4% of the load was missing, and items were not audited. They had been started 15 s ahead; the next run allowed 25 s and left that machine out.
+
+| | Earlier run | 6225c93 |
+| --- | --- | --- |
+| Avatars | 20,000 | 19,716 |
+| Peak regions | 444 | 273 |
+| Worst-window p99 | 2,173 ms | 1,730 ms |
+| Median of each second's p99, at 70 to 110 s and 130 to 200 s | 222 and 184 ms | 159 and 190 ms |
+| Longest input delay | 5,614 ms | 4,829 ms |
+| Teleport p50, p99 | 459, 4,102 ms | 1,338, 3,598 ms |
+| Tick overruns; longest tick | 138; 87 ms | 101; 79 ms |
+| Missed deadlines of P3, P4, P5, P6, P7 | 70,400; 1; 133,362; 136; 59 | 57,421; 1; 108,264; 4; 70 |
+
+These are single runs on different machines, so small differences mean nothing. Of the missed deadlines, 99% fall in the 10 s after a landing starts. The region count fell by 39%
+and the landings still take seconds, so it was not their main cause. The median teleport is three times as slow; the new bound on teleports per tick may explain that, but was not isolated.
+
+### `evacuation.json`
+
+Seed 4301 ran with `--node-capacity 1200` and 68 load machines. At 60 s the 30 busiest nodes got `POST /api/drain` within 0.25 s; 28 of them owned all 15,000 dancers. **The run fails.**
+
+| Time | Avatars on the drained nodes | Sessions on them | Most sessions on one node |
+| --- | --- | --- | --- |
+| 58.8 s | 15,000 | 15,000 | 764 |
+| 62.4 s | 0 | 7,201 | 552 |
+| 65.4 s | 0 | 251 | 983 |
+| 72.4 s | 0 | 0 | 805 |
+
+Thirteen ticks overran, the longest taking 62 ms. The longest input delay was 5,423 ms and the worst-window p99 2,404 ms. Of 177,542 missed deadlines, 96% fall in the 15 s after the drain.
+All 120,000 items were conserved.
+
+The machines were over their limit before the drain: the tunnel allows about 400 sessions on one, and the median of each second's p99 was already 191 ms. Delays of seconds
+went on for over 10 s, long after ownership had moved. That points to the move of the sessions rather than of the regions, but no profile was taken. The run does not show what
+machines without the tunnel would do.
+
 ## Power loss
 
 `market-faults.json` without its faults at scale 0.025 (1,500 avatars), plus two audit clients of 100 avatars each, ran for 240 s at 1de5cc0. The 36 nodes were on
@@ -50,3 +92,5 @@ part is one more stream for each gateway that sees it, and one more commit to wa
 Neither checker found a safety violation. 12,000 items were conserved through 35,821 trades and 45,597 handoffs, and at the end all 227 shards had five healthy replicas.
 Two machines are six nodes, which the checker counts as an outage, so it judged no recovery time. The run is no latency result: it was void from the bots' lag after the last
 power loss, its worst-window p99 was 288 ms, and one tick took 60 ms. An earlier run at e95e620, on 4-core machines, lost nothing either.
+
+[independent-check.md](independent-check.md) has the audit's runs with power loss on ten machines; both pass at 6225c93.
