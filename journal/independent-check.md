@@ -211,3 +211,56 @@ with `FIRST` a multiple of 1,000 from 2,000,000 to 2,031,000:
 
 The seeds had 209,233 splits, 61,998 merges and 424,478 elections after a loss of quorum, and the checker judged 31.1 million trades, 30.0 million pushes and
 6.5 million items. In the 1,024 `RECOVERY` seeds, recovery p99 had a median of 280 ms and a maximum of 494 ms, which is 6 ms under the promise.
+
+### The one-hour soak
+
+Each seed ran on one virtual machine of 8 cores:
+
+```sh
+./throng run scenarios/soak.json --nodes 7 --node-capacity 200 --server-cpus 0-5 --tls --seed SEED
+```
+
+**Both runs are void**, because the bots fell behind. Neither broke a safety rule. The first rows give medians for the first, second and last third, without the warm-up.
+
+| | Seed 4100 | Seed 4101 |
+| --- | --- | --- |
+| Heap after a young collection, MB | 79, 84, 85 | 89, 109, 127 |
+| Its minimum per node and 5 minutes, MB | 64, 74, 79 | 62, 74, 77 |
+| Largest resident size, MB | 419, 426, 426 | 421, 420, 424 |
+| The seven disks in all, MB | 511, 514, 516 | 508, 512, 516 |
+| Regions | 9, 9, 8 | 10, 11, 15 |
+| Each second's p99, ms | 60, 59, 60 | 65, 66, 79 |
+| CPU steal | 0, 0, 0%; at most 12% | 3, 3, 16%; at most 53% |
+| Worst-window p99; the bots' worst-window lag | 366 ms; 323 ms | 988 ms; 911 ms |
+| Worst recovery p99 of the 12 faults | 327 ms | 1,150 ms |
+| Tick overruns | 0 | 35 |
+| Missed deadlines | 2 of P7 | 1,237 of P5, 23 of P7 |
+
+Resident memory and disk use level off in both, and heap, regions and p99 in seed 4100. In seed 4101 the heap after a young collection still rises, but that includes uncollected
+old objects, and its minima change little after the first third. Its region count stayed at 14 to 16 for the last 20 minutes without falling back. Its p99 in the last third had a median of
+61 ms in the seconds with at most 3% of steal.
+
+| Finding | Analysis |
+| --- | --- |
+| Seed 4100, at 939 and 1,238 s: 2 of 5 nodes still served a venue that had been empty for 120 s; the limit is 1 | **A miss of P7 by the product, still open.** Steal was at most 1%. The count fell to 1 about 180 and 40 s later. The cause was not isolated |
+| Seed 4100 missed the latency goal around 145, 433 and 733 s | The bots' own lag was 191, 332 and 217 ms then, each time within 15 s of a fault. Seed 4101's bots lagged in the same three seconds, and no later fault did this in seed 4100. That suggests a first-use cost in the bots or the client library, but is unproven |
+| Seed 4101: inputs later than 500 ms, two recoveries with a p99 over 500 ms, and tick overruns | All came with a steal of 14 to 53%, so this run cannot judge those deadlines |
+
+### Promises and evidence
+
+[separate-machines.md](separate-machines.md) has the flash mob and the evacuation, the two runs with 15,000 avatars or more. No run broke a safety rule.
+
+| Promise | Held | Missed or not checked |
+| --- | --- | --- |
+| P1: one owner and value; one avatar for two logins | Every run | |
+| P2: nothing acknowledged is lost; items are conserved; copies are rebuilt | The audit, through real power losses and two destroyed machines; the campaign; the soaks; the evacuation | The flash mob's items were not audited |
+| P3: order, tiers, summaries, chat and voice | The audit, the campaign and both soaks | Second-tier, summary and voice deadlines in both large runs |
+| P4: stale marks | No unmarked stale avatar was reported | 4.0 and 12.7% were marked in the large runs, against 0.1% |
+| P5: exactly once; 500 ms in a handoff and in recovery | The audit, the campaign and soak 4100 | Input delays of 4.8 and 5.4 s in the large runs; soak 4101 |
+| P6: whole groups and timely answers | The audit, the campaign, both soaks and the evacuation | Four late answers in the flash mob |
+| P7: stable partitioning | No overrun in the audit or soak 4100 | Merge-back twice in soak 4100; 101 and 13 overruns in the large runs. The drift limit was not checked |
+| P8: 5 ms between neighbours | Every run; at most 1.4 ms in the soaks and large runs | |
+| Latency goal | The audit, with 300 avatars | Both soaks and both large runs. The 60,000 field was not run |
+| Documented close codes for invalid input; every message decodes | The audit | |
+| Bounded growth | Memory and disks in both soaks | The region count of soak 4101 is inconclusive |
+| Custom rules, backups, upgrades, the viewer and console, peer authentication | | Not checked |
