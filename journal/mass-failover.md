@@ -94,7 +94,21 @@ The simulator's recovery tail grew, and two seeds missed 500 ms.
 
 ## The whole scenario
 
-[docs/benchmarks.md](../docs/benchmarks.md#failures-on-one-machine) has three alternating pairs of 3100430 and 6f3b5ce. Recovery from the first double kill fell from 2.2–2.5 s to 460–549 ms.
+Three alternating pairs of 3100430 and 6f3b5ce gave these recovery p99s in ms, for seeds 51, 52 and 53:
+
+| Fault | 3100430 | 6f3b5ce |
+| --- | --- | --- |
+| Kill the two busiest | 2,218; 2,472; 2,191 | 460; 506; 549 |
+| Pause two | 442; 616; 376 | 500; 427; 462 |
+| Wipe two | 664; 614; 936 | 384; 403; 622 |
+| Partition two | 729; 508; 907 | 636; 502; 595 |
+| Kill the coordinator and the busiest | 1,347; 650; 925 | 344; 440; 392 |
+| Roll back two | 557; 975; 820 | 553; 580; 954 |
+| One-way partition | 636; 587; 600 | 14,098; 8,995; 6,431 |
+| Short pause of a gateway | 447; 607; 407 | 672; 536; 14,688 |
+| Verdict | void, fail, void | void, void, void |
+
+Recovery from the first double kill fell from 2.2–2.5 s to 460–549 ms.
 But all three runs of 6f3b5ce were void: from 240 s on, the bots fell up to 14 s behind, two or three times each. The older commit, whose bots used ZGC, did not.
 
 The cause was the bots' collector ([bot-cost.md](bot-cost.md#collectors)). The first guess, that their threads were saturated, was wrong.
@@ -114,6 +128,22 @@ so the owners had been equal, or excused by a fault, until 250 ms before. Readin
 The checker did have a way to invent it. A client counted as up to date if no input had been pending for 250 ms. A bot whose thread stalls with nothing pending sends no input either, so its old owner counted as
 current while its group's other members reported a handoff. `GroupTest` reproduces the same report with an 800 ms stall. The bots of seed 51 lagged by up to 14 s, but its record was not kept, so this cause is likely and not proven.
 A bot is now up to date only if it has also sent the inputs that were due 250 ms ago.
+
+## After the warm-up
+
+6b07824 and 4cef3e3 ran alternately on a fresh machine. Between them lie the [warm-up](warm-up.md), the bots' collector, [one region per node](area-pooling.md) and the fixes for clock steps.
+[docs/benchmarks.md](../docs/benchmarks.md#failures-on-one-machine) has each fault of the newer commit.
+
+| Seed | Commit | Host's CPU wait, s | Verdict | Worst-window p99, ms | Missed deadlines | Longest recovery, ms | Nodes' CPU, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 51 | 6b07824 | 1,198 | void | 57,377 | 885,551 | 65,438 | 4,285 |
+| 51 | 4cef3e3 | 107 | fail | 182 | 2,607 | 1,294 | 3,788 |
+| 52 | 6b07824 | 8 | void | 6,488 | 97,848 | 823 | 3,830 |
+| 52 | 4cef3e3 | 101 | fail | 255 | 6,367 | 1,027 | 3,573 |
+| 53 | 6b07824 | 17 | void | 7,201 | 115,602 | 7,758 | 3,981 |
+| 53 | 4cef3e3 | 16 | fail | 133 | 10 | 800 | 3,851 |
+
+Of the 24 faults that stop or cut off a node, 14 now recover within 500 ms. One of seed 53's missed deadlines is a tick of 1,093 s: the injected clock step fell inside a tick, and the tick's duration is measured on that clock. That is not fixed.
 
 ## Next
 

@@ -29,7 +29,23 @@ The 10,000 field has not passed, so the 60,000 field and the whole evening were 
 
 ## Other crowds
 
-[docs/benchmarks.md](../docs/benchmarks.md) has the runs. A first attempt at the six small scenarios, with 180 bots on each load machine of two cores, was void in five and failed in the sixth (142 to 1,441 ms): such small bot processes
+The hosts took up to 40% of some machines' CPU time. Seeds are 101 to 103, at commits 4130706 to 6f3b5ce. The goal is 103 ms with the round trip. No run had a safety violation.
+
+| Scenario | Avatars; servers, capacity | Worst-window p99 per seed, ms | Missed deadlines per seed | Also |
+| --- | --- | --- | --- | --- |
+| `festival.json` | 2,300; 12, 400 | 86, 100, 86 | none | |
+| `auction.json` | 1,840; 10, 400 | 111, 87, 84 | none | |
+| `corner-pit.json` | 2,000; 10, 400 | 127, 80, 90 | none | |
+| `tides.json` | 1,900; 12, 400 | 119, 94, 124 | none | 210 to 219 kbit/s per client |
+| `carousel.json` | 2,000; 12, 400 | 107, 111, 128 | none | 218 to 224 kbit/s |
+| `procession.json` | 2,200; 12, 400 | 109, 135, 165 | none | |
+| `drift.json`, scale 0.1 | 5,000; 20, 600 | 280, 206, 182 | 3,795, 100, 29 | P7's limit on repartition moves held, but 3, 3 and 0 ticks overran. 341,000 to 359,000 handoffs; 215 kbit/s |
+| `sold-out.json`, scale 0.1 | 5,140 to 5,148 admitted; 12, 500 | 201, 148, 123 | 105, 1, 1 | 86% of the seats filled; only whole groups were refused |
+| `flash-mob.json`, seed 101 | 20,000; 60, 480 | 2,173 | 204,000 | Both landings had no refusal. 138 ticks overran, the longest taking 87 ms; teleport p99 4.1 s |
+
+Adjacent regions stayed within 1.6 ms of each other in all of them.
+
+A first attempt at the six small scenarios, with 180 bots on each load machine of two cores, was void in five and failed in the sixth (142 to 1,441 ms): such small bot processes
 ran without C2, beside the tunnel. With four cores and C2 the bots' lag had a p99 of at most 29 ms in the first of three rounds.
 
 The runs that miss the goal have many regions: `procession.json` 53 to 60 on 12 nodes, `sold-out.json` 50 to 83 on 12, and `flash-mob.json` 444 on 60. A fairly full cluster sheds load in small parts, each to another node, and every

@@ -15,7 +15,7 @@ The first failure of a run was also the slowest: 645 ms against 250 to 450 for m
 | The same in the background, while the node only follows | Not built. It would restore the fifth copy sooner, but needs a further node state |
 | No return of a populated region, and 10 s before an idle one returns | Adopted afterwards, since the warm-up does not cover sockets and catch-up |
 
-`benchmarks/short-market-faults.json --nodes 16 --scale 0.06 --node-capacity 600`, alternately on a fresh 32-core machine. Both commits still returned populated regions. The bots' processes run the same warm-up.
+`benchmarks/short-market-restarts.json --nodes 16 --scale 0.06 --node-capacity 600`, alternately on a fresh 32-core machine. Both commits still returned populated regions. The bots' processes run the same warm-up.
 
 | Seed | Warm-up | Host's CPU wait, s | Verdict | Worst-window p99, ms | Longest input delay, ms | Recovery p99 from the kill and the rollback, ms |
 | --- | --- | --- | --- | --- | --- | --- |
