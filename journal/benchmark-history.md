@@ -110,3 +110,28 @@ that is weak evidence.
 
 The cause was the kernel's scheduling of bots and nodes on shared CPUs ([cpu-assignment.md](cpu-assignment.md)). With that fixed, 989073f passed three times out of three, alternately with the
 baseline; [docs/benchmarks.md](../docs/benchmarks.md) has the runs. Its p99 is no better than the baseline's, about 2 ms worse, but it keeps the view's promises.
+
+## The whole field, a2d0519 to 989073f
+
+`scenarios/field.json --nodes 16 --scale 0.1 --node-capacity 1000`. It has 7,005 avatars. The baseline is commit a2d0519, the first that ran end to end. It was timed alternately with 989073f on a fresh, quiet machine.
+
+| Seed | Commit | Verdict | Worst-window p99 | p50 | Longest input delay | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 51 | a2d0519 | fail | 80 ms | 42 ms | 167 ms | 7,712 |
+| 51 | 989073f | pass | 78 ms | 43 ms | 139 ms | none |
+| 52 | a2d0519 | fail | 78 ms | 42 ms | 180 ms | 9,083 |
+| 52 | 989073f | pass | 80 ms | 44 ms | 148 ms | none |
+| 53 | a2d0519 | fail | 76 ms | 41 ms | 163 ms | 9,417 |
+| 53 | 989073f | pass | 79 ms | 43 ms | 141 ms | none |
+
+The baseline's violations are of P3, P4 and P7, so its latencies are not quotable. In each pass nobody was refused, the field spread over 14 nodes and merged back to one, voice had a
+p99 of 61 ms, and no tick took over 35 ms. The nodes used 2,921 to 3,039 CPU seconds; an earlier comparison measured 3,805 to 4,278 for the baseline.
+
+## The whole field, 6b07824 to 6225c93
+
+Changes: one region per node, the warm-up, late application on followers, three input flushes, and the bots' collector. The host's CPU wait differed so much that only seed 52 is a fair pair.
+
+| Commit | Verdicts | p99, ms | CPU, s | Host's CPU wait, s |
+| --- | --- | --- | --- | --- |
+| 6b07824 | fail, pass, void | 130.5, 78.7, 491.5 | 3,207, 2,957, 3,669 | 338, 10, 4,340 |
+| 6225c93 | pass, pass, pass | 77.2, 77.1, 76.9 | 2,826, 2,766, 2,778 | 14, 27, 104 |
