@@ -124,28 +124,14 @@ class DurabilityTest extends SyntheticRunTestBase {
 
     @Test
     void acceptsPaymentThatIsOrderedBeforeItsUnansweredOffer() {
-        long paymentId = Ids.getStarterItemId(4, 0);
-        run.send(
-                4,
-                285,
-                new Action.AcceptTrade(3, 290, paymentId),
-                ActionStatus.OK,
-                new ItemRemoved(paymentId),
-                new ItemAdded(ITEM_ID));
+        payBeforeOffer();
         run.send(3, 290, new Action.OfferTrade(4, ITEM_ID, 0));
         assertPasses();
     }
 
     @Test
     void rejectsLostPaymentOfAnsweredOffer() {
-        long paymentId = Ids.getStarterItemId(4, 0);
-        run.send(
-                4,
-                285,
-                new Action.AcceptTrade(3, 290, paymentId),
-                ActionStatus.OK,
-                new ItemRemoved(paymentId),
-                new ItemAdded(ITEM_ID));
+        payBeforeOffer();
         run.send(3, 290, new Action.OfferTrade(4, ITEM_ID, 0), ActionStatus.OK, new ItemRemoved(ITEM_ID));
         assertViolates(Promise.P2, "item 64 is not conserved: avatars []");
     }
@@ -185,6 +171,18 @@ class DurabilityTest extends SyntheticRunTestBase {
     void rejectsViewThatLacksNearbyObject() {
         dropItem(3);
         assertViolates(Promise.P3, "first tier of client 4 lacks object");
+    }
+
+    /** Avatar 4 pays for an offer that avatar 3 sends five ticks later. */
+    private void payBeforeOffer() {
+        long paymentId = Ids.getStarterItemId(4, 0);
+        run.send(
+                4,
+                285,
+                new Action.AcceptTrade(3, 290, paymentId),
+                ActionStatus.OK,
+                new ItemRemoved(paymentId),
+                new ItemAdded(ITEM_ID));
     }
 
     /** Avatar 3 offers an item to avatar 4, whose client gets no event for it. */
