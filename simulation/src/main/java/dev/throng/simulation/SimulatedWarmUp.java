@@ -1,12 +1,11 @@
 package dev.throng.simulation;
 
-import dev.throng.loadtest.scenario.ScenarioReader;
+import dev.throng.loadtest.scenario.ScenarioSource;
 import dev.throng.server.WarmUp;
 import dev.throng.simulation.cluster.ClusterProfile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 
 /** Simulates a few seconds in which a small crowd logs in, splits a region, fails over, teleports and leaves. */
@@ -21,7 +20,7 @@ public final class SimulatedWarmUp implements WarmUp {
     static SimulationSpec createSpec() {
         try (InputStream json = Objects.requireNonNull(SimulatedWarmUp.class.getResourceAsStream("warm-up.json"))) {
             return SimulationSpec.ofScenario(
-                    ScenarioReader.parse(new String(json.readAllBytes(), StandardCharsets.UTF_8)),
+                    new ScenarioSource(json.readAllBytes(), 1, null).load(),
                     ClusterProfile.REPLICA_COUNT,
                     NODE_CAPACITY);
         } catch (IOException e) {

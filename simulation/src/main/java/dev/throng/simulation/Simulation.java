@@ -73,43 +73,49 @@ public final class Simulation {
 
     /** Runs the cluster, bots and faults of {@code spec} until its scenario ends, and judges nothing afterwards. */
     static void playSpec(SimulationSpec spec) {
-        new Simulation(spec).playScenario(_ -> {});
+        var simulation = new Simulation(spec);
+        simulation.waitUntilReady();
+        try (HistoryRecorder recorder = simulation.openRecorder()) {
+            simulation.playScenario(recorder);
+        }
     }
 
     private void runPhases() {
-        boolean started = playScenario(faults -> {
+        waitUntilReady();
+        try (HistoryRecorder recorder = openRecorder()) {
+            FaultInjector faults = playScenario(recorder);
             if (!runUntil(this::areBotsFinished, BACKLOG_TIMEOUT_NS)) {
                 failures.add("the bots did not finish");
             }
             requireRecovery(faults);
-        });
-        if (started) {
-            checkHistory();
-        } else {
-            failures.add("the cluster did not become ready");
+        }
+        checkHistory();
+    }
+
+    private void waitUntilReady() {
+        if (!runUntil(cluster::isReady)) {
+            throw new IllegalStateException("the simulated cluster did not become ready within timeoutSeconds="
+                    + TimeUnit.NANOSECONDS.toSeconds(PROGRESS_TIMEOUT_NS));
         }
     }
 
-    /** Runs the scenario and then {@code finalPhase}, unless the cluster fails to start. Returns whether it started. */
-    private boolean playScenario(Consumer<FaultInjector> finalPhase) {
-        if (!runUntil(cluster::isReady)) {
-            return false;
-        }
+    private HistoryRecorder openRecorder() {
+        int roundTripMs = (int) (2 * spec.cluster().clientLatency().minNs() / 1_000_000);
+        RunPlan runPlan = RunPlans.create(spec.scenario(), 0, 1, roundTripMs, spec.timingChecked());
+        return new HistoryRecorder(loop, loop.nanoTime(), runPlan, history);
+    }
+
+    /** Runs the bots and faults until the scenario ends, and returns the injector of the faults. */
+    private FaultInjector playScenario(HistoryRecorder recorder) {
         Scenario scenario = spec.scenario();
         long durationNs = Scenario.toNanos(scenario.durationSeconds());
-        int roundTripMs = (int) (2 * spec.cluster().clientLatency().minNs() / 1_000_000);
-        RunPlan runPlan = RunPlans.create(scenario, 0, 1, roundTripMs, spec.timingChecked());
-        try (var recorder = new HistoryRecorder(loop, loop.nanoTime(), runPlan, history)) {
-            injector = new FaultInjector(cluster, recorder, random.split());
-            ScenarioFaults.scheduleFaults(scenario.faults(), cluster, injector, new Random(random.nextLong()));
-            RandomFaults.scheduleFaults(
-                    spec.faults(), durationNs - FAULT_FREE_END_NS, cluster, injector, random.split());
-            loop.schedulePeriodically(STATUS_PERIOD_NS, () -> recordStatuses(recorder));
-            startBots(recorder);
-            loop.runFor(durationNs);
-            finalPhase.accept(injector);
-        }
-        return true;
+        injector = new FaultInjector(cluster, recorder, random.split());
+        ScenarioFaults.scheduleFaults(scenario.faults(), cluster, injector, new Random(random.nextLong()));
+        RandomFaults.scheduleFaults(spec.faults(), durationNs - FAULT_FREE_END_NS, cluster, injector, random.split());
+        loop.schedulePeriodically(STATUS_PERIOD_NS, () -> recordStatuses(recorder));
+        startBots(recorder);
+        loop.runFor(durationNs);
+        return injector;
     }
 
     private void startBots(HistoryRecorder recorder) {
