@@ -3,6 +3,7 @@ package dev.throng.loadtest.history;
 import dev.throng.protocol.game.EntityEvent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Checks that a first-tier observer gets each chat once, in order and as the speaker's own client got it (P3). */
 final class ChatAudit {
@@ -71,10 +72,9 @@ final class ChatAudit {
         }
         observation.chatCheckedVersion = Math.max(observation.chatCheckedVersion, lastVersion);
         if (!observation.uncheckedChats.isEmpty()) {
-            observation.uncheckedChats.removeIf(message -> message.version <= lastVersion);
-            if (observation.uncheckedChats.isEmpty()) {
-                observation.uncheckedChats = List.of();
-            }
+            observation.uncheckedChats = observation.uncheckedChats.stream()
+                    .filter(message -> message.version > lastVersion)
+                    .collect(Collectors.toUnmodifiableList());
         }
     }
 
@@ -110,10 +110,11 @@ final class ChatAudit {
                         && session.rosterChangedUs < spoken.dueUs);
     }
 
+    /** Returns an immutable list of {@code message} and the latest {@code messages}, at most {@link #RETAINED_CHATS} in all. */
     private static <T> List<T> append(List<T> messages, T message) {
         var appended =
                 new ArrayList<>(messages.size() < RETAINED_CHATS ? messages : messages.subList(1, RETAINED_CHATS));
         appended.add(message);
-        return appended;
+        return List.copyOf(appended);
     }
 }
