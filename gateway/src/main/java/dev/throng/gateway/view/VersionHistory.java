@@ -38,6 +38,13 @@ final class VersionHistory {
         void onOwnEvent(long version, EntityEvent event);
     }
 
+    /** The parts of one version in {@link #extensions}. The state ends the extension, and is empty for a step. */
+    private record Extension(int previousShardId, int eventOffset, int eventBytes, int stateOffset, int stateBytes) {
+        int getEndOffset() {
+            return stateOffset + stateBytes;
+        }
+    }
+
     private final long[] entries = new long[CAPACITY];
     /**
      * What versions have besides a step: the previous shard, the events, and the state if there is no step. An object
@@ -92,20 +99,24 @@ final class VersionHistory {
         if (extensionOffsets.length == 0) {
             extensionOffsets = new int[CAPACITY];
         }
-        var retained = new ByteWriter(Math.max(MIN_EXTENSION_CAPACITY, extensions.size()));
+        int retainedBytes = 0;
         for (int index = 0; index < CAPACITY; index++) {
-            ByteReader extension = findExtension(index);
-            if (extension != null) {
-                int offset = extension.position();
-                extension.readVarint();
-                extension.skip(extension.readLength());
-                extension.skip(extension.readLength());
-                extensionOffsets[index] = retained.size();
-                retained.writeRaw(extension.array(), offset, extension.position() - offset);
+            retainedBytes += getExtensionBytes(index);
+        }
+        var retained = new ByteWriter(MIN_EXTENSION_CAPACITY + 2 * retainedBytes);
+        for (int index = 0; index < CAPACITY; index++) {
+            int byteCount = getExtensionBytes(index);
+            if (byteCount > 0) {
+                retained.writeRaw(extensions.array(), extensionOffsets[index], byteCount);
+                extensionOffsets[index] = retained.size() - byteCount;
             }
         }
-        extensions = new ByteWriter(MIN_EXTENSION_CAPACITY + 2 * retained.size());
-        extensions.writeRaw(retained.array(), 0, retained.size());
+        extensions = retained;
+    }
+
+    private int getExtensionBytes(int index) {
+        Extension extension = findExtension(index);
+        return extension == null ? 0 : extension.getEndOffset() - extensionOffsets[index];
     }
 
     boolean hasVersion(long version) {
@@ -122,21 +133,17 @@ final class VersionHistory {
         int shardId = head.regionId;
         long version = head.version;
         for (; version > minVersion && hasVersion(version); version--) {
-            ByteReader extension = findExtension(version);
+            Extension extension = findExtension(indexOf(version));
             if (extension != null) {
-                shardId = (int) extension.readVarint();
+                shardId = extension.previousShardId;
             }
         }
         return new Gap(shardId, version);
     }
 
     int getEventBytes(long version) {
-        ByteReader extension = findExtension(version);
-        if (extension == null) {
-            return 0;
-        }
-        extension.readVarint();
-        return extension.readLength();
+        Extension extension = findExtension(indexOf(version));
+        return extension == null ? 0 : extension.eventBytes;
     }
 
     long getLastInputSequence(long version, EntityRecord head) {
@@ -146,12 +153,11 @@ final class VersionHistory {
 
     /** Writes the events that {@code reader} may see, then the step or state. */
     void writeVersion(ByteWriter writer, long version, Reader reader, boolean own) {
-        ByteReader extension = findExtension(version);
+        Extension extension = findExtension(indexOf(version));
         if (extension != null) {
-            extension.readVarint();
-            writeEvents(writer, extension, version, reader, own);
-            int stateBytes = extension.readLength();
-            writer.writeRaw(extension.array(), extension.position(), stateBytes);
+            var events = new ByteReader(extensions.array(), extension.eventOffset, extension.eventBytes);
+            writeEvents(writer, events, version, reader, own);
+            writer.writeRaw(extensions.array(), extension.stateOffset, extension.stateBytes);
         }
         int step = (int) entries[indexOf(version)];
         if (step != EntryEncoding.NO_STEP) {
@@ -160,8 +166,7 @@ final class VersionHistory {
     }
 
     private static void writeEvents(ByteWriter writer, ByteReader input, long version, Reader reader, boolean own) {
-        int eventBytes = input.readLength();
-        for (int endPosition = input.position() + eventBytes; input.position() < endPosition; ) {
+        while (input.hasRemaining()) {
             long audience = input.readSigned();
             int length = input.readLength();
             if (own || audience == EntityRecord.AUDIENCE_ALL || audience == reader.getGroupId()) {
@@ -176,12 +181,18 @@ final class VersionHistory {
         }
     }
 
-    private @Nullable ByteReader findExtension(long version) {
-        int index = indexOf(version);
-        return (entries[index] & EXTENDED) == 0
-                ? null
-                : new ByteReader(
-                        extensions.array(), extensionOffsets[index], extensions.size() - extensionOffsets[index]);
+    private @Nullable Extension findExtension(int index) {
+        if ((entries[index] & EXTENDED) == 0) {
+            return null;
+        }
+        int offset = extensionOffsets[index];
+        var input = new ByteReader(extensions.array(), offset, extensions.size() - offset);
+        int previousShardId = (int) input.readVarint();
+        int eventBytes = input.readLength();
+        int eventOffset = input.position();
+        input.skip(eventBytes);
+        int stateBytes = input.readLength();
+        return new Extension(previousShardId, eventOffset, eventBytes, input.position(), stateBytes);
     }
 
     private static int indexOf(long version) {
