@@ -41,7 +41,6 @@ final class ClientChannel implements ClientConnection.Handler {
     private final TokenBucket byteBudget;
     private @Nullable Identity identity;
     private @Nullable Session session;
-    private long lastMessageNs;
 
     /** The running time of the latest message, or of the opening. */
     private long idleSinceNs;
@@ -54,7 +53,7 @@ final class ClientChannel implements ClientConnection.Handler {
         this.verifier = verifier;
         this.connection = connection;
         openedNs = context.nanoTime();
-        lastMessageNs = openedNs;
+
         idleSinceNs = context.runningClock().nanoTime();
         messageBudget = new TokenBucket(MESSAGES_PER_SECOND, BURST_MESSAGES, openedNs);
         byteBudget = new TokenBucket(BYTES_PER_SECOND, BURST_BYTES, openedNs);
@@ -79,8 +78,8 @@ final class ClientChannel implements ClientConnection.Handler {
             return;
         }
         idleSinceNs = context.runningClock().nanoTime();
-        lastMessageNs = idleSinceNs + context.runningClock().getStalledNs();
-        if (!charge(messageBudget, 1) || !charge(byteBudget, length)) {
+        long nowNs = context.nanoTime();
+        if (!charge(messageBudget, 1, nowNs) || !charge(byteBudget, length, nowNs)) {
             return;
         }
         try {
@@ -93,7 +92,7 @@ final class ClientChannel implements ClientConnection.Handler {
             } else if (bytes[offset] == InputQueue.MESSAGE_TAG) {
                 requireSession().onInputMessage(new ByteReader(bytes, offset + 1, length - 1));
             } else {
-                dispatch(identity, decodeMessage(bytes, offset, length));
+                dispatch(identity, decodeMessage(bytes, offset, length), nowNs);
             }
         } catch (MalformedMessageException e) {
             closeMalformed(e);
@@ -192,7 +191,7 @@ final class ClientChannel implements ClientConnection.Handler {
         }
     }
 
-    private void dispatch(Identity claims, ClientMessage message) {
+    private void dispatch(Identity claims, ClientMessage message, long nowNs) {
         if (unreadAnswerBytes > MAX_UNREAD_ANSWER_BYTES && !isWritable()) {
             close(CloseCode.UNAVAILABLE, "client does not read its answers");
             return;
@@ -201,9 +200,9 @@ final class ClientChannel implements ClientConnection.Handler {
             case ClientMessage.Hello _ -> throw new MalformedMessageException("Hello must be sent only once");
             case ClientMessage.Login login -> {
                 requireIdle();
-                if (lastMessageNs - openedNs > LOGIN_WINDOW_NS) {
+                if (nowNs - openedNs > LOGIN_WINDOW_NS) {
                     closeTimedOut("Login needs a new connection");
-                } else if (charge(messageBudget, SESSION_START_COST - 1)) {
+                } else if (charge(messageBudget, SESSION_START_COST - 1, nowNs)) {
                     startSession(claims, login.sessionId()).login(login);
                 }
             }
@@ -212,7 +211,7 @@ final class ClientChannel implements ClientConnection.Handler {
                     endSession();
                 }
                 requireIdle();
-                if (charge(messageBudget, SESSION_START_COST - 1)) {
+                if (charge(messageBudget, SESSION_START_COST - 1, nowNs)) {
                     startSession(claims, resume.sessionId()).resume(resume);
                 }
             }
@@ -227,7 +226,7 @@ final class ClientChannel implements ClientConnection.Handler {
             }
             case ClientMessage.Ping _ -> context.probe().answerWhenConnected(this);
             case ClientMessage.Pin pin -> {
-                if (charge(messageBudget, PIN_COST - 1)) {
+                if (charge(messageBudget, PIN_COST - 1, nowNs)) {
                     requireSession().setPinned(pin.avatarId(), pin.pinned());
                 }
             }
@@ -265,8 +264,8 @@ final class ClientChannel implements ClientConnection.Handler {
         }
     }
 
-    private boolean charge(TokenBucket budget, int cost) {
-        if (budget.tryTake(cost, lastMessageNs)) {
+    private boolean charge(TokenBucket budget, int cost, long nowNs) {
+        if (budget.tryTake(cost, nowNs)) {
             return true;
         }
         context.counters().increment(Counter.RATE_LIMIT_CLOSURES);

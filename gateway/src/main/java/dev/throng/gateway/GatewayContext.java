@@ -11,7 +11,7 @@ import java.util.ArrayDeque;
 /**
  * The parts of a gateway that its connections and sessions share.
  *
- * @param runningClock times the waits after which a connection is closed or a region counts as nonexistent
+ * @param runningClock times the waits after which a connection is closed, a view is reset, or an entity or region counts as nonexistent
  * @param deferredTasks run at the next poll, for work that must not happen inside a call from the views
  */
 record GatewayContext(
@@ -40,7 +40,7 @@ record GatewayContext(
                 environment,
                 runningClock,
                 directory,
-                new ViewService(environment, directory),
+                new ViewService(environment, runningClock, directory),
                 link,
                 new InputBatcher(environment.clock(), link, counters),
                 new VoiceRelay(environment, directory, link),

@@ -80,7 +80,7 @@ final class AreaPlanner {
     }
 
     /** Returns the performers in range, in ascending order. The mirror has those whom a handoff hides from gossip. */
-    List<Long> findPerformerIds(int x, int y, long nowMs) {
+    List<Long> findPerformerIds(int x, int y) {
         if (performers.isEmpty() && index.performers.isEmpty()) {
             return List.of();
         }
@@ -90,7 +90,7 @@ final class AreaPlanner {
             if (Position.isWithin(performer.x() - x, performer.y() - y, PERFORMER_RANGE)) {
                 performerIds.add(performer.avatarId());
                 // Any state in the mirror is a better guide than gossip.
-                mirror.suggestRegion(mirror.getOrCreateEntity(performer.avatarId(), nowMs), advertised.regionId, 1);
+                mirror.suggestRegion(mirror.getOrCreateEntity(performer.avatarId()), advertised.regionId, 1);
             }
         }
         for (MirrorEntity performer : index.performers) {

@@ -64,18 +64,18 @@ final class ClientView implements Views.View {
         this.resuming = resumed;
         Mirror mirror = context.mirror();
         AvatarState state = attached.state();
-        own = mirror.getOrCreateEntity(state.avatarId(), nowMs);
+        own = mirror.getOrCreateEntity(state.avatarId());
         own.getOrCreateHistory();
         interests = new Interests(mirror, state);
         lists = new ViewLists(context);
         firstTier = new FirstTierSender(context, lists, interests, nowMs);
         for (ViewCursor.Entry entry : cursor) {
-            MirrorEntity entity = mirror.getOrCreateEntity(entry.entityId(), nowMs);
+            MirrorEntity entity = mirror.getOrCreateEntity(entry.entityId());
             mirror.suggestRegion(entity, entry.regionId(), entry.version());
             lists.addFirstTierEntry(entity, entry.version(), entry.stale());
         }
         mirror.suggestRegion(own, attached.regionId(), state.version());
-        interests.applyChanges(nowMs);
+        interests.applyChanges();
         selection = new TierSelection(context, lists, interests);
         startArea(state.position().x(), state.position().y(), resumed || isLedLocally(attached.regionId()), nowMs);
         secondTier = new SecondTierSchedule(nowMs);
@@ -112,10 +112,6 @@ final class ClientView implements Views.View {
             interests.releaseEntities();
             context.scheduler().removeView(schedulerIndex);
         }
-    }
-
-    void extendTimeouts(long stallMs) {
-        firstTier.extendReplayTimeout(stallMs);
     }
 
     TierSelection getSelection() {

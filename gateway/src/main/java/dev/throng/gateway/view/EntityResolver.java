@@ -87,8 +87,9 @@ final class EntityResolver {
         if (!ShardIds.isHome(located.regionId())) {
             // The answer may be older than the mirror, so it only adds a region to ask; versions decide.
             subscriptions.trackEntity(located.regionId(), entity.getId(), nowMs);
-        } else if (ShardIds.isHome(located.senderShardId()) && nowMs - entity.untrackedSinceMs > OFFLINE_TIMEOUT_MS) {
-            markGone(entity, nowMs);
+        } else if (ShardIds.isHome(located.senderShardId())
+                && mirror.getUntrackedDurationMs(entity) > OFFLINE_TIMEOUT_MS) {
+            markGone(entity);
         }
     }
 
@@ -129,8 +130,8 @@ final class EntityResolver {
         });
         Map<Integer, List<Long>> avatarIdsByHomeId = new LinkedHashMap<>();
         for (MirrorEntity entity : queue) {
-            if (entity.interestCount == 0 && nowMs - entity.untrackedSinceMs > LOST_TIMEOUT_MS) {
-                markGone(entity, nowMs);
+            if (entity.interestCount == 0 && mirror.getUntrackedDurationMs(entity) > LOST_TIMEOUT_MS) {
+                markGone(entity);
                 continue;
             }
             if (nowMs >= entity.nextTrackMs) {
@@ -159,10 +160,10 @@ final class EntityResolver {
         }
     }
 
-    private void markGone(MirrorEntity entity, long nowMs) {
+    private void markGone(MirrorEntity entity) {
         if (!entity.source.gone) {
             entity.shardId = 0;
-            mirror.untrackEntity(entity, new Source(0, entity.source.freshMs, true), nowMs);
+            mirror.untrackEntity(entity, new Source(0, entity.source.freshMs, true));
         }
     }
 }

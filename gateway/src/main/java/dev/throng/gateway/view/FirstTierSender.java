@@ -5,6 +5,7 @@ import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.node.WorldNotice;
+import java.util.function.LongSupplier;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +28,12 @@ final class FirstTierSender {
     private final ViewLists lists;
     private final FirstTierList list;
     private final Interests interests;
+    private final LongSupplier runningMs;
     private final long openedMs;
 
     /** Entries that cannot continue because their entity logged out and in again, in ascending order. */
     private final IntArrayList discontinuedIndexes = new IntArrayList();
-    /** The missing version that has been awaited longest, with its entity and the time of its first request. */
+    /** The missing version that has been awaited longest, with its entity and the running time of its first request. */
     private @Nullable MirrorEntity awaitedEntity;
 
     private long awaitedVersion;
@@ -51,16 +53,13 @@ final class FirstTierSender {
         this.lists = lists;
         this.list = lists.first;
         this.interests = interests;
+        this.runningMs = context.runningMs();
         this.openedMs = nowMs;
     }
 
     /** Returns whether a version that the client needs can no longer be obtained. */
     boolean isResetRequired() {
         return resetRequired;
-    }
-
-    void extendReplayTimeout(long stallMs) {
-        awaitedSinceMs += stallMs;
     }
 
     /** Returns the {@link SendScheduler} mask as of the last {@link #writeMarks}. */
@@ -175,11 +174,11 @@ final class FirstTierSender {
         if (awaitedEntity == null) {
             awaitedEntity = entity;
             awaitedVersion = version;
-            awaitedSinceMs = nowMs;
+            awaitedSinceMs = runningMs.getAsLong();
         }
         if (awaitedEntity == entity && awaitedVersion == version) {
             awaitedInFrame = true;
-            resetRequired |= nowMs - awaitedSinceMs > REPLAY_TIMEOUT_MS;
+            resetRequired |= runningMs.getAsLong() - awaitedSinceMs > REPLAY_TIMEOUT_MS;
         }
         return resolver.requestVersions(entity, version, nowMs);
     }

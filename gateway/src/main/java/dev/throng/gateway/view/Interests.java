@@ -130,7 +130,7 @@ final class Interests implements VersionHistory.Reader {
     }
 
     /** Makes {@link #getEntities} reflect the changes, which starts the search for entities that are not mirrored. */
-    void applyChanges(long nowMs) {
+    void applyChanges() {
         if (!changed) {
             return;
         }
@@ -142,14 +142,14 @@ final class Interests implements VersionHistory.Reader {
         entityIds.addAll(pinnedIds);
         entityIds.addAll(performerIds);
         List<MirrorEntity> added = entityIds.stream()
-                .map(entityId -> mirror.getOrCreateEntity(entityId, nowMs))
+                .map(entityId -> mirror.getOrCreateEntity(entityId))
                 .toList();
         added.forEach(mirror::addInterest);
         releaseEntities();
         entities = added;
         members = roster.memberIds().stream()
                 .sorted()
-                .map(memberId -> mirror.getOrCreateEntity(memberId, nowMs))
+                .map(memberId -> mirror.getOrCreateEntity(memberId))
                 .toList();
     }
 

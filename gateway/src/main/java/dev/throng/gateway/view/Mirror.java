@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class Mirror {
     private final IntArrayList freeSlots = new IntArrayList();
     private final Source unknownSource = new Source(0, Source.NEVER_MS, false);
     private final SendScheduler scheduler;
+    private final LongSupplier runningMs;
     /** Referenced entities that stopped being tracked, for the {@link EntityResolver}. */
     private final List<MirrorEntity> untracked = new ArrayList<>();
 
@@ -34,8 +36,9 @@ final class Mirror {
     @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
     private long prefetchChecksum;
 
-    Mirror(SendScheduler scheduler) {
+    Mirror(SendScheduler scheduler, LongSupplier runningMs) {
         this.scheduler = scheduler;
+        this.runningMs = runningMs;
     }
 
     @Nullable
@@ -70,11 +73,11 @@ final class Mirror {
         }
     }
 
-    MirrorEntity getOrCreateEntity(long entityId, long nowMs) {
+    MirrorEntity getOrCreateEntity(long entityId) {
         MirrorEntity entity = entitiesById.get(entityId);
         if (entity == null) {
             int slot = freeSlots.isEmpty() ? addSlot() : freeSlots.removeAt(freeSlots.size() - 1);
-            entity = new MirrorEntity(entityId, slot, unknownSource, nowMs);
+            entity = new MirrorEntity(entityId, slot, unknownSource, runningMs.getAsLong());
             entitiesById.put(entityId, entity);
             entities[slot] = entity;
             table.clearSlot(slot, unknownSource);
@@ -83,10 +86,10 @@ final class Mirror {
     }
 
     /** Like {@link #getOrCreateEntity}, but saves the lookup if {@code expected} is that entity. */
-    MirrorEntity getOrCreateEntity(long entityId, MirrorEntity expected, long nowMs) {
+    MirrorEntity getOrCreateEntity(long entityId, MirrorEntity expected) {
         return expected.getId() == entityId && entities[expected.slot] == expected
                 ? expected
-                : getOrCreateEntity(entityId, nowMs);
+                : getOrCreateEntity(entityId);
     }
 
     private int addSlot() {
@@ -142,12 +145,22 @@ final class Mirror {
     }
 
     /** Gives the entity an inactive source. */
-    void untrackEntity(MirrorEntity entity, Source inactiveSource, long nowMs) {
+    void untrackEntity(MirrorEntity entity, Source inactiveSource) {
         setSource(entity, inactiveSource);
-        entity.untrackedSinceMs = nowMs;
+        entity.untrackedSinceMs = runningMs.getAsLong();
+        requestResolution(entity);
+    }
+
+    /** Passes an entity that is not tracked to the {@link EntityResolver}, if a view refers to it. */
+    void requestResolution(MirrorEntity entity) {
         if (isReferenced(entity)) {
             untracked.add(entity);
         }
+    }
+
+    /** Returns for how long an entity that is not tracked has been so, stalls excluded. */
+    long getUntrackedDurationMs(MirrorEntity entity) {
+        return runningMs.getAsLong() - entity.untrackedSinceMs;
     }
 
     boolean hasUntrackedEntities() {
@@ -178,7 +191,7 @@ final class Mirror {
      * @param inFrame whether the record is part of the region's latest frame, rather than an answer
      * @return false if the record depends on a version that the mirror lacks, so the subscription must start again
      */
-    boolean applyRecord(MirrorEntity entity, EntityRecord record, Source source, boolean inFrame, long nowMs) {
+    boolean applyRecord(MirrorEntity entity, EntityRecord record, Source source, boolean inFrame) {
         boolean departs = record.departureShardId != EntityRecord.NO_SHARD;
         if (record.version <= entity.head.version) {
             storeOlderVersion(entity, record, EntryEncoding.NO_STEP);
@@ -195,7 +208,7 @@ final class Mirror {
             entity.shardId = record.departureShardId;
             boolean gone = ShardIds.isHome(entity.shardId);
             long regionBit = gone ? 0 : scheduler.findRegionBit(entity.shardId);
-            untrackEntity(entity, new Source(regionBit, (inFrame ? source : entity.source).freshMs, gone), nowMs);
+            untrackEntity(entity, new Source(regionBit, (inFrame ? source : entity.source).freshMs, gone));
         } else {
             trackEntity(entity, record.regionId, source);
         }

@@ -29,6 +29,7 @@ final class MirrorEntity {
     /** The entity's index in the latest frame that listed it. */
     int frameIndex;
 
+    /** A running time; see {@link Mirror#getUntrackedDurationMs}. */
     long untrackedSinceMs;
     /** Whether the entity is in the {@link EntityResolver}'s queue. */
     boolean resolving;
@@ -43,11 +44,11 @@ final class MirrorEntity {
     /** The greatest version that its region is known to retain no longer. */
     long expiredVersion;
 
-    MirrorEntity(long id, int slot, Source source, long nowMs) {
+    MirrorEntity(long id, int slot, Source source, long runningMs) {
         this.head.id = id;
         this.slot = slot;
         this.source = source;
-        this.untrackedSinceMs = nowMs;
+        this.untrackedSinceMs = runningMs;
     }
 
     long getId() {

@@ -57,7 +57,7 @@ final class SpatialIndex {
         indexedSlots.clear();
         SlotTable table = mirror.table;
         for (int slot = 0; slot < mirror.getSlotCount(); slot++) {
-            if (table.sources[slot].active || isUntrackedCandidate(slot, nowMs)) {
+            if (table.sources[slot].active || isUntrackedCandidate(slot)) {
                 indexedSlots.set(slot);
                 (table.isAvatar(slot) ? avatars : objects).addPoint(slot, table.getX(slot), table.getY(slot));
                 if (table.isPerformer(slot)) {
@@ -73,10 +73,10 @@ final class SpatialIndex {
         return indexedSlots.get(slot);
     }
 
-    private boolean isUntrackedCandidate(int slot, long nowMs) {
+    private boolean isUntrackedCandidate(int slot) {
         MirrorEntity entity = mirror.findEntityInSlot(slot);
         return entity != null
                 && entity.isVisible()
-                && (mirror.isReferenced(entity) || nowMs - entity.untrackedSinceMs < UNTRACKED_TIMEOUT_MS);
+                && (mirror.isReferenced(entity) || mirror.getUntrackedDurationMs(entity) < UNTRACKED_TIMEOUT_MS);
     }
 }

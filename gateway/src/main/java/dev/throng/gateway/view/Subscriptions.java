@@ -98,11 +98,11 @@ final class Subscriptions {
         }
     }
 
-    void onAdvertisement(int shardId, long nowMs) {
+    void onAdvertisement(int shardId) {
         Subscription subscription = byRegionId.get(shardId);
         if (subscription != null && subscription.term != findTerm(shardId)) {
             counters.leaderChanges++;
-            restartSubscription(subscription, nowMs);
+            restartSubscription(subscription);
         }
     }
 
@@ -113,7 +113,7 @@ final class Subscriptions {
         }
         if (update.sequence() != subscription.nextSequence++ || !applyUpdate(subscription, update, nowMs)) {
             counters.streamGaps++;
-            restartSubscription(subscription, nowMs);
+            restartSubscription(subscription);
         }
     }
 
@@ -125,10 +125,10 @@ final class Subscriptions {
         for (long entityId : update.releasedIds()) {
             MirrorEntity entity = mirror.findEntity(entityId);
             if (entity != null && entity.source == source) {
-                mirror.untrackEntity(entity, releasedSource, nowMs);
+                mirror.untrackEntity(entity, releasedSource);
             }
         }
-        if (!applyRecords(subscription, update, nowMs)) {
+        if (!applyRecords(subscription, update)) {
             return false;
         }
         counters.streamBytes += update.records().length;
@@ -140,7 +140,7 @@ final class Subscriptions {
         return true;
     }
 
-    private boolean applyRecords(Subscription subscription, StreamReply.Update update, long nowMs) {
+    private boolean applyRecords(Subscription subscription, StreamReply.Update update) {
         List<MirrorEntity> expected = update.tick() ? subscription.recentEntities : List.of();
         List<MirrorEntity> listed = new ArrayList<>(expected.size() + expected.size() / 8);
         mirror.prefetchEntities(expected);
@@ -148,14 +148,14 @@ final class Subscriptions {
         for (var reader = new ByteReader(update.records()); reader.hasRemaining(); ) {
             record.read(reader, subscription.regionId);
             MirrorEntity entity = expectedIndex < expected.size()
-                    ? mirror.getOrCreateEntity(record.id, expected.get(expectedIndex), nowMs)
-                    : mirror.getOrCreateEntity(record.id, nowMs);
+                    ? mirror.getOrCreateEntity(record.id, expected.get(expectedIndex))
+                    : mirror.getOrCreateEntity(record.id);
             if (update.tick()) {
                 expectedIndex = entity.frameIndex + 1;
                 entity.frameIndex = listed.size();
                 listed.add(entity);
             }
-            if (!mirror.applyRecord(entity, record, subscription.source, update.tick(), nowMs)) {
+            if (!mirror.applyRecord(entity, record, subscription.source, update.tick())) {
                 return false;
             }
         }
@@ -212,7 +212,7 @@ final class Subscriptions {
                 }
             } else if (!referenced) {
                 MirrorEntity entity = mirror.findEntityInSlot(slot);
-                if (entity != null && nowMs - entity.untrackedSinceMs > IDLE_TIMEOUT_MS) {
+                if (entity != null && mirror.getUntrackedDurationMs(entity) > IDLE_TIMEOUT_MS) {
                     if (index.containsSlot(slot)) {
                         index.invalidate();
                     }
@@ -223,7 +223,7 @@ final class Subscriptions {
         for (Subscription subscription : List.copyOf(byRegionId.values())) {
             if (nowMs - subscription.usedMs > IDLE_TIMEOUT_MS && subscription.area.equals(Subscription.NO_AREA)) {
                 byRegionId.remove(subscription.regionId);
-                untrackEntities(subscription, nowMs);
+                untrackEntities(subscription);
                 scheduler.releaseRegionBit(subscription.regionId);
                 sendRequest(new StreamRequest.Unsubscribe(subscription.regionId));
             }
@@ -241,8 +241,8 @@ final class Subscriptions {
         return subscription;
     }
 
-    private void restartSubscription(Subscription subscription, long nowMs) {
-        untrackEntities(subscription, nowMs);
+    private void restartSubscription(Subscription subscription) {
+        untrackEntities(subscription);
         startAttempt(subscription);
     }
 
@@ -260,13 +260,14 @@ final class Subscriptions {
         return shard == null ? 0 : shard.term();
     }
 
-    private void untrackEntities(Subscription subscription, long nowMs) {
+    private void untrackEntities(Subscription subscription) {
         Source source = subscription.source;
         source.active = false;
         mirror.forEachEntity(entity -> {
-            if (entity.source == source || (!entity.isTracked() && entity.shardId == subscription.regionId)) {
-                long sinceMs = entity.source == source ? nowMs : entity.untrackedSinceMs;
-                mirror.untrackEntity(entity, entity.source, sinceMs);
+            if (entity.source == source) {
+                mirror.untrackEntity(entity, source);
+            } else if (!entity.isTracked() && entity.shardId == subscription.regionId) {
+                mirror.requestResolution(entity);
             }
         });
     }

@@ -97,9 +97,9 @@ final class TierSelection {
         selectedY = y;
         context.index().refresh(nowMs);
         indexTimeMs = context.index().getBuiltMs();
-        interests.setPerformerIds(context.planner().findPerformerIds(x, y, nowMs));
+        interests.setPerformerIds(context.planner().findPerformerIds(x, y));
         boolean interestsChanged = interests.isChanged();
-        interests.applyChanges(nowMs);
+        interests.applyChanges();
         radius = context.selector().rankEntities(x, y, radius);
         boolean complete = lists.applySelection(context.selector(), interests.getEntities(), nowMs);
         interests.onSelected();

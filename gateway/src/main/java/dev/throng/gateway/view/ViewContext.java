@@ -8,11 +8,13 @@ import java.util.function.LongSupplier;
 /**
  * What all views of a gateway share.
  *
+ * @param runningMs the time without stalls, for the timeouts of waits for a region
  * @param writer the frame under construction; views send one at a time
  */
 record ViewContext(
         NodeEnvironment environment,
         LongSupplier nowMs,
+        LongSupplier runningMs,
         Directory directory,
         Mirror mirror,
         EntityResolver resolver,

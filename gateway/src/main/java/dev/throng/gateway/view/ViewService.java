@@ -5,6 +5,7 @@ import dev.throng.protocol.client.ViewCursor;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.RunningClock;
@@ -13,6 +14,7 @@ import dev.throng.protocol.node.WorldNotice;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * The mirror and the views of one gateway. A region's frame passes from {@link Subscriptions} into the {@link Mirror},
@@ -20,24 +22,25 @@ import java.util.concurrent.TimeUnit;
  * its client's frame. Times in this package are milliseconds since the service was created.
  */
 public final class ViewService implements Views {
-    private final RunningClock runningClock;
+    private final Clock clock;
     private final long originNs;
     private final Subscriptions subscriptions;
     private final ViewContext context;
-    private long stalledMs;
-
-    public ViewService(NodeEnvironment environment, Directory directory) {
-        runningClock = new RunningClock(environment.clock());
-        originNs = runningClock.nanoTime();
+    /** Creates the service. Its caller must read {@code runningClock} at every poll. */
+    public ViewService(NodeEnvironment environment, RunningClock runningClock, Directory directory) {
+        clock = environment.clock();
+        originNs = clock.nanoTime();
+        LongSupplier runningMs = () -> TimeUnit.NANOSECONDS.toMillis(runningClock.nanoTime() - originNs);
         var counters = new ViewCounters();
         var scheduler = new SendScheduler();
-        var mirror = new Mirror(scheduler);
+        var mirror = new Mirror(scheduler, runningMs);
         var index = new SpatialIndex(mirror);
         subscriptions = new Subscriptions(environment, directory, mirror, scheduler, index, counters);
         var crowd = new CrowdDensity(subscriptions);
         context = new ViewContext(
                 environment,
                 this::getNowMs,
+                runningMs,
                 directory,
                 mirror,
                 new EntityResolver(environment, directory, mirror, subscriptions, counters),
@@ -80,7 +83,7 @@ public final class ViewService implements Views {
         } else if (notice instanceof WorldNotice.Advertised advertised) {
             for (Advertisement advertisement : advertised.advertisements()) {
                 if (advertisement instanceof Advertisement.Shard shard) {
-                    subscriptions.onAdvertisement(shard.shardId(), getNowMs());
+                    subscriptions.onAdvertisement(shard.shardId());
                 }
             }
         }
@@ -128,15 +131,8 @@ public final class ViewService implements Views {
         return context.directory().findLeaderNodeId(regionId) == nodeId;
     }
 
-    /** Returns the time, stalls included since staleness counts them, and extends the timeouts by any new stall. */
+    /** Returns the time, stalls included since staleness counts them. */
     private long getNowMs() {
-        long nowNs = runningClock.nanoTime() + runningClock.getStalledNs();
-        long stallMs = TimeUnit.NANOSECONDS.toMillis(runningClock.getStalledNs()) - stalledMs;
-        if (stallMs > 0) {
-            stalledMs += stallMs;
-            context.mirror().forEachEntity(entity -> entity.untrackedSinceMs += stallMs);
-            context.scheduler().forEachView(view -> view.extendTimeouts(stallMs));
-        }
-        return TimeUnit.NANOSECONDS.toMillis(nowNs - originNs);
+        return TimeUnit.NANOSECONDS.toMillis(clock.nanoTime() - originNs);
     }
 }
