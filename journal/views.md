@@ -84,6 +84,7 @@ Three planted bugs were each caught: group chat sent to every group, an ignored 
 | Seed 216104 at dea5996 | The same after a split | A summary was merged between two answers of one round. It now waits for the round |
 | Seed 206089 at dea5996 | The same after a pause | The deposed leader answered with counts that were 5 s old. Only the current leader's answer is taken |
 | The independent audit | A picked-up object stayed in a resumed view for 20 s | Its departure was no longer retained, and an object has no home to ask. The view is now reset |
+| Code review, not seen in a run | A live entity could count as gone in every view of one gateway | An entity was evicted while the resolver's queue still held it, and its 10 s timeout later hit the next entity in its slot. Eviction now waits until it has left the queue (`MirrorEvictionTest`) |
 
 The staleness oracle's 202 ms at each timer call allowed 252 ms between calls. The client now runs its timer at the
 deadline, and the oracle requires 250 ms before and after every timer call and before every frame.

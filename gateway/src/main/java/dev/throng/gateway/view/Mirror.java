@@ -101,7 +101,7 @@ final class Mirror {
         return slotCount++;
     }
 
-    /** Removes an entity that no view refers to and that is not in the spatial index. */
+    /** Frees the slot of an entity that no view refers to, and that is in neither the spatial index nor the resolver's queue. */
     void evictEntity(MirrorEntity entity) {
         entitiesById.remove(entity.getId());
         entities[entity.slot] = null;

@@ -212,7 +212,7 @@ final class Subscriptions {
                 }
             } else if (!referenced) {
                 MirrorEntity entity = mirror.findEntityInSlot(slot);
-                if (entity != null && mirror.getUntrackedDurationMs(entity) > IDLE_TIMEOUT_MS) {
+                if (entity != null && !entity.resolving && mirror.getUntrackedDurationMs(entity) > IDLE_TIMEOUT_MS) {
                     if (index.containsSlot(slot)) {
                         index.invalidate();
                     }
