@@ -20,12 +20,8 @@ final class ClusterLink {
         this.directory = directory;
     }
 
-    /** Sends {@code request} to the known leader of its shard. Without one it is lost, as it may be anyway. */
     void sendRequest(GatewayRequest request) {
-        int leaderNodeId = directory.findLeaderNodeId(request.shardId());
-        if (leaderNodeId != 0) {
-            transport.send(leaderNodeId, Service.GATEWAY_REQUEST, GatewayRequest.CODEC.encode(request));
-        }
+        request.sendToLeader(transport, directory);
     }
 
     void sendToPeer(int nodeId, PeerMessage message) {

@@ -5,7 +5,6 @@ import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.NodeEnvironment;
-import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.ArrayList;
@@ -154,10 +153,7 @@ final class EntityResolver {
     }
 
     void sendToLeader(GatewayRequest request) {
-        int leaderNodeId = directory.findLeaderNodeId(request.shardId());
-        if (leaderNodeId != 0) {
-            environment.transport().send(leaderNodeId, Service.GATEWAY_REQUEST, GatewayRequest.CODEC.encode(request));
-        }
+        request.sendToLeader(environment.transport(), directory);
     }
 
     private void markGone(MirrorEntity entity) {

@@ -15,6 +15,14 @@ public sealed interface GatewayRequest {
 
     int shardId();
 
+    /** Sends this request to the known leader of its shard. Without one it is lost, as it may be anyway. */
+    default void sendToLeader(Transport transport, Directory directory) {
+        int leaderNodeId = directory.findLeaderNodeId(shardId());
+        if (leaderNodeId != 0) {
+            transport.send(leaderNodeId, Service.GATEWAY_REQUEST, CODEC.encode(this));
+        }
+    }
+
     /**
      * Asks the avatar's home shard to bring it online at {@code spawn}. The answer is {@link WorldNotice.Located}, also
      * for an avatar that was online and stays where it is, or {@link WorldNotice.LoginRefused}, within 4.5 s.
