@@ -14,7 +14,7 @@ import dev.throng.simulation.Simulation;
 import dev.throng.simulation.SimulationSpec;
 import dev.throng.simulation.SpecGenerator;
 import dev.throng.simulation.Workload;
-import dev.throng.simulation.cluster.ClusterProfile;
+import dev.throng.world.cluster.ReplicaPlacement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -143,7 +143,7 @@ final class SimulateCommand implements Callable<Integer> {
         if (seedCount != null || faultFree) {
             throw new UsageException("--seeds and --no-faults apply to generated seeds, not to --scenario");
         }
-        UsageException.requireRange("--nodes", options.nodeCount, ClusterProfile.REPLICA_COUNT, ShardIds.MAX_NODE_ID);
+        UsageException.requireRange("--nodes", options.nodeCount, ReplicaPlacement.REPLICA_COUNT, ShardIds.MAX_NODE_ID);
         UsageException.requireRange("--node-capacity", options.nodeCapacity, 1, Integer.MAX_VALUE);
         Scenario scenario = ScenarioOptions.readSource(options.file, options.scale, firstSeed)
                 .load();

@@ -3,7 +3,6 @@ package dev.throng.gateway;
 import dev.throng.gateway.SessionCounters.Counter;
 import dev.throng.gateway.view.Views;
 import dev.throng.protocol.client.CloseCode;
-import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Component;
@@ -22,8 +21,6 @@ import org.agrona.collections.IntHashSet;
  * {@link InputRelay}, {@link InputBatcher}; frames come back from {@link Views}. Call every method on one thread.
  */
 public final class Gateway implements Component {
-    /** The largest WebSocket message that a client may send. */
-    public static final int MAX_CLIENT_MESSAGE_BYTES = SessionLimits.MAX_CLIENT_MESSAGE_BYTES;
 
     private static final long SESSION_SWEEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long REFRESH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);

@@ -2,7 +2,7 @@ package dev.throng.simulation;
 
 import dev.throng.loadtest.scenario.ScenarioSource;
 import dev.throng.server.WarmUp;
-import dev.throng.simulation.cluster.ClusterProfile;
+import dev.throng.world.cluster.ReplicaPlacement;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -21,7 +21,7 @@ public final class SimulatedWarmUp implements WarmUp {
         try (InputStream json = Objects.requireNonNull(SimulatedWarmUp.class.getResourceAsStream("warm-up.json"))) {
             return SimulationSpec.ofScenario(
                     new ScenarioSource(json.readAllBytes(), 1, null).load(),
-                    ClusterProfile.REPLICA_COUNT,
+                    ReplicaPlacement.REPLICA_COUNT,
                     NODE_CAPACITY);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

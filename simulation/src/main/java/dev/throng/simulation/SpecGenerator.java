@@ -11,6 +11,7 @@ import dev.throng.simulation.cluster.ClusterProfile;
 import dev.throng.simulation.fault.FaultType;
 import dev.throng.simulation.fault.RandomFaults;
 import dev.throng.simulation.runtime.Latency;
+import dev.throng.world.cluster.ReplicaPlacement;
 import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -58,7 +59,7 @@ public final class SpecGenerator {
     private SimulationSpec drawSpec(Workload workload) {
         int nodeCount = random.nextInt(SEEDS_PER_LARGE_CLUSTER) == 0
                 ? LARGE_NODE_COUNT
-                : random.nextInt(ClusterProfile.REPLICA_COUNT, 10);
+                : random.nextInt(ReplicaPlacement.REPLICA_COUNT, 10);
         int capacity = workload == Workload.OVERLOAD ? random.nextInt(12, 25) : random.nextInt(30, 70);
         var cluster = new ClusterProfile(
                 nodeCount,
@@ -119,7 +120,7 @@ public final class SpecGenerator {
                         List.of(new Step(WARMUP_SECONDS, at - WARMUP_SECONDS, new Step.Teleport(market)))));
         return SimulationSpec.ofScenario(
                 new Scenario(Fault.formatName(Workload.RECOVERY), seed, at, WARMUP_SECONDS, populations, faults),
-                random.nextInt(ClusterProfile.REPLICA_COUNT, 10),
+                random.nextInt(ReplicaPlacement.REPLICA_COUNT, 10),
                 capacity);
     }
 
@@ -151,7 +152,7 @@ public final class SpecGenerator {
                 Scenario.toNanos(Math.pow(2, random.nextDouble(-2, 3))),
                 random.nextBoolean() ? 0 : random.nextDouble(0.2, 1),
                 random.nextBoolean() ? 0 : random.nextDouble(0.2),
-                beyondTolerance ? ClusterProfile.REPLICA_COUNT : RandomFaults.TOLERATED_FAILURE_COUNT);
+                beyondTolerance ? ReplicaPlacement.REPLICA_COUNT : RandomFaults.TOLERATED_FAILURE_COUNT);
     }
 
     private Scenario drawSurge(int capacity) {

@@ -78,7 +78,7 @@ final class RegionStream implements RegionStreams.Stream {
     }
 
     @Override
-    public void importFrames(long frameNumber, List<byte[]> frames) {
+    public void importFrames(List<byte[]> frames) {
         subscribers.clear();
         log.importFrames(frames, runningClock.nanoTime());
     }

@@ -1,5 +1,6 @@
 package dev.throng.gateway.view;
 
+import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The entities that one view needs wherever they are: its avatar, group, trade partners, pins and performers. */
 final class Interests implements VersionHistory.Reader {
-    static final int MAX_PIN_COUNT = 64;
 
     private final Mirror mirror;
     private final long avatarId;
@@ -117,7 +117,7 @@ final class Interests implements VersionHistory.Reader {
     void setPinned(long pinnedId, boolean pinned) {
         if (!pinned) {
             changed |= pinnedIds.remove(pinnedId);
-        } else if (pinnedIds.size() < MAX_PIN_COUNT && Ids.isAvatar(pinnedId)) {
+        } else if (pinnedIds.size() < SessionLimits.MAX_PIN_COUNT && Ids.isAvatar(pinnedId)) {
             changed |= pinnedIds.add(pinnedId);
         }
     }

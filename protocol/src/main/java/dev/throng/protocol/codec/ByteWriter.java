@@ -42,12 +42,6 @@ public final class ByteWriter {
         bytes[size++] = (byte) value;
     }
 
-    public void writeShort(int value) {
-        reserve(2);
-        bytes[size++] = (byte) value;
-        bytes[size++] = (byte) (value >> 8);
-    }
-
     /** Writes the low {@code byteCount} bytes of {@code bits}, at most 8, with one store. */
     public void writePacked(long bits, int byteCount) {
         reserve(Long.BYTES);

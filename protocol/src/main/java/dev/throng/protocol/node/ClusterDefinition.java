@@ -1,12 +1,10 @@
 package dev.throng.protocol.node;
 
-import dev.throng.protocol.codec.RecordCodec;
 import java.util.Comparator;
 import java.util.List;
 
 /** Written once when a cluster is created. It fixes the home shards and the initial split of the world. */
 public record ClusterDefinition(long clusterId, List<NodeDescriptor> founders) {
-    public static final RecordCodec<ClusterDefinition> CODEC = RecordCodec.of(ClusterDefinition.class);
 
     private static final int FOUNDERS_PER_HOME = 8;
     private static final int MAX_HOME_COUNT = 64;

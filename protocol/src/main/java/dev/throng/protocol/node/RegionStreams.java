@@ -23,8 +23,8 @@ public interface RegionStreams extends Component {
         /** Returns retained frames for a snapshot, without copying or encoding. Nobody mutates them. */
         List<byte[]> exportFrames();
 
-        /** Replaces the retained frames, after the replica's state was replaced by a snapshot at {@code frameNumber}. */
-        void importFrames(long frameNumber, List<byte[]> frames);
+        /** Replaces the retained frames, after the replica's state was replaced by a snapshot. */
+        void importFrames(List<byte[]> frames);
 
         void close();
     }

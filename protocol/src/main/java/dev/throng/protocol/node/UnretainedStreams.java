@@ -40,7 +40,7 @@ public final class UnretainedStreams implements RegionStreams {
             }
 
             @Override
-            public void importFrames(long frameNumber, List<byte[]> frames) {}
+            public void importFrames(List<byte[]> frames) {}
 
             @Override
             public void close() {}

@@ -1,7 +1,7 @@
 package dev.throng.server.net;
 
 import dev.throng.gateway.ClientConnection;
-import dev.throng.gateway.Gateway;
+import dev.throng.protocol.client.SessionLimits;
 import dev.throng.server.security.TlsContexts;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -21,7 +21,7 @@ public final class WebSocketServer {
     final NetworkCounters counters;
     final Function<ClientConnection, ClientConnection.Handler> acceptor;
     /** Holds the one message that is being delivered. */
-    final byte[] messageBuffer = new byte[Gateway.MAX_CLIENT_MESSAGE_BYTES];
+    final byte[] messageBuffer = new byte[SessionLimits.MAX_CLIENT_MESSAGE_BYTES];
 
     final RecycledBuffer frameBuffer = new RecycledBuffer();
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.throng.gateway.ClientConnection;
-import dev.throng.gateway.Gateway;
+import dev.throng.protocol.client.SessionLimits;
 import dev.throng.server.fault.NetworkPartition;
 import dev.throng.server.security.Credentials;
 import dev.throng.server.security.TlsContexts;
@@ -142,7 +142,7 @@ class WebSocketServerTest {
     void echoesMessagesAtEachLengthBoundary() throws Exception {
         var client = new Client();
         WebSocket socket = connect(client);
-        for (int length : new int[] {0, 1, 125, 126, 127, 4000, Gateway.MAX_CLIENT_MESSAGE_BYTES}) {
+        for (int length : new int[] {0, 1, 125, 126, 127, 4000, SessionLimits.MAX_CLIENT_MESSAGE_BYTES}) {
             var message = new byte[length];
             new Random(length).nextBytes(message);
             socket.sendBinary(ByteBuffer.wrap(message), true).join();
@@ -171,11 +171,11 @@ class WebSocketServerTest {
         var healthy = new Client();
         WebSocket healthySocket = connect(healthy);
         var oversized = new Client();
-        var _ = connect(oversized).sendBinary(ByteBuffer.allocate(Gateway.MAX_CLIENT_MESSAGE_BYTES + 1), true);
+        var _ = connect(oversized).sendBinary(ByteBuffer.allocate(SessionLimits.MAX_CLIENT_MESSAGE_BYTES + 1), true);
         var text = new Client();
         var _ = connect(text).sendText("text", true);
         assertThat(oversized.waitForClosure())
-                .isEqualTo("1009 message exceeds maxBytes=" + Gateway.MAX_CLIENT_MESSAGE_BYTES);
+                .isEqualTo("1009 message exceeds maxBytes=" + SessionLimits.MAX_CLIENT_MESSAGE_BYTES);
         assertThat(text.waitForClosure()).startsWith("1003 ");
         await().until(() -> closedCount.get() == 2);
         healthySocket.sendBinary(ByteBuffer.wrap(new byte[] {9}), true).join();

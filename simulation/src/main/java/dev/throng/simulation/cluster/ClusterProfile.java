@@ -4,6 +4,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.ReplicationLimits;
 import dev.throng.simulation.runtime.Latency;
+import dev.throng.world.cluster.ReplicaPlacement;
 import dev.throng.world.shard.WorldTiming;
 import java.util.concurrent.TimeUnit;
 
@@ -22,10 +23,9 @@ public record ClusterProfile(
         long maxDiskLatencyNs,
         ReplicationLimits replicationLimits,
         WorldTiming worldTiming) {
-    public static final int REPLICA_COUNT = 5;
 
     public ClusterProfile {
-        Limits.requireRange("nodeCount", nodeCount, REPLICA_COUNT, ShardIds.MAX_NODE_ID);
+        Limits.requireRange("nodeCount", nodeCount, ReplicaPlacement.REPLICA_COUNT, ShardIds.MAX_NODE_ID);
         Limits.requireRange("nodeCapacity", nodeCapacity, 1, Integer.MAX_VALUE);
     }
 

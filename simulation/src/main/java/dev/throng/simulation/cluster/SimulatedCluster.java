@@ -9,6 +9,7 @@ import dev.throng.simulation.invariant.SingleOwnership;
 import dev.throng.simulation.network.ClientNetwork;
 import dev.throng.simulation.network.PeerNetwork;
 import dev.throng.simulation.runtime.EventLoop;
+import dev.throng.world.cluster.ReplicaPlacement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -66,10 +67,6 @@ public final class SimulatedCluster {
         return Collections.unmodifiableList(nodes);
     }
 
-    public SimulatedNode getNode(int nodeId) {
-        return nodes.get(nodeId - 1);
-    }
-
     public List<SimulatedProcess> listProcesses() {
         return nodes.stream().flatMap(node -> node.findProcess().stream()).toList();
     }
@@ -101,7 +98,7 @@ public final class SimulatedCluster {
         statuses.forEach(status -> status.shards().forEach(shard -> degradedShards.remove(shard.shardId())));
         for (WorldStatus status : statuses) {
             for (WorldStatus.ShardStatus shard : status.shards()) {
-                if (shard.healthyNodeIds().size() < ClusterProfile.REPLICA_COUNT) {
+                if (shard.healthyNodeIds().size() < ReplicaPlacement.REPLICA_COUNT) {
                     degradedShards.put(
                             shard.shardId(),
                             "leaderNodeId=%d memberNodeIds=%s healthyNodeIds=%s"

@@ -173,8 +173,8 @@ public final class SingleOwnership {
         }
 
         @Override
-        public void importFrames(long frameNumber, List<byte[]> frames) {
-            stream.importFrames(frameNumber, frames);
+        public void importFrames(List<byte[]> frames) {
+            stream.importFrames(frames);
         }
 
         @Override

@@ -2,7 +2,7 @@ package dev.throng.simulation.network;
 
 import dev.throng.client.Connector;
 import dev.throng.gateway.ClientConnection;
-import dev.throng.gateway.Gateway;
+import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.game.Limits;
 import dev.throng.simulation.runtime.EventLoop;
 import dev.throng.simulation.runtime.Pipe;
@@ -59,7 +59,7 @@ final class ClientSocket implements Connector.Connection {
 
     @Override
     public void send(byte[] bytes, int offset, int length) {
-        Limits.requireRange("clientMessageBytes", length, 0, Gateway.MAX_CLIENT_MESSAGE_BYTES);
+        Limits.requireRange("clientMessageBytes", length, 0, SessionLimits.MAX_CLIENT_MESSAGE_BYTES);
         byte[] message = Arrays.copyOfRange(bytes, offset, offset + length);
         upstream.send(delayNs, () -> notifyServer(handler -> handler.onMessage(message, 0, length)));
     }
