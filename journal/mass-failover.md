@@ -143,7 +143,7 @@ A bot is now up to date only if it has also sent the inputs that were due 250 ms
 | 53 | 6b07824 | 17 | void | 7,201 | 115,602 | 7,758 | 3,981 |
 | 53 | 4cef3e3 | 16 | fail | 133 | 10 | 800 | 3,851 |
 
-Of the 24 faults that stop or cut off a node, 14 now recover within 500 ms. One of seed 53's missed deadlines is a tick of 1,093 s: the injected clock step fell inside a tick, and the tick's duration is measured on that clock. That is not fixed.
+Of the 24 faults that stop or cut off a node, 14 now recover within 500 ms. One of seed 53's missed deadlines is a tick of 1,093 s: the injected clock step fell inside a tick, and the tick's duration is measured on that clock. The step is now applied between two cycles of the world thread ([neighbour-time.md](neighbour-time.md#a-step-inside-a-tick)).
 
 ## Next
 

@@ -56,6 +56,17 @@ got `NOT_FOUND`. It is running time now too. Replication already left stalls out
 
 The five simulated faults now close no connection. Seeds 2000 to 2199 passed with a generator that was changed to prefer this fault (1,618 of them). A step of under 1.2 s is still followed by the whole cluster: at once from 50 ms, and by slewing below that.
 
+## A step inside a tick
+
+Seed 53 of `market-faults.json` reported a tick of 1,093 s. The admin thread had stepped the clock while the world thread was between the two readings that time a tick.
+The simulator steps a clock between events, so it could not show this.
+
+| Option | Verdict |
+| --- | --- |
+| Time ticks on `RunningClock` | A real stall of over 1.2 s inside a tick would no longer be reported |
+| Time ticks on a second clock that no fault steps | Protocol code would need a clock that exists only for fault injection |
+| **Apply the step as a task of the world thread** | Chosen. The measurement is unchanged, so every stall inside a tick still counts. The `pause` fault still stops a thread at any instruction |
+
 ## Limits
 
 The reported skew is a lower bound: the lead that a sample shows, less its network delay. A node that has just started or was cut off reports none

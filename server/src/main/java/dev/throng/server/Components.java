@@ -6,6 +6,7 @@ import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.admin.ApiException;
+import dev.throng.server.fault.SkewedClock;
 import dev.throng.server.net.ComponentLoop;
 import dev.throng.server.net.PeerAddresses;
 import dev.throng.server.registry.NodeRegistry;
@@ -60,6 +61,10 @@ record Components(
         LOG.info(draining ? "Draining" : "Drain cancelled");
         worldLoop.execute(() -> world.setDraining(draining));
         gatewayLoop.execute(() -> gateway.setDraining(draining));
+    }
+
+    void setClockSkew(SkewedClock clock, long offsetMs, double driftPpm) {
+        waitForResult(clock.setSkew(offsetMs, driftPpm, worldLoop), CALL_TIMEOUT, "the world thread");
     }
 
     boolean isDrained() {

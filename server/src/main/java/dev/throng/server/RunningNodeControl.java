@@ -95,7 +95,7 @@ record RunningNodeControl(
 
     @Override
     public void setClockSkew(AdminMessages.ClockSkew request) {
-        clock.setSkew(request.offsetMs(), request.driftPpm());
+        requireStarted().setClockSkew(clock, request.offsetMs(), request.driftPpm());
     }
 
     private Components requireStarted() {
