@@ -52,6 +52,16 @@ test("two standbys lie in distinct failure domains, and a closed one is replaced
   assert.deepEqual([gateways.sockets.length, active.listReceived("Ping").length, gateways.events], [4, 2, []]);
 });
 
+test("a standby that leaves the list is replaced 1 to 3 s later", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  const standby = gateways.sockets[1]!;
+  active.deliver({ type: "NearbyNodes", gateways: ENDPOINTS.filter((endpoint) => endpoint !== standby.endpoint) });
+  await gateways.advance(995, active);
+  assert.deepEqual([gateways.sockets.length, standby.closed], [3, false]);
+  await gateways.advance(2_100, active);
+  assert.deepEqual([gateways.sockets.length, standby.closed], [4, true]);
+});
+
 test("a silent gateway is replaced by a standby that answers, which gets the cursor, pins and unacknowledged inputs", async (context) => {
   const [gateways, active] = await FakeGateways.createLoggedIn(context);
   gateways.client.setPinned(9, true);

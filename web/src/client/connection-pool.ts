@@ -3,6 +3,8 @@ import type { Endpoint } from "./messages.js";
 
 const STANDBY_COUNT = 2;
 const STANDBY_RETRY_MS = 1_000;
+/** A standby that leaves the list is replaced after one to three times this long. */
+const REPLACEMENT_DELAY_MS = 1_000;
 const DIAL_INTERVAL_MS = 150;
 /** How many addresses are tried before the first backoff, and between later ones. */
 const FIRST_ROUND_SIZE = 8;
@@ -15,6 +17,7 @@ const MAX_CONNECTION_COUNT = 12;
 export class ConnectionPool {
   private connections: Connection[] = [];
   private nearbyNodes: Endpoint[] = [];
+  private nearbyNodesSender: Connection | undefined;
   private untriedAddresses: string[];
   private nextDialMs = 0;
   private nextStandbyMs = 0;
@@ -35,9 +38,15 @@ export class ConnectionPool {
     return this.connections.filter(({ state }) => state === "idle");
   }
 
-  setNearbyNodes(nodes: Endpoint[]): void {
+  /** A failed node leaves the lists of all clients at once, and their TLS handshakes must not come in one burst. */
+  setNearbyNodes(nodes: Endpoint[], sender: Connection, nowMs: number): void {
+    const isRemovedStandby = ({ address }: Endpoint) =>
+      this.findConnection(address) && !nodes.some((node) => node.address === address);
+    if (sender !== this.nearbyNodesSender) this.nextStandbyMs = 0;
+    else if (this.nearbyNodes.some(isRemovedStandby))
+      this.nextStandbyMs = nowMs + REPLACEMENT_DELAY_MS * (1 + 2 * Math.random());
     this.nearbyNodes = nodes;
-    this.nextStandbyMs = 0;
+    this.nearbyNodesSender = sender;
   }
 
   /** Returns the connection to `address`, after opening one if there is none. */

@@ -106,7 +106,7 @@ export class Router implements ConnectionListener {
     } else if (connection !== this.active) {
       if (message.type === "Voice") this.session.onMessage(message);
     } else if (message.type === "NearbyNodes") {
-      this.pool.setNearbyNodes(message.gateways);
+      this.pool.setNearbyNodes(message.gateways, connection, this.getTimeMs());
     } else if (message.type === "Redirect") {
       this.startMigration(message.gateway.address, message.regionId);
     } else {

@@ -64,6 +64,16 @@ final class LinkPool {
         this.nearbyNodes = nearbyNodes;
     }
 
+    /** Returns whether a link leads to a node that is listed now, but not in {@code nextNearbyNodes}. */
+    boolean hasLinkToRemovedNode(List<Endpoint> nextNearbyNodes) {
+        return listLinks().stream().anyMatch(link -> isListed(link) && !nextNearbyNodes.contains(link.getEndpoint()));
+    }
+
+    boolean isListed(GatewayLink link) {
+        Endpoint endpoint = link.getEndpoint();
+        return endpoint != null && nearbyNodes.contains(endpoint);
+    }
+
     /** Returns the link to {@code gateway}, which it opens if there is none. */
     GatewayLink connectTo(Endpoint gateway) {
         for (GatewayLink link : listLinks()) {
@@ -147,7 +157,7 @@ final class LinkPool {
                     || link == migrationTarget
                     || (endpoint != null
                             && usedDomains.size() <= STANDBY_COUNT
-                            && nearbyNodes.contains(endpoint)
+                            && isListed(link)
                             && usedDomains.add(endpoint.failureDomain()));
             if (!retained) {
                 link.close();

@@ -2,12 +2,14 @@ package dev.throng.client;
 
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
+import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -42,7 +44,7 @@ final class LinkSelector implements GatewayLink.Owner {
     /** Most suspicions end with the active gateway's pong, so the standbys are pinged only this long before a switch. */
     private static final long STANDBY_PROBE_LEAD_NS = TimeUnit.MILLISECONDS.toNanos(75);
 
-    /** A lost connection is replaced after one to three times this long, when a failure's resumes are over. */
+    /** A lost or unlisted standby is replaced after one to three times this long, when a failure's resumes are over. */
     private static final long REPLACEMENT_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Owner owner;
@@ -55,6 +57,10 @@ final class LinkSelector implements GatewayLink.Owner {
     private @Nullable GatewayLink migrationTarget;
     private int migrationRegionId;
     private long migrationDeadlineNs;
+
+    /** Whether the active gateway has sent its first list, which reflects the client's move and not a failure. */
+    private boolean nearbyNodesReceived;
+
     private long avatarId;
     private long suspectedSinceNs = GatewayLink.NEVER;
     private long standbysProbedSinceNs = GatewayLink.NEVER;
@@ -144,6 +150,8 @@ final class LinkSelector implements GatewayLink.Owner {
             owner.onEnded(code, reason);
             return;
         }
+        // Its removal from the list has already scheduled the replacement.
+        boolean unlistedStandby = link != active && !pool.isListed(link);
         if (link == active) {
             active = null;
         } else if (link == migrationTarget) {
@@ -151,7 +159,7 @@ final class LinkSelector implements GatewayLink.Owner {
         }
         if (!link.isWelcomed()) {
             pool.onAttemptFailed();
-        } else {
+        } else if (!unlistedStandby) {
             postponeReplacement();
         }
         owner.requestPoll(clock.nanoTime());
@@ -177,11 +185,7 @@ final class LinkSelector implements GatewayLink.Owner {
                 }
             }
             case GatewayMessage.Redirect redirect when link == active -> startMigration(redirect);
-            case GatewayMessage.NearbyNodes nearby
-            when link == active -> {
-                pool.setNearbyNodes(nearby.gateways());
-                maintenanceDueNs = Math.min(maintenanceDueNs, clock.nanoTime() + random.nextLong(Limits.TICK_NS * 4));
-            }
+            case GatewayMessage.NearbyNodes nearby when link == active -> onNearbyNodes(nearby.gateways());
             case GatewayMessage.Voice _ -> owner.onSessionMessage(link, message);
             default -> {
                 if (link == active) {
@@ -189,6 +193,16 @@ final class LinkSelector implements GatewayLink.Owner {
                 }
             }
         }
+    }
+
+    /** A failed node leaves the lists of all clients at once, and their TLS handshakes must not come in one burst. */
+    private void onNearbyNodes(List<Endpoint> gateways) {
+        if (nearbyNodesReceived && pool.hasLinkToRemovedNode(gateways)) {
+            postponeReplacement();
+        }
+        nearbyNodesReceived = true;
+        pool.setNearbyNodes(gateways);
+        maintenanceDueNs = Math.min(maintenanceDueNs, clock.nanoTime() + random.nextLong(Limits.TICK_NS * 4));
     }
 
     private void onWelcome(GatewayLink link, GatewayMessage.Welcome welcome) {
@@ -298,6 +312,7 @@ final class LinkSelector implements GatewayLink.Owner {
         GatewayLink previous = active;
         active = link;
         migrationTarget = null;
+        nearbyNodesReceived = false;
         clearSuspicion();
         detector.restart(clock.nanoTime());
         // Standbys are replaced later, so that their handshakes do not compete with a wave of resumes.

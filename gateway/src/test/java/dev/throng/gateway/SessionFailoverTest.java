@@ -42,6 +42,32 @@ class SessionFailoverTest {
     }
 
     @Test
+    void standbysOnUnlistedNodesAreReplacedWithoutBurstOfConnections() {
+        var cluster = new FakeCluster(1);
+        List<Player> players = Player.loginMany(cluster, 200, WEST_X);
+        cluster.runFor(2000);
+        int standbyCount = cluster.getNode(4).gateway.getConnectionCount()
+                + cluster.getNode(5).gateway.getConnectionCount();
+
+        cluster.getNode(4).setHealth(Health.PARTITIONED);
+        cluster.getNode(5).setHealth(Health.PARTITIONED);
+        int maxBurstSize = 0;
+        for (int windowIndex = 0; windowIndex < 32; windowIndex++) {
+            int socketCount = cluster.sockets.size();
+            cluster.runFor(250);
+            maxBurstSize = Math.max(maxBurstSize, cluster.sockets.size() - socketCount);
+        }
+
+        assertThat(cluster.nodes.stream()
+                        .filter(node -> node.health == Health.UP)
+                        .mapToInt(node -> node.gateway.getConnectionCount())
+                        .sum())
+                .isEqualTo(3 * players.size());
+        assertThat(maxBurstSize).isLessThan(standbyCount / 4);
+        Player.assertConverged(cluster, players);
+    }
+
+    @Test
     void clientWhoseThreadIsBehindStaysOnItsGatewayUntilThatIsSilentForLonger() {
         var cluster = new FakeCluster(1);
         List<Player> players = Player.loginMany(cluster, 10, WEST_X);
