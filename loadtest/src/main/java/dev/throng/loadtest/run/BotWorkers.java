@@ -143,6 +143,8 @@ final class BotWorkers implements AutoCloseable {
     }
 
     private static List<String> createCommand(WorkerLayout layout, int botCount) {
+        // A full view takes about 400 kB.
+        int heapMegabytes = Math.min(384 + 2 * botCount, 1024 + botCount);
         List<String> command = new ArrayList<>();
         if (layout.cpus() != null) {
             command.addAll(List.of("taskset", "-c", layout.cpus().text()));
@@ -153,9 +155,9 @@ final class BotWorkers implements AutoCloseable {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Dio.netty.leakDetection.level=disabled",
-                // A full view takes about 400 kB. Pages that a bot's thread touches first would stall it.
-                "-Xms%dm".formatted(128 + botCount),
-                "-Xmx%dm".formatted(1024 + botCount),
+                // The heap has a fixed size, since a bot's thread that commits and touches new pages stalls.
+                "-Xms%dm".formatted(heapMegabytes),
+                "-Xmx%dm".formatted(heapMegabytes),
                 "-XX:+AlwaysPreTouch",
                 "-XX:+UseTransparentHugePages",
                 // The first failure would otherwise deoptimize the hot paths of every bot at once.
