@@ -12,10 +12,12 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -23,7 +25,9 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
@@ -47,16 +51,25 @@ record Certificates(String authorityPem, String nodePem) {
             KeyPair authorityKeys = generator.generateKeyPair();
             KeyPair nodeKeys = generator.generateKeyPair();
             ContentSigner signer = new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
-            var issuer = new X500Name("CN=Throng cluster authority");
+            var extensions = new JcaX509ExtensionUtils();
+            SubjectKeyIdentifier authorityKeyId = extensions.createSubjectKeyIdentifier(authorityKeys.getPublic());
+            // OpenSSL tries only the first authority of a name, and ca.pem holds two while certificates are replaced.
+            var issuer = new X500Name(
+                    "CN=Throng cluster authority " + HexFormat.of().formatHex(authorityKeyId.getKeyIdentifier(), 0, 8));
             var authority = createBuilder(issuer, issuer, authorityKeys)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+                    .addExtension(Extension.subjectKeyIdentifier, false, authorityKeyId)
                     .build(signer);
             var purposes = new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
             var node = createBuilder(issuer, new X500Name("CN=Throng node"), nodeKeys)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                     .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
+                    .addExtension(
+                            Extension.authorityKeyIdentifier,
+                            false,
+                            new AuthorityKeyIdentifier(authorityKeyId.getKeyIdentifier()))
                     .build(signer);
             return new Certificates(
                     encodePem(authority),
