@@ -24,6 +24,7 @@ class FaultyRulesTest {
     private static final byte MISS_CLASS = 2;
     private static final byte RETURN_OVERSIZED_STATE = 3;
     private static final byte SUCCEED = 4;
+    private static final byte THROW_ERROR = 5;
 
     @TempDir
     Path directory;
@@ -36,6 +37,7 @@ class FaultyRulesTest {
                         case READ_CLOCK -> Long.toString(System.nanoTime()).getBytes(StandardCharsets.UTF_8);
                         case FAIL_ASSERTION -> throw new AssertionError("injected");
                         case MISS_CLASS -> throw new NoClassDefFoundError("injected");
+                        case THROW_ERROR -> throw new Error("injected");
                         case RETURN_OVERSIZED_STATE -> new byte[MAX_BYTES + 1];
                         default -> payload;
                     });
@@ -49,7 +51,8 @@ class FaultyRulesTest {
         try (LocalCluster cluster = LocalCluster.start(options);
                 var clients = new TestPlayers(cluster)) {
             TestPlayers.Player player = clients.logIn(1, new Position(1000, 1000, 0));
-            for (byte[] payload : new byte[][] {{}, {FAIL_ASSERTION}, {MISS_CLASS}, {RETURN_OVERSIZED_STATE}}) {
+            for (byte[] payload :
+                    new byte[][] {{}, {FAIL_ASSERTION}, {MISS_CLASS}, {THROW_ERROR}, {RETURN_OVERSIZED_STATE}}) {
                 assertThat(player.performAction(new Action.Custom(payload))).isEqualTo(ActionStatus.REJECTED_BY_RULES);
             }
             assertThat(player.performAction(new Action.Custom(new byte[] {SUCCEED})))

@@ -44,9 +44,17 @@ public final class Actions {
     public static byte[] createCustomState(GameRules rules, long avatarId) {
         try {
             return copyState(rules.createState(avatarId));
-        } catch (Exception | AssertionError | LinkageError | StackOverflowError e) {
+        } catch (Throwable e) {
+            rethrowJvmFailure(e);
             LOG.error("Game rules failed to create the state of avatarId={}", avatarId, e);
             return new byte[0];
+        }
+    }
+
+    /** A failure of the JVM strikes only some replicas, so it must halt the node instead of deciding a result. */
+    private static void rethrowJvmFailure(Throwable failure) {
+        if (failure instanceof VirtualMachineError error && !(error instanceof StackOverflowError)) {
+            throw error;
         }
     }
 
@@ -140,7 +148,8 @@ public final class Actions {
                 actor.setCustomState(copyState(state.get()));
                 return ActionStatus.OK;
             }
-        } catch (Exception | AssertionError | LinkageError | StackOverflowError e) {
+        } catch (Throwable e) {
+            rethrowJvmFailure(e);
             // The input is committed: an uncaught failure would halt all replicas, and again at every replay.
             if (!rulesFailureLogged) {
                 rulesFailureLogged = true;
