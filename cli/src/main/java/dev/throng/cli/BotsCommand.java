@@ -18,6 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -37,13 +38,19 @@ final class BotsCommand implements Callable<Integer> {
             required = true,
             split = ",",
             paramLabel = "ADDRESSES",
-            description = "The client addresses of some nodes: ws:// or wss:// URLs, or HOST:PORT for ws://.")
+            description = "The client addresses of some nodes: ws:// or wss:// URLs, or HOST:PORT for ws://.",
+            showDefaultValue = Visibility.NEVER)
     List<String> gatewayAddresses = new ArrayList<>();
 
     @Option(names = "--shard", paramLabel = "I/N", description = "This machine's share. Count I from 0 or from 1.")
     String shard = "0/1";
 
-    @Option(names = "--history", required = true, paramLabel = "DIRECTORY", description = "Receives the histories.")
+    @Option(
+            names = "--history",
+            required = true,
+            paramLabel = "DIRECTORY",
+            description = "Receives the histories.",
+            showDefaultValue = Visibility.NEVER)
     Path historyDirectory = Path.of("");
 
     @Option(
@@ -63,7 +70,8 @@ final class BotsCommand implements Callable<Integer> {
             names = "--admin",
             split = ",",
             paramLabel = "ADDRESSES",
-            description = "The admin URLs of all nodes, whose status P7 and P8 need. Give it to one shard.")
+            description = "The admin URLs of all nodes, whose status P7 and P8 need. Give it to one shard.",
+            showDefaultValue = Visibility.NEVER)
     List<String> adminAddresses = new ArrayList<>();
 
     @Option(

@@ -6,12 +6,17 @@ import dev.throng.loadtest.scenario.ScenarioSource;
 import dev.throng.server.UsageException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The scenario file of a command, and the options of its bots. */
 final class ScenarioOptions {
-    @Parameters(index = "0", paramLabel = "FILE", description = "The scenario file.")
+    @Parameters(
+            index = "0",
+            paramLabel = "FILE",
+            description = "The scenario file.",
+            showDefaultValue = Visibility.NEVER)
     Path file = Path.of("");
 
     @Option(names = "--scale", paramLabel = "S", description = "Multiplies the avatar counts, and keeps the densities.")

@@ -4,6 +4,7 @@ import dev.throng.loadtest.cluster.ClusterManifest;
 import dev.throng.server.UsageException;
 import java.io.IOException;
 import java.nio.file.Path;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The option that selects a local cluster. */
@@ -13,7 +14,8 @@ final class StateDirectoryOption {
     @Option(
             names = "--state-directory",
             paramLabel = "DIRECTORY",
-            description = "The local cluster's credentials, data and logs. Default: ${DEFAULT-VALUE}.")
+            description = "The local cluster's credentials, data and logs. Default: ${DEFAULT-VALUE}.",
+            showDefaultValue = Visibility.NEVER)
     Path directory = DEFAULT_DIRECTORY;
 
     ClusterManifest readManifest() throws IOException {

@@ -7,8 +7,22 @@ import java.io.StringWriter;
 import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MainTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"run", "bots", "simulate", "cluster up"})
+    void helpShowsNoEmptyOrRepeatedDefault(String command) {
+        var output = new StringWriter();
+        Main.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .execute(Pattern.compile(" ").split(command + " --help"));
+        assertThat(output.toString())
+                .contains("Default: ")
+                .doesNotContainPattern("Default: *(\\[])?\\n")
+                .doesNotContainPattern("Default: .*\\n *Default:");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "cluster up --nodes 2, --nodes=2",
