@@ -43,6 +43,7 @@ public sealed interface Advertisement {
      *     areas whose arrivals it takes
      * @param avatarCount the avatars in the region's area, whichever region of its node owns them
      * @param peakLoad the greatest demand within the merge window
+     * @param formerCrowd where a crowd has stood, for the region's next leader; empty unless the area is cut from a crowd
      */
     @Tag(2)
     record Shard(
@@ -55,8 +56,35 @@ public sealed interface Advertisement {
             List<Rectangle> coverage,
             List<Performer> performers,
             int avatarCount,
-            int peakLoad)
-            implements Advertisement {}
+            int peakLoad,
+            Rectangle formerCrowd)
+            implements Advertisement {
+        /** Creates the advertisement of a shard in whose area no crowd has stood. */
+        public Shard(
+                int shardId,
+                long term,
+                long sequence,
+                int leaderNodeId,
+                int parentId,
+                List<Leaf> leaves,
+                List<Rectangle> coverage,
+                List<Performer> performers,
+                int avatarCount,
+                int peakLoad) {
+            this(
+                    shardId,
+                    term,
+                    sequence,
+                    leaderNodeId,
+                    parentId,
+                    leaves,
+                    coverage,
+                    performers,
+                    avatarCount,
+                    peakLoad,
+                    Rectangle.EMPTY);
+        }
+    }
 
     /** A performer's approximate position. */
     record Performer(long avatarId, int x, int y) {}

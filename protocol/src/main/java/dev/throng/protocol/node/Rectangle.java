@@ -18,6 +18,10 @@ public record Rectangle(int minX, int minY, int maxX, int maxY) {
         return x >= minX && x < maxX && y >= minY && y < maxY;
     }
 
+    public boolean contains(Rectangle other) {
+        return union(other).equals(this);
+    }
+
     public boolean isEmpty() {
         return minX >= maxX || minY >= maxY;
     }

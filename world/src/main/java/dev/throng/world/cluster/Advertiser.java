@@ -27,6 +27,7 @@ public final class Advertiser {
 
     private static final double RELATIVE_CHANGE = 0.2;
     private static final int PERFORMER_DISTANCE = 1_000;
+    private static final int FORMER_CROWD_DISTANCE = 1_000;
 
     private final NodeContext context;
     private final Gossip gossip;
@@ -105,8 +106,7 @@ public final class Advertiser {
                 || !known.leaves().equals(shard.leaves())
                 || (known.avatarCount() == 0 && shard.avatarCount() > 0)
                 || !shard.coverage().stream()
-                        .allMatch(bounds -> known.coverage().stream()
-                                .anyMatch(outer -> outer.union(bounds).equals(outer)))
+                        .allMatch(bounds -> known.coverage().stream().anyMatch(outer -> outer.contains(bounds)))
                 || known.performers().size() != shard.performers().size()
                 || !shard.performers().stream().allMatch(performer -> isAdvertised(performer, known));
     }
@@ -120,6 +120,7 @@ public final class Advertiser {
     private boolean changesPlanning(Advertisement.Shard known, Advertisement.Shard shard) {
         double fragment = context.getCapacity() * Capacity.FRAGMENT;
         return !known.coverage().equals(shard.coverage())
+                || !known.formerCrowd().expand(FORMER_CROWD_DISTANCE).contains(shard.formerCrowd())
                 || (known.avatarCount() > 0 && shard.avatarCount() == 0)
                 || (known.avatarCount() <= fragment) != (shard.avatarCount() <= fragment)
                 || (known.peakLoad() <= fragment) != (shard.peakLoad() <= fragment)

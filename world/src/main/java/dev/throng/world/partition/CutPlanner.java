@@ -27,9 +27,7 @@ public final class CutPlanner {
     public record Share(int regionId, double weight) {}
 
     /** How much an avatar near a cut counts, for a cut along each axis: the crowd's relative speed across that cut. */
-    public record CrossingWeights(double alongX, double alongY) {
-        public static final CrossingWeights EQUAL = new CrossingWeights(1, 1);
-    }
+    public record CrossingWeights(double alongX, double alongY) {}
 
     private record Candidate(Cut cut, double cost) {}
 

@@ -107,9 +107,9 @@ final class LeaderBalancer {
             if (leadership.getLeader() instanceof RegionLeader region
                     && !region.isParked()
                     && !hasGuests(region)
-                    && region.getDemand() >= minDemand
-                    && overload.demand() - region.getDemand() >= minDemand) {
-                int forecast = (int) ((long) region.getDemand() * overload.forecast() / overload.demand());
+                    && region.getDemand().getCurrent() >= minDemand
+                    && overload.demand() - region.getDemand().getCurrent() >= minDemand) {
+                int forecast = (int) ((long) region.getDemand().getCurrent() * overload.forecast() / overload.demand());
                 int nodeId = leadership.getReplica().getHealthyNodeIds().stream()
                         .filter(id -> id != context.getNodeId() && countFreeSeats(id, overload) >= forecast)
                         .max(Comparator.comparingInt(id -> countFreeSeats(id, overload)))
@@ -143,13 +143,16 @@ final class LeaderBalancer {
         double fragment = context.getCapacity() * Capacity.FRAGMENT;
         // The next leader starts from the advertised peak, and would keep it for a whole merge window.
         Advertisement.Shard advertised = context.getDirectory().findShard(region.getRegionId());
-        boolean idle = region.getDemand() <= fragment && advertised != null && advertised.peakLoad() <= fragment;
-        boolean vacant = region.getOccupancy().isVacant();
+        boolean idle =
+                region.getDemand().getCurrent() <= fragment && advertised != null && advertised.peakLoad() <= fragment;
+        boolean vacant = region.getDemand().getOccupancy().isVacant();
         boolean parkable = area.isCutFromCrowd() && (idle || vacant);
-        int hostNodeId = parkable && (vacant || !area.listChildren().isEmpty()) ? findHostNodeId(region) : 0;
-        region.setLeavingPool(hostNodeId != 0 && !area.listOwnBounds().isEmpty());
+        Advertisement.Node host = parkable && (vacant || !area.listChildren().isEmpty()) ? findHost(region) : null;
+        region.setLeavingPool(host != null && !area.listOwnBounds().isEmpty());
         if (parkable) {
-            return hostNodeId != 0 && startParking(region, hostNodeId) ? hostNodeId : 0;
+            return host != null && startParking(region, host)
+                    ? host.descriptor().nodeId()
+                    : 0;
         }
         boolean returns = preferred != null
                 && idle
@@ -158,17 +161,15 @@ final class LeaderBalancer {
         return returns ? preferredId : 0;
     }
 
-    /** Returns the other, available node that would park {@code region}, or 0. */
-    private int findHostNodeId(RegionLeader region) {
+    /** Returns the other, available node that would park {@code region}. */
+    private Advertisement.@Nullable Node findHost(RegionLeader region) {
         int nodeId = parking.findHostNodeId(region.getArea());
-        return nodeId == context.getNodeId() || findAvailableNode(nodeId) == null ? 0 : nodeId;
+        return nodeId == context.getNodeId() ? null : findAvailableNode(nodeId);
     }
 
     /** Returns whether the region can move to its host now, and counts that once. */
-    private boolean startParking(RegionLeader region, int hostNodeId) {
-        Advertisement.Node host = findAvailableNode(hostNodeId);
-        if (host == null
-                || region.countGuests() > 0
+    private boolean startParking(RegionLeader region, Advertisement.Node host) {
+        if (region.countGuests() > 0
                 || region.countAvatars() > context.getCapacity() * Capacity.FRAGMENT
                 || region.countAvatars() > Math.max(0, Capacity.countFreeSeats(host, Capacity.HOTSPOT_ENTRY))) {
             return false;

@@ -38,12 +38,12 @@ final class MergePlanner {
                                 || nodeLoad.getLoad() + addedLoad + peak
                                         <= capacity * Capacity.HOTSPOT_ENTRY - capacity * Capacity.FRAGMENT
                         : child.avatarCount() > capacity * Capacity.FRAGMENT
-                                && parent.getPeakDemand() + peak < capacity * Capacity.MERGE
+                                && parent.getDemand().getPeak() + peak < capacity * Capacity.MERGE
                                 && nodeLoad.getPeakLoad() + addedLoad + peak <= capacity * Capacity.MOVE;
                 if (fits) {
                     parent.changeTree(
                             new Command.Merge(leaf), "peak demand %d within the merge window".formatted(peak));
-                    parent.addToPeakDemand(peak);
+                    parent.getDemand().addChildPeak(peak);
                     addedLoad += peak;
                 }
             }

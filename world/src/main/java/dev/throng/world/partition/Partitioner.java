@@ -27,7 +27,7 @@ public final class Partitioner {
         this.detector = new OverloadDetector(context, nodeLoad);
         this.splits = new SplitPlanner(context, nodeLoad);
         this.merges = new MergePlanner(context, nodeLoad);
-        this.parking = new RegionParking(context);
+        this.parking = new RegionParking(context, nodeLoad);
         this.trimmer = new VacancyTrimmer(context, nodeLoad, parking);
         this.balancer = new LeaderBalancer(context, parking);
     }

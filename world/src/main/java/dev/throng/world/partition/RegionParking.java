@@ -2,9 +2,12 @@ package dev.throng.world.partition;
 
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.Replica;
 import dev.throng.world.region.Area;
+import dev.throng.world.region.NodeLoad;
+import dev.throng.world.region.Occupancy;
 import dev.throng.world.region.RegionLeader;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.Leadership;
@@ -15,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Frees the nodes of a place that a crowd has left, and keeps its cuts. The vacant regions within the box around a crowd
@@ -38,11 +42,13 @@ final class RegionParking {
     }
 
     private final NodeContext context;
+    private final NodeLoad nodeLoad;
     private final Map<RegionLeader, Parked> parkedByRegion = new LinkedHashMap<>();
     private Set<RegionLeader> knownRegions = Set.of();
 
-    RegionParking(NodeContext context) {
+    RegionParking(NodeContext context, NodeLoad nodeLoad) {
         this.context = context;
+        this.nodeLoad = nodeLoad;
     }
 
     /**
@@ -60,10 +66,10 @@ final class RegionParking {
         for (Leadership leadership : leaderships) {
             if (leadership.getLeader() instanceof RegionLeader region) {
                 regions.add(region);
-                if (!knownRegions.contains(region) && hasArrivedAtHost(region)) {
-                    parkedByRegion.put(region, new Parked(region.getPreviousNodeId()));
-                    region.setParked(true);
+                if (!knownRegions.contains(region)) {
+                    parkIfAtHost(region);
                 }
+                resumeVacancy(region);
                 Parked parked = parkedByRegion.get(region);
                 if (parked != null) {
                     updateParked(region, parked, leadership.getReplica(), relieving);
@@ -77,30 +83,54 @@ final class RegionParking {
 
     /** Returns the node that parks the vacant regions of the box of {@code area}, or 0: that of the region around the box. */
     int findHostNodeId(Area area) {
+        Advertisement.Shard host = findHostRegion(area);
+        return host == null ? 0 : host.leaderNodeId();
+    }
+
+    private Advertisement.@Nullable Shard findHostRegion(Area area) {
         if (!area.isCutFromCrowd()) {
-            return 0;
+            return null;
         }
         Directory directory = context.getDirectory();
         Advertisement.Shard ancestor = directory.findShard(area.parentId());
         // Stale advertisements can form a cycle.
         for (int depth = 0; ancestor != null && depth < directory.getShards().size(); depth++) {
             if (!ancestor.leaves().isEmpty() && !Area.isCutFromCrowd(ancestor.leaves())) {
-                return ancestor.leaderNodeId();
+                return ancestor;
             }
             ancestor = directory.findShard(ancestor.parentId());
         }
-        return 0;
+        return null;
     }
 
-    private boolean hasArrivedAtHost(RegionLeader region) {
-        return region.getPreviousNodeId() != 0
-                && region.getPreviousNodeId() != context.getNodeId()
-                && region.getInheritedAvatarCount() <= context.getCapacity() * Capacity.FRAGMENT
-                && findHostNodeId(region.getArea()) == context.getNodeId();
+    private void parkIfAtHost(RegionLeader region) {
+        Advertisement.Shard advertisedHost = findHostRegion(region.getArea());
+        RegionLeader host = advertisedHost == null ? null : nodeLoad.findLeader(advertisedHost.shardId());
+        if (host == null || region.getInheritedAvatarCount() > context.getCapacity() * Capacity.FRAGMENT) {
+            return;
+        }
+        // The regions that come from the former host would overload it if they all returned there.
+        int returnNodeId = region.getPreviousNodeId() == host.getPreviousNodeId()
+                ? ShardIds.getPreferredNodeId(region.getRegionId())
+                : region.getPreviousNodeId();
+        if (returnNodeId != 0 && returnNodeId != context.getNodeId()) {
+            parkedByRegion.put(region, new Parked(returnNodeId));
+            region.setParked(true);
+        }
+    }
+
+    /** A change of leader does not restart the wait for vacancy, unless the host has just returned the region. */
+    private void resumeVacancy(RegionLeader region) {
+        Occupancy occupancy = region.getDemand().getOccupancy();
+        if (occupancy.hasInheritedVacancy()
+                && !occupancy.isVacant()
+                && findHostNodeId(region.getArea()) != region.getPreviousNodeId()) {
+            occupancy.markVacant();
+        }
     }
 
     private void updateParked(RegionLeader region, Parked parked, Replica replica, boolean relieving) {
-        boolean crowded = region.getDemand() > context.getCapacity() * Capacity.FRAGMENT;
+        boolean crowded = region.getDemand().getCurrent() > context.getCapacity() * Capacity.FRAGMENT;
         if (!parked.returning && (crowded || (relieving && region.countAvatars() > 0))) {
             parked.returning = true;
             parked.returnDeadlineNs = context.nanoTime() + RETURN_TIMEOUT_NS;
@@ -112,7 +142,12 @@ final class RegionParking {
                 && (node == null
                         || Capacity.countFreeSeats(node, Capacity.CROSSING) <= 0
                         || context.nanoTime() - parked.returnDeadlineNs >= 0);
-        if (stays || !region.getArea().isCutFromCrowd()) {
+        int hostNodeId = findHostNodeId(region.getArea());
+        boolean hostChanged = !parked.returning && hostNodeId != 0 && hostNodeId != context.getNodeId();
+        if (hostChanged) {
+            region.getDemand().getOccupancy().markVacant();
+        }
+        if (stays || hostChanged || !region.getArea().isCutFromCrowd()) {
             parkedByRegion.remove(region);
             region.setParked(false);
             replica.setPreferredLeader(0);

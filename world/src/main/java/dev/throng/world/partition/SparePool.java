@@ -28,7 +28,7 @@ final class SparePool {
                                 region -> ShardIds.getPreferredNodeId(region.getRegionId()) == context.getNodeId()))
                         .orElse(null);
         if (spare != null) {
-            spare.promise(request.seatCount(), request.formerCrowd());
+            spare.getDemand().promise(request.seatCount(), request.formerCrowd());
         }
         context.sendToNode(
                 senderNodeId, new WorldMessage.ClaimReply(request.claimId(), spare == null ? 0 : spare.getRegionId()));

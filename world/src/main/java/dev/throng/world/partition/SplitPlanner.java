@@ -146,10 +146,12 @@ final class SplitPlanner {
 
     /** Claims a spare on each node that would get at least {@code minPart}, and returns whether there was one. */
     private boolean claimSpares(Overload overload, double minPart) {
-        RegionLeader region = Collections.max(nodeLoad.getLeaders(), Comparator.comparingInt(RegionLeader::getDemand));
+        RegionLeader region = Collections.max(
+                nodeLoad.getLeaders(),
+                Comparator.comparingInt(other -> other.getDemand().getCurrent()));
         // A node beyond its capacity, after a failover, may fill the others as far as crossings can.
         double maxLevel = nodeLoad.countAvatars() > context.getCapacity() ? Capacity.CROSSING : Capacity.HOTSPOT_ENTRY;
-        double unplacedDemand = (double) region.getDemand() * overload.forecast() / overload.demand();
+        double unplacedDemand = (double) region.getDemand().getCurrent() * overload.forecast() / overload.demand();
         // Every node that is brought below the cluster's mean leaves another above it, which must then split again.
         double targetLevel = Math.max(Capacity.TARGET, context.getClusterLoad().getFilledFraction());
         List<Candidate> chosen = new ArrayList<>();
@@ -191,7 +193,9 @@ final class SplitPlanner {
                             plan.claimId,
                             seatCount,
                             maxLoad,
-                            overload.recurring() ? region.getOccupancy().getFormerCrowd() : Rectangle.EMPTY));
+                            overload.recurring()
+                                    ? region.getDemand().getOccupancy().getFormerCrowd()
+                                    : Rectangle.EMPTY));
         }
         return true;
     }
@@ -225,8 +229,8 @@ final class SplitPlanner {
             return;
         }
         int capacity = context.getCapacity();
-        var sample = new DemandSample(region.getDemand(), finished.shares.size() + 1);
-        region.forEachUnitDemand(sample);
+        var sample = new DemandSample(region.getDemand().getCurrent(), finished.shares.size() + 1);
+        region.getDemand().forEachUnit(sample);
         Rectangle bounds = region.getArea().listOwnBounds().stream()
                 .max(Comparator.comparingDouble(sample::sumWithin))
                 .orElse(null);
@@ -238,8 +242,8 @@ final class SplitPlanner {
                 new Leaf(bounds, region.getRegionId()),
                 finished.shares,
                 tolerance,
-                region.getFlow().getSpeedX(),
-                region.getFlow().getSpeedY());
+                region.getDemand().getFlow().getSpeedX(),
+                region.getDemand().getFlow().getSpeedY());
         // Groups cannot be divided, so a part may be too large to relieve anybody. The region keeps it.
         List<Leaf> parts = divider.divide(sample.listWithin(bounds)).stream()
                 .map(part -> {
@@ -257,7 +261,7 @@ final class SplitPlanner {
                             bounds,
                             parts,
                             finished.overload.recurring()
-                                    ? region.chooseMergeWindowMs(bounds)
+                                    ? region.getDemand().chooseMergeWindowMs(bounds)
                                     : Area.MIN_MERGE_WINDOW_MS),
                     reason);
         } else {

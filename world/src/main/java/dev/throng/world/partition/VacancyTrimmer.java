@@ -19,6 +19,9 @@ final class VacancyTrimmer {
     /** The distance from the crowd to the cut, and the least width of a part. */
     private static final int MARGIN = 400;
 
+    /** A part that is several times as wide is first cut this far from the crowd, so that strays do not keep all of it occupied. */
+    private static final int WIDE_MARGIN = 3_000;
+
     /** The least width of a part behind a crowd that still moves; a slow sway would otherwise be cut into ever more slices. */
     private static final int MIN_WIDTH_BEHIND_MOVING_CROWD = 5_000;
 
@@ -40,8 +43,8 @@ final class VacancyTrimmer {
                 continue;
             }
             for (VacantPart part : listVacantParts(region)) {
-                if (!region.getOccupancy().isOccupied()) {
-                    region.getOccupancy().markVacant();
+                if (!region.getDemand().getOccupancy().isOccupied()) {
+                    region.getDemand().getOccupancy().markVacant();
                 } else if (part.worthCutting) {
                     proposeCut(region, part);
                     return;
@@ -52,17 +55,20 @@ final class VacancyTrimmer {
 
     /** Returns the parts on each side of the crowd in which it has stood, but not lately. */
     private static List<VacantPart> listVacantParts(RegionLeader region) {
-        Occupancy occupancy = region.getOccupancy();
+        Occupancy occupancy = region.getDemand().getOccupancy();
         Rectangle recentCrowd = occupancy.findRecentBounds().orElse(null);
         if (recentCrowd == null) {
             return List.of();
         }
-        Rectangle crowd = occupancy.getBounds().expand(MARGIN);
+
         List<VacantPart> parts = new ArrayList<>();
         for (Rectangle leaf : region.getArea().listOwnBounds()) {
             for (Side side : Side.values()) {
                 Rectangle longVacant = side.getPartBeyond(leaf, recentCrowd.expand(2 * MARGIN));
-                if (!longVacant.isEmpty() && occupancy.wasCrowded(longVacant)) {
+                if (occupancy.wasCrowded(longVacant)) {
+                    boolean wide = occupancy.wasCrowded(
+                            side.getPartBeyond(leaf, occupancy.getBounds().expand(2 * WIDE_MARGIN)));
+                    Rectangle crowd = occupancy.getBounds().expand(wide ? WIDE_MARGIN : MARGIN);
                     Rectangle vacant = side.getPartBeyond(leaf, crowd);
                     boolean resting = side.getWidth(vacant) - side.getWidth(longVacant) <= 2 * MARGIN;
                     parts.add(new VacantPart(
@@ -83,7 +89,7 @@ final class VacancyTrimmer {
             return;
         }
         RegionLeader spare = spares.getLast();
-        spare.promise(0, Rectangle.EMPTY);
+        spare.getDemand().promise(0, region.getDemand().getOccupancy().getFormerCrowd());
         List<Leaf> leaves = Stream.of(
                         new Leaf(part.vacant, spare.getRegionId()), new Leaf(part.remainder, region.getRegionId()))
                 .filter(leaf -> !leaf.bounds().isEmpty())

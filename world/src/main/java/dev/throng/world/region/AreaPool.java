@@ -26,7 +26,7 @@ final class AreaPool {
         this.leaders = leaders;
     }
 
-    /** Returns the area in which {@code region} keeps its entities. The same instance is returned until that changes. */
+    /** Returns the area in which {@code region} keeps its entities. */
     RectangleSet getServedBounds(RegionLeader region) {
         return region.isPooled() ? pooledBounds : region.getOwnBounds();
     }
@@ -63,10 +63,7 @@ final class AreaPool {
         RectangleSet formerPooledBounds = pooledBounds;
         members = leaders.stream().filter(RegionLeader::isPooled).toList();
         ledBounds = collectBounds(leaders);
-        RectangleSet bounds = collectBounds(members);
-        if (!bounds.toList().equals(pooledBounds.toList())) {
-            pooledBounds = bounds;
-        }
+        pooledBounds = collectBounds(members);
         if (ledBounds.toList().containsAll(formerLedBounds.toList())) {
             return;
         }
@@ -93,7 +90,7 @@ final class AreaPool {
         leaders.forEach(leader -> leader.getResidents().clear());
         for (RegionLeader owner : leaders) {
             List<RegionLeader> areas = listOwners(owner).stream()
-                    .filter(region -> !region.getOwnBounds().toList().isEmpty())
+                    .filter(region -> !region.getOwnBounds().isEmpty())
                     .toList();
             for (Entity entity : owner.getEntities()) {
                 if (entity instanceof Avatar avatar && owner.isLeaving(avatar)) {

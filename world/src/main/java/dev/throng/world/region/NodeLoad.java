@@ -64,7 +64,7 @@ public final class NodeLoad {
     /** Measures the demand of each region, and returns the sum. */
     public int measureDemand() {
         areaPool.countResidents();
-        leaders.values().forEach(RegionLeader::measureDemand);
+        leaders.values().forEach(leader -> leader.getDemand().measure());
         int demand = leaders.values().stream()
                 .mapToInt(RegionLeader::getDemandOnNode)
                 .sum();

@@ -4,6 +4,7 @@ import dev.throng.protocol.node.Rectangle;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.NodeContext;
 import java.util.ArrayDeque;
+import java.util.DoubleSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -35,6 +36,7 @@ public final class Occupancy {
     private long nextSampleNs;
     private long vacantNs;
     private boolean occupied;
+    private boolean inheritedVacancy;
 
     /** If {@code expectedVacant}, the area counts as vacant as soon as it has had the time to fill.
      * {@code formerCrowd} is {@link #getFormerCrowd} of the parent. */
@@ -43,8 +45,20 @@ public final class Occupancy {
         this.crowdedBounds = formerCrowd;
         this.context = context;
         this.startNs = context.getDemandTimeNs();
-        this.nextSampleNs = context.getDemandTimeNs() + FILL_NS;
+        this.nextSampleNs = startNs;
         this.vacantNs = context.getDemandTimeNs() + (expectedVacant ? FILL_NS : VACANCY_NS);
+    }
+
+    /** Creates the occupancy of an area that another leader has measured until now. */
+    static Occupancy createInherited(NodeContext context, Rectangle formerCrowd) {
+        var occupancy = new Occupancy(context, false, formerCrowd);
+        occupancy.inheritedVacancy = true;
+        return occupancy;
+    }
+
+    /** Returns whether the area came from another leader, has had the time to fill, and has not been occupied since. */
+    public boolean hasInheritedVacancy() {
+        return inheritedVacancy && context.getDemandTimeNs() - startNs >= FILL_NS;
     }
 
     /** Returns whether the demand has been at most {@link Capacity#VACANT} for longer than a merge window. */
@@ -81,26 +95,33 @@ public final class Occupancy {
 
     /** Returns whether a crowd has stood in {@code bounds}. */
     public boolean wasCrowded(Rectangle bounds) {
-        return crowdedBounds.intersects(bounds);
+        return !bounds.isEmpty() && crowdedBounds.intersects(bounds);
     }
 
-    void measure(int demand, Consumer<DemandSink> demandSource) {
+    /** Takes a sample once a second. {@code demandSource} reports each group at the point by which it crosses borders. */
+    void measure(Consumer<DemandSink> demandSource) {
         long nowNs = context.getDemandTimeNs();
-        int outlierCount = (int) (context.getCapacity() * Capacity.VACANT);
+        if (nowNs - nextSampleNs < 0) {
+            return;
+        }
+        nextSampleNs = nowNs + INTERVAL_NS;
         samples.removeIf(sample -> nowNs - sample.timeNs > RECENT_WINDOW_NS);
-        occupied = demand > outlierCount;
+        IntStream.Builder xs = IntStream.builder();
+        IntStream.Builder ys = IntStream.builder();
+        var demand = new DoubleSummaryStatistics();
+        demandSource.accept((x, y, weight) -> {
+            xs.add(x);
+            ys.add(y);
+            demand.accept(weight);
+        });
+        int outlierCount = (int) (context.getCapacity() * Capacity.VACANT);
+        occupied = Math.round(demand.getSum()) > outlierCount;
         if (!occupied) {
             return;
         }
+        inheritedVacancy = false;
         vacantNs = nowNs + VACANCY_NS;
-        if (nowNs - nextSampleNs >= 0) {
-            nextSampleNs = nowNs + INTERVAL_NS;
-            IntStream.Builder xs = IntStream.builder();
-            IntStream.Builder ys = IntStream.builder();
-            demandSource.accept((x, y, _) -> {
-                xs.add(x);
-                ys.add(y);
-            });
+        if (nowNs - startNs >= FILL_NS) {
             addSample(xs.build().sorted().toArray(), ys.build().sorted().toArray(), outlierCount);
         }
     }

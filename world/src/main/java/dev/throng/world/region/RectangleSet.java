@@ -1,7 +1,9 @@
 package dev.throng.world.region;
 
 import dev.throng.protocol.node.Rectangle;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable union of rectangles. */
 final class RectangleSet {
@@ -15,6 +17,10 @@ final class RectangleSet {
 
     List<Rectangle> toList() {
         return List.of(rectangles);
+    }
+
+    boolean isEmpty() {
+        return rectangles.length == 0;
     }
 
     boolean contains(int x, int y) {
@@ -33,5 +39,15 @@ final class RectangleSet {
             }
         }
         return false;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof RectangleSet set && Arrays.equals(rectangles, set.rectangles);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(rectangles);
     }
 }

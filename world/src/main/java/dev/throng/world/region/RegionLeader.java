@@ -21,10 +21,9 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
-/** The leader of a region: it fills each tick's entry, grants credit and measures demand. */
+/** The leader of a region: it fills each tick's entry, and grants credit. */
 public final class RegionLeader implements ShardLeader {
     private static final int MAX_INPUT_BYTES_PER_TICK = 1 << 20;
-    private static final long PROMISE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(2);
 
     /** A region's time advances only with its entries, so one that has emptied writes a few until its hints expire. */
     private static final long IDLE_ENTRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
@@ -37,8 +36,7 @@ public final class RegionLeader implements ShardLeader {
     private final MovePlanner moves;
     private final Residents residents = new Residents();
     private final Attachments attachments;
-    private final DemandHistory history;
-    private final Flow flow = new Flow();
+    private final RegionDemand demand;
     private final List<Entry.InputBatch> inputs = new ArrayList<>();
     private final ByteWriter deferredInputs = new ByteWriter();
     private final List<Command> treeCommands = new ArrayList<>();
@@ -46,14 +44,8 @@ public final class RegionLeader implements ShardLeader {
     private final int inheritedAvatarCount;
     private RectangleSet advertisedBounds = RectangleSet.EMPTY;
     private boolean leavingPool;
-    private Occupancy occupancy;
     private String treeChangeReason = "";
     private int inputBytes;
-    private float demand;
-    private int promisedSeatCount;
-    private Rectangle promisedFormerCrowd = Rectangle.EMPTY;
-    private long promiseExpiryNs;
-
     private boolean treeCommandInFlight;
 
     public RegionLeader(NodeContext context, NodeLoad nodeLoad, RegionState state) {
@@ -64,20 +56,12 @@ public final class RegionLeader implements ShardLeader {
         this.intake = new SeatIntake(context, state);
         this.moves = new MovePlanner(context, state);
         this.attachments = new Attachments(context, state);
-        this.promiseExpiryNs = context.nanoTime();
+
         Advertisement.Shard previous = context.getDirectory().findShard(state.getRegionId());
         this.previousNodeId = previous == null ? 0 : previous.leaderNodeId();
         this.inheritedAvatarCount =
                 Math.max(state.getEntities().getAvatarCount(), previous == null ? 0 : previous.avatarCount());
-        this.occupancy = new Occupancy(context, false, Rectangle.EMPTY);
-        this.history = new DemandHistory(context);
-        if (previous != null && previous.parentId() == getArea().parentId()) {
-            // An advertisement does not say how demand has left, so a peak that is far above the present may be that of
-            // a route.
-            history.reset(getArea(), previous.peakLoad(), previous.peakLoad() > 2 * inheritedAvatarCount);
-        } else {
-            resetHistory();
-        }
+        this.demand = new RegionDemand(context, nodeLoad.getAreaPool(), this, ledger, previous);
         state.setLeader(new Observer());
         nodeLoad.add(this);
     }
@@ -123,7 +107,9 @@ public final class RegionLeader implements ShardLeader {
     @Override
     public void collect(List<Command> commands, List<Entry.InputBatch> entryInputs) {
         attachments.collect(commands);
-        moves.collect(getServedBounds(), commands);
+        // A merged region hands its ground objects on once its avatars have left, or it would never become spare.
+        moves.collect(
+                getArea().leaves().isEmpty() && countAvatars() == 0 ? RectangleSet.EMPTY : getServedBounds(), commands);
         treeCommandInFlight = !treeCommands.isEmpty();
         commands.addAll(treeCommands);
         treeCommands.clear();
@@ -169,7 +155,8 @@ public final class RegionLeader implements ShardLeader {
                 performers,
                 // The guests that it is handing over must not make its next leader take it for populated.
                 leavingPool ? residents.getAvatars().size() : countAreaAvatars(),
-                getPeakDemand());
+                demand.getPeak(),
+                getArea().isCutFromCrowd() ? demand.getOccupancy().getFormerCrowd() : Rectangle.EMPTY);
     }
 
     @Override
@@ -190,64 +177,8 @@ public final class RegionLeader implements ShardLeader {
         return getArea().leaves().isEmpty() && state.getEntities().getAll().isEmpty() && getLoad() == 0;
     }
 
-    /** Counts {@code seatCount} as load until the split that claimed this region has filled it. The new area's
-     * history starts with {@code formerCrowd}. */
-    public void promise(int seatCount, Rectangle formerCrowd) {
-        promisedFormerCrowd = formerCrowd;
-        promisedSeatCount = Math.max(1, seatCount);
-        promiseExpiryNs = context.nanoTime() + PROMISE_LIFETIME_NS;
-    }
-
-    /** Reports the demand within the region's own area, with each group at the point by which it moves. */
-    public void forEachUnitDemand(DemandSink sink) {
-        for (RegionLeader owner : nodeLoad.getAreaPool().listOwners(this)) {
-            for (Entity entity : owner.getEntities()) {
-                if (entity instanceof Avatar avatar && !owner.isLeaving(avatar)) {
-                    Entity anchor = owner.findAnchor(avatar);
-                    if (MovePlanner.isKeptBy(getOwnBounds(), anchor)) {
-                        sink.add(anchor.x(), anchor.y(), Residents.getWeight(avatar));
-                    }
-                }
-            }
-        }
-        forEachSeatDemand(sink);
-    }
-
-    private void forEachDemand(DemandSink sink) {
-        residents.forEachDemand(sink);
-        forEachSeatDemand(sink);
-    }
-
-    private void forEachSeatDemand(DemandSink sink) {
-        ledger.forEachDemand((x, y, weight) -> {
-            if (getOwnBounds().contains(x, y)) {
-                sink.add(x, y, weight);
-            }
-        });
-    }
-
-    /** Measures the demand that {@link #getDemand} and {@link #getPeakDemand} return, from the latest residents. */
-    void measureDemand() {
-        demand = 0;
-        forEachDemand((_, _, weight) -> demand += weight);
-        history.record(
-                getArea(),
-                Math.max(getDemand(), countAreaAvatars()),
-                ledger.getWalkedInCount() + residents.getCrossingBalance());
-        occupancy.measure(getDemand(), this::forEachDemand);
-        flow.measure(residents.getAvatars(), context.nanoTime());
-    }
-
-    public int getDemand() {
-        return Math.round(demand);
-    }
-
-    public int getPeakDemand() {
-        return history.getPeak(getArea());
-    }
-
-    public Occupancy getOccupancy() {
-        return occupancy;
+    public RegionDemand getDemand() {
+        return demand;
     }
 
     /** Returns the node that led the region before this leader, or 0. */
@@ -278,10 +209,6 @@ public final class RegionLeader implements ShardLeader {
         return inheritedAvatarCount;
     }
 
-    public Flow getFlow() {
-        return flow;
-    }
-
     /** Returns the avatars that the region owns. */
     public int countAvatars() {
         return state.getEntities().getAvatarCount();
@@ -296,16 +223,6 @@ public final class RegionLeader implements ShardLeader {
     int countAreaAvatars() {
         return Math.max(0, countAvatars() - countGuests() - residents.getLeavingCount())
                 + residents.getOwnedElsewhereCount();
-    }
-
-    /** Adds a child's peak to this region's, since the child's history does not come with its area. */
-    public void addToPeakDemand(int childPeak) {
-        history.addChildPeak(childPeak, getArea());
-    }
-
-    /** Returns the merge window after a crowd on foot splits {@code bounds}, so that a slow sway stops causing merges. */
-    public int chooseMergeWindowMs(Rectangle bounds) {
-        return history.chooseMergeWindowMs(getArea(), bounds);
     }
 
     /** Returns whether the area has changed since the last call, or the pool since the last advertisement. */
@@ -351,11 +268,11 @@ public final class RegionLeader implements ShardLeader {
     int getLoad() {
         return Math.max(
                 Math.max(countAreaAvatars() + ledger.getReservedCount(), getDemandOnNode()),
-                context.nanoTime() - promiseExpiryNs < 0 ? promisedSeatCount : 0);
+                demand.getPromisedSeatCount());
     }
 
     int getDemandOnNode() {
-        return isParked() ? countSeats() : getDemand();
+        return isParked() ? countSeats() : demand.getCurrent();
     }
 
     List<Entity> getEntities() {
@@ -415,11 +332,6 @@ public final class RegionLeader implements ShardLeader {
                 });
     }
 
-    /** Assumes the greatest peak for an area without history, which keeps it from merging within one window. */
-    private void resetHistory() {
-        history.reset(getArea(), context.getCapacity(), getArea().mergeWindowMs() > Area.MIN_MERGE_WINDOW_MS);
-    }
-
     private final class Observer implements RegionObserver {
         @Override
         public void onInstalled(Entity entity, long seatKey) {
@@ -457,10 +369,9 @@ public final class RegionLeader implements ShardLeader {
         public void onAssigned() {
             leavingPool = false;
             nodeLoad.getAreaPool().refresh();
-            resetHistory();
             // Only a vacant part is assigned within one node.
             boolean trimmed = nodeLoad.findLeader(getArea().parentId()) != null;
-            occupancy = new Occupancy(context, trimmed, promisedFormerCrowd);
+            demand.onAssigned(trimmed);
             if (!trimmed) {
                 nodeLoad.onAreaAssigned();
             }
@@ -476,7 +387,7 @@ public final class RegionLeader implements ShardLeader {
 
         @Override
         public void onMerged(Leaf child) {
-            history.onMerged(child.bounds());
+            demand.onMerged(child.bounds());
             context.getMetrics().recordTreeChange(true, getRegionId(), child, treeChangeReason);
         }
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CutPlannerTest {
+    private static final CutPlanner.CrossingWeights EQUAL_WEIGHTS = new CutPlanner.CrossingWeights(1, 1);
     private static final int ORIGIN = 1_000_000;
 
     @ParameterizedTest
@@ -24,8 +25,7 @@ class CutPlannerTest {
         List<CutPlanner.Point> points = new ArrayList<>(createCrowd(random, 600, ORIGIN, 6_000, 20_000));
         points.addAll(createCrowd(random, 400, ORIGIN + 7_500, 4_000, 20_000));
 
-        List<Leaf> leaves = CutPlanner.partition(
-                Rectangle.WORLD, points, createEqualShares(2), 150, CutPlanner.CrossingWeights.EQUAL);
+        List<Leaf> leaves = CutPlanner.partition(Rectangle.WORLD, points, createEqualShares(2), 150, EQUAL_WEIGHTS);
 
         assertThat(leaves.getFirst().bounds().maxX()).isBetween(ORIGIN + 6_000, ORIGIN + 7_500);
         assertThat(countPerLeaf(leaves, points)).containsExactly(600L, 400L);
@@ -37,8 +37,7 @@ class CutPlannerTest {
         List<CutPlanner.Point> points = new ArrayList<>(createCrowd(random, 900, ORIGIN, 9_000, 10_000));
         points.addAll(createCrowd(random, 100, ORIGIN + 12_000, 1_000, 10_000));
 
-        List<Leaf> leaves = CutPlanner.partition(
-                Rectangle.WORLD, points, createEqualShares(2), 100, CutPlanner.CrossingWeights.EQUAL);
+        List<Leaf> leaves = CutPlanner.partition(Rectangle.WORLD, points, createEqualShares(2), 100, EQUAL_WEIGHTS);
 
         assertThat(countPerLeaf(leaves, points))
                 .allSatisfy(count -> assertThat(count).isBetween(400L, 600L));
@@ -50,8 +49,8 @@ class CutPlannerTest {
         List<CutPlanner.Point> points =
                 createCrowd(new SplittableRandom(partCount), 1_000 * partCount, ORIGIN, 30_000, 30_000);
 
-        List<Leaf> leaves = CutPlanner.partition(
-                Rectangle.WORLD, points, createEqualShares(partCount), 300, CutPlanner.CrossingWeights.EQUAL);
+        List<Leaf> leaves =
+                CutPlanner.partition(Rectangle.WORLD, points, createEqualShares(partCount), 300, EQUAL_WEIGHTS);
 
         assertThat(countPerLeaf(leaves, points))
                 .hasSize(partCount)
@@ -64,8 +63,7 @@ class CutPlannerTest {
     void cutsStripAcrossItsLength() {
         List<CutPlanner.Point> points = createCrowd(new SplittableRandom(1), 2_000, ORIGIN, 300, 100_000);
 
-        List<Leaf> leaves = CutPlanner.partition(
-                Rectangle.WORLD, points, createEqualShares(4), 100, CutPlanner.CrossingWeights.EQUAL);
+        List<Leaf> leaves = CutPlanner.partition(Rectangle.WORLD, points, createEqualShares(4), 100, EQUAL_WEIGHTS);
 
         assertThat(leaves).hasSize(4).allMatch(leaf -> leaf.bounds().minX() == 0);
     }
@@ -76,8 +74,7 @@ class CutPlannerTest {
                 .mapToObj(index -> new CutPlanner.Point(ORIGIN + index * 100, ORIGIN, index < 100 ? 9 : 1))
                 .toList();
 
-        List<Leaf> leaves = CutPlanner.partition(
-                Rectangle.WORLD, points, createEqualShares(2), 20, CutPlanner.CrossingWeights.EQUAL);
+        List<Leaf> leaves = CutPlanner.partition(Rectangle.WORLD, points, createEqualShares(2), 20, EQUAL_WEIGHTS);
 
         assertThat(countPerLeaf(leaves, points).getFirst()).isBetween(95L, 125L);
     }
@@ -86,8 +83,7 @@ class CutPlannerTest {
     void leavesCoincidentPointsInOneLeaf() {
         List<CutPlanner.Point> points = Collections.nCopies(500, new CutPlanner.Point(ORIGIN, ORIGIN, 1));
 
-        assertThat(CutPlanner.partition(
-                        Rectangle.WORLD, points, createEqualShares(3), 10, CutPlanner.CrossingWeights.EQUAL))
+        assertThat(CutPlanner.partition(Rectangle.WORLD, points, createEqualShares(3), 10, EQUAL_WEIGHTS))
                 .containsExactly(new Leaf(Rectangle.WORLD, 1));
     }
 
