@@ -84,12 +84,7 @@ record Components(
 
     /** Call it on the world thread. */
     void copyGossipedAddresses() {
-        Directory directory = world.getDirectory();
-        for (Advertisement.Node node : directory.listNodes()) {
-            if (directory.isLive(node.descriptor().nodeId())) {
-                addresses.update(node.descriptor());
-            }
-        }
+        listAdvertisedNodes().forEach(addresses::update);
     }
 
     List<NodeDescriptor> listAvailableNodes() {
@@ -105,13 +100,28 @@ record Components(
 
     @Override
     public Set<Integer> listLiveNodeIds() {
-        return listAvailableNodes().stream().map(NodeDescriptor::nodeId).collect(Collectors.toSet());
+        return callWorld(this::listAdvertisedNodes).stream()
+                .map(NodeDescriptor::nodeId)
+                .collect(Collectors.toSet());
     }
 
     @Override
     public void addPeer(NodeDescriptor peer) {
         addresses.update(peer);
         worldLoop.execute(() -> world.addPeer(peer));
+    }
+
+    /**
+     * Returns the live nodes that have advertised themselves. An entry with sequence 0 may come from the cluster
+     * definition, whose addresses are outdated once a founder has moved. Call it on the world thread.
+     */
+    private List<NodeDescriptor> listAdvertisedNodes() {
+        Directory directory = world.getDirectory();
+        return directory.listNodes().stream()
+                .filter(node -> node.sequence() > 0
+                        && directory.isLive(node.descriptor().nodeId()))
+                .map(Advertisement.Node::descriptor)
+                .toList();
     }
 
     private <T> T callWorld(Supplier<T> task) {

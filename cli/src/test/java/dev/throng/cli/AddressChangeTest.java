@@ -1,0 +1,59 @@
+package dev.throng.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.loadtest.cluster.ClusterOptions;
+import dev.throng.loadtest.cluster.LocalCluster;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.Position;
+import dev.throng.server.Backup;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores a backup on other ports, so that every address in the cluster definition is outdated. */
+class AddressChangeTest {
+    private static final Position SPAWN = new Position(1000, 1000, 0);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void foundersWithNewAddressesFindEachOtherThroughRegistry() throws IOException {
+        Path original = directory.resolve("original");
+        List<String> originalAddresses;
+        long droppedItemId;
+        try (LocalCluster cluster = startCluster(original);
+                var clients = new TestPlayers(cluster)) {
+            originalAddresses = cluster.getClientAddresses();
+            TestPlayers.Player player = clients.logIn(1, SPAWN);
+            droppedItemId = player.getState().itemIds().getFirst();
+            assertThat(player.performAction(new Action.Drop(droppedItemId))).isEqualTo(ActionStatus.OK);
+        }
+        Path archive = directory.resolve("world.zip");
+        Path restored = directory.resolve("restored");
+        assertThat(Backup.create(original, archive)).isEqualTo(5);
+        Backup.restore(archive, restored);
+        Files.delete(restored.resolve("cluster.json"));
+
+        // A listener on one of the original ports makes the launcher select another range.
+        try (var _ = new ServerSocket(
+                        URI.create(originalAddresses.getFirst()).getPort(), 1, InetAddress.getLoopbackAddress());
+                LocalCluster cluster = startCluster(restored);
+                var clients = new TestPlayers(cluster)) {
+            assertThat(cluster.getClientAddresses()).isNotEqualTo(originalAddresses);
+            assertThat(clients.logIn(1, SPAWN).getState().itemIds()).hasSize(7).doesNotContain(droppedItemId);
+        }
+    }
+
+    private static LocalCluster startCluster(Path stateDirectory) throws IOException {
+        return LocalCluster.start(ClusterOptions.forLoadTest(stateDirectory, 5, 100, null));
+    }
+}
