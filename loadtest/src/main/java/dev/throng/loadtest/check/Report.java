@@ -148,6 +148,10 @@ public record Report(
                         Locale.ROOT,
                         "outage      more than two nodes had failed at %.1f s, so deadlines were suspended for a time",
                         fault.atSeconds())));
+        if (!evidence.containsKey(ServerCheck.SAMPLE_EVIDENCE)) {
+            lines.add(
+                    "unchecked   P7, P8 and the refusal threshold, which need status samples; give 'throng bots' --admin");
+        }
         findings.forEach(finding -> lines.add("  " + finding));
         return String.join("\n", lines);
     }

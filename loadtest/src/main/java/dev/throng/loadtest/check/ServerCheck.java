@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Totals the servers' own reports, and checks tick durations (P7) and neighbour skew (P8). */
 final class ServerCheck implements Check {
+    static final String SAMPLE_EVIDENCE = "serverSamples";
+
     private static final long MAX_SKEW_US = 5_000;
 
     /** A node reports the maximum of its recent past, so a report may describe this much time before the last one. */
@@ -29,7 +31,7 @@ final class ServerCheck implements Check {
             return;
         }
         long timeUs = entry.timeUs();
-        run.countEvidence("serverSamples", 1);
+        run.countEvidence(SAMPLE_EVIDENCE, 1);
         run.series.raise(Metric.MAX_RESIDENT_BYTES, timeUs, (double) sample.residentBytes());
         TimedSample previous = previousSamples.put(sample.nodeId(), new TimedSample(timeUs, sample));
         if (previous == null) {

@@ -36,7 +36,7 @@ class PartitionTest extends SyntheticRunTestBase {
     @Test
     void acceptsSplitMergeSplitOverMinute() {
         changeTree(5, 30, 66);
-        assertPasses();
+        assertThat(assertPasses().formatSummary()).doesNotContain("unchecked");
     }
 
     @Test

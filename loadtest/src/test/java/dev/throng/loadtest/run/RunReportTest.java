@@ -53,6 +53,11 @@ class RunReportTest {
     }
 
     @Test
+    void summaryNamesPromisesThatLackStatusSamples() {
+        assertThat(RunReport.check(directory, List.of()).formatSummary()).contains("unchecked   P7, P8");
+    }
+
+    @Test
     void passesExternalFaultsToChecker() throws IOException {
         Path file = Files.writeString(directory.resolve("faults.json"), """
                 {"faults": [{"atSeconds": 12.5, "action": "powerCut", "nodeIds": [3, 7], "durationSeconds": 4}]}""");
