@@ -32,3 +32,17 @@ asks the nodes, so it works during the outages in which it is needed.
   so the embedded member is stopped for the duration. TCP handshakes still succeed, unlike in a real partition.
 - **A killed launcher.** A node that watched its standard input could not exit while paused by SIGSTOP. Each node has a shell process that holds a
   pipe from the launcher and sends SIGKILL when it closes.
+
+## Founders with new addresses
+
+A backup of six nodes, restored on other addresses, worked. After node 6 was removed, a restart of the other five stayed unready for five
+minutes, twice, with no peer connection. The definition's founders enter the directory as live, and an isolated node suspects nobody. So the
+registry's entries for them were skipped as known, and the old addresses were copied back twice a second. Node 6 had hidden this: it was no
+founder, so the others read its entry. Only nodes that have advertised themselves now count for either purpose. The same five data
+directories then came up with their avatars intact. `AddressChangeTest` restores a backup on other ports.
+
+## Replacing certificates
+
+The three rolling restarts of `docs/security.md` had never been run with a client outside the JDK. In the second, `curl` and Node.js refused every
+restarted node: both authorities had the name `CN=Throng cluster authority` and no key identifier, and OpenSSL tries only the first of a name. Each
+authority now has a unique name and a key identifier, and `openssl verify -x509_strict` accepts the new certificate against a file with both.

@@ -32,3 +32,10 @@ A follower cannot apply an entry whose jar it lacks, so one misconfigured leader
 therefore names the jar too, and nodes with different jars refuse each other. That raised the peer protocol version to 2.
 
 A node that was down for the whole life of one jar can still be sent entries that need it. It halts and names the file to copy.
+
+## Rules that fail
+
+Rules ran under a catch of `Exception` and three kinds of `Error`. Any other `Error` would have halted every replica, and again at each replay.
+Now everything but a failure of the JVM rejects the action. `OutOfMemoryError` cannot, since it need not strike all replicas. One action that
+allocated 8 GiB ended three of five nodes. Overwriting the archived jar with a corrected one recovered the world with that action applied once,
+which is the runbook's procedure.
