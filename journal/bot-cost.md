@@ -94,6 +94,8 @@ With 5 cores for 1,685 bots of a compressed `field.json`, the bots' lag then had
 logins included. Disabling uncommon traps (`-XX:PerMethodTrapLimit=0`), against deoptimization when the crowd changes its
 behaviour, gave the same lag and cost 72 µs against 63, in one run each. It was adopted later, for failovers.
 
+The heap was at first touched only up to its initial size, which was not enough ([soak-lag.md](soak-lag.md)).
+
 ## Not tried
 
 - Reading plain sockets without Netty's pipeline, at most 7% of the profile. Runs between machines use TLS and would not gain.

@@ -67,6 +67,12 @@ The simulator steps a clock between events, so it could not show this.
 | Time ticks on a second clock that no fault steps | Protocol code would need a clock that exists only for fault injection |
 | **Apply the step as a task of the world thread** | Chosen. The measurement is unchanged, so every stall inside a tick still counts. The `pause` fault still stops a thread at any instruction |
 
+## Skew at the start of a simulation
+
+A simulation on 24 nodes without a warm-up period was once seen to report 5 to 8 ms of skew after 3 to 4 s. Its scenario and seed were not kept, and it could not be reproduced.
+In 100 seeds of an idle 24-node cluster no node reported over 1 ms, and in the 12 that were traced all clocks were within 0.4 ms from 0.3 s on. So the cluster's start does not explain it.
+Fourteen runs of `simulate --scenario` with `warmupSeconds` 0, 24 nodes and 40 to 8,000 avatars passed too. Nothing was changed.
+
 ## Limits
 
 The reported skew is a lower bound: the lead that a sample shows, less its network delay. A node that has just started or was cut off reports none
