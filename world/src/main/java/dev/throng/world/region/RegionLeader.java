@@ -96,12 +96,17 @@ public final class RegionLeader implements ShardLeader {
 
     @Override
     public boolean hasPendingWork() {
-        return !state.getEntities().getAll().isEmpty()
+        return !isEmptyRegion()
                 || !inputs.isEmpty()
                 || !treeCommands.isEmpty()
                 || intake.hasDeferredRequests()
                 || attachments.hasPendingWork()
                 || (state.getHints().hasExpiringHints() && intake.getCommitAgeNs() >= IDLE_ENTRY_INTERVAL_NS);
+    }
+
+    @Override
+    public boolean isEmptyRegion() {
+        return state.getEntities().getAll().isEmpty();
     }
 
     @Override

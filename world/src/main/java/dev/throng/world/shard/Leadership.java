@@ -150,14 +150,17 @@ public final class Leadership {
         List<Command> commands = new ArrayList<>();
         List<Entry.InputBatch> inputs = new ArrayList<>();
         leader.collect(commands, inputs);
+        List<Channels.Batch> batches = pump.takeBatches();
+        // The batches can install avatars, whose timers must not count the time for which the region was empty.
+        int maxElapsedMs = leader.isEmptyRegion() && !batches.isEmpty() ? Limits.TICK_MS : MAX_ELAPSED_MS;
         byte[] entry = new Entry(
                         Entry.FORMAT_VERSION,
                         rulesId,
                         context.getNodeId(),
-                        (int) Math.min(elapsedMs, MAX_ELAPSED_MS),
+                        (int) Math.min(elapsedMs, maxElapsedMs),
                         entryCount++ % HASH_INTERVAL_ENTRIES == 0 ? state.computeHash() : 0,
                         pump.takeAcknowledgements(),
-                        pump.takeBatches(),
+                        batches,
                         commands,
                         inputs)
                 .encode();

@@ -18,6 +18,11 @@ public interface ShardLeader {
     /** Returns whether there is a reason to propose an entry. */
     boolean hasPendingWork();
 
+    /** Returns whether the shard is a region without entities, which proposes no entry on most ticks. */
+    default boolean isEmptyRegion() {
+        return false;
+    }
+
     /** Adds the content of the next entry. No entry is in flight, so the state is current. */
     void collect(List<Command> commands, List<Entry.InputBatch> inputs);
 
