@@ -6,23 +6,24 @@ import { checkRun } from "./check/check";
 import { formatReport } from "./check/findings";
 import { Credentials } from "./client/credentials";
 import { AdminApi } from "./cluster/admin-api";
-import { drawFaults, FaultDriver, LOCAL_ACTIONS, type LocalAction, type PlannedFault } from "./cluster/fault-driver";
+import { drawFaults, FaultDriver, LOCAL_ACTIONS, type LocalAction, type PlanEntry } from "./cluster/fault-driver";
 import { readFaultFile } from "./cluster/fault-file";
 import { LocalCluster } from "./cluster/local-cluster";
+import { type Operation, OPERATIONS } from "./cluster/operations";
 import { Random } from "./random";
 import { Recorder } from "./record/record-file";
 import { replayRecord } from "./record/replay";
 import { UsageError } from "./usage-error";
-import { waitUntil } from "./wait";
 import { MIN_AVATAR_COUNT } from "./workload/population";
 import { WARMUP_MS, Workload } from "./workload/workload";
 
 const USAGE = `Usage: node audit.cjs COMMAND DIRECTORY [OPTIONS]
   local   Starts a cluster, records a run with faults in DIRECTORY, and checks it.
           --throng PATH [--seed 1] [--avatars 150] [--seconds 60] [--nodes 7] [--node-capacity 100]
-          [--plan 5 (drawn faults) | --plan kill,pause+wipe,all]
+          [--plan 5 (drawn faults) | --plan kill,pause+wipe,all,rolling] [--rules-api JAR]
   record  Records a run against a running cluster.
           --connect URL,... --credentials DIRECTORY [--admin URL,...] [--seed 1] [--avatars 150] [--seconds 60]
+          [--rules-revision 0]
   check   Checks a record, and writes DIRECTORY/report.json.
           [--faults FILE] [--fault-uncertainty-ms 1000] [--round-trip-ms 0]
   trace   Prints a record's observations, one JSON object per line.
@@ -71,13 +72,15 @@ class Arguments {
   }
 }
 
-function parsePlan(plan: string, random: Random): PlannedFault[] {
+function parsePlan(plan: string, random: Random): PlanEntry[] {
   if (/^\d+$/.test(plan)) return drawFaults(random, Number(plan));
   return plan.split(",").map((entry) => {
     const actions = entry.split("+") as LocalAction[];
-    if (entry === "all") return entry;
+    if (entry === "all" || OPERATIONS.includes(entry as Operation)) return entry as PlanEntry;
     if (actions.length <= 2 && actions.every((action) => LOCAL_ACTIONS.includes(action))) return actions;
-    throw new UsageError(`--plan entry=${entry} must be "all", or one or two of ${LOCAL_ACTIONS} joined by "+"`);
+    throw new UsageError(
+      `--plan entry=${entry} must be "all", one of ${OPERATIONS}, or one or two of ${LOCAL_ACTIONS} joined by "+"`,
+    );
   });
 }
 
@@ -85,15 +88,15 @@ async function recordLocalRun(args: Arguments): Promise<void> {
   const { seed, avatarCount, durationMs } = args.prepareRun();
   const random = new Random(~seed);
   const plan = parsePlan(args.values.plan ?? "5", random);
+  const rulesApiPath = plan.includes("rules") ? args.getString("rules-api") : args.values["rules-api"];
   const cluster = await LocalCluster.start({
     throngPath: resolve(args.getString("throng")),
     directory: args.directory,
     nodeCount: args.getInteger("nodes", 7, 5, 100),
     nodeCapacity: args.getInteger("node-capacity", 100, 1),
+    rulesApiPath,
   });
-  if (!(await waitUntil(async () => (await cluster.findProblems()).length === 0, START_TIMEOUT_MS))) {
-    throw new Error(`the cluster did not start within ${START_TIMEOUT_MS} ms: ${await cluster.findProblems()}`);
-  }
+  await cluster.waitUntilHealthy(START_TIMEOUT_MS);
   const recorder = new Recorder(args.recordPath);
   const environment = {
     addresses: cluster.nodes.map((node) => node.clientAddress),
@@ -102,14 +105,13 @@ async function recordLocalRun(args: Arguments): Promise<void> {
   };
   const driver = new FaultDriver(cluster, recorder, random);
   const faultsEnd = sleep(WARMUP_MS)
-    .then(() => driver.injectFaults(plan))
+    .then(() => driver.runPlan(plan))
     .then(() => sleep(5000));
-  await new Workload(
-    environment,
-    cluster.nodes.map((node) => node.admin),
+  await new Workload(environment, () => cluster.nodes.map((node) => node.admin), {
     seed,
     avatarCount,
-  ).run(Promise.all([faultsEnd, sleep(durationMs)]));
+    rulesRevision: rulesApiPath ? 1 : 0,
+  }).run(Promise.all([faultsEnd, sleep(durationMs)]));
   recorder.close();
   await cluster.stop();
 }
@@ -121,7 +123,11 @@ async function recordRemoteRun(args: Arguments): Promise<void> {
   const { seed, avatarCount, durationMs } = args.prepareRun();
   const recorder = new Recorder(args.recordPath);
   console.log(`Started at Unix time ${recorder.startUnixMs / 1000}`);
-  await new Workload({ addresses, credentials, recorder }, admins, seed, avatarCount).run(sleep(durationMs));
+  await new Workload({ addresses, credentials, recorder }, () => admins, {
+    seed,
+    avatarCount,
+    rulesRevision: args.getInteger("rules-revision", 0),
+  }).run(sleep(durationMs));
   recorder.close();
 }
 

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { checkRun } from "../src/check/check";
 import type { SentInput } from "../src/check/history";
 import { computeCatchUpMs } from "../src/check/speed-limit";
-import type { GatewayMessage } from "../src/protocol/messages";
+import type { GatewayMessage, Status } from "../src/protocol/messages";
 import type { Fault } from "../src/record/notes";
 import type { EntityObservation, Observation } from "../src/record/replay";
 import {
@@ -59,6 +59,14 @@ class EditableRecord {
     return messages.find((message): message is Extract<GatewayMessage, { type: T }> => message.type === type)!;
   }
 
+  editStates(edit: (id: number, state: { version: number; customState: string }) => void): void {
+    for (const { observation } of this.entries) {
+      if (observation.type === "entity") edit(observation.state.id, observation.state);
+      if (observation.type === "received" && observation.message.type === "Attached")
+        edit(observation.message.state.avatarId, observation.message.state);
+    }
+  }
+
   findFinalState(avatarId: number) {
     return this.findMessage(avatarId + FINAL_SESSION_OFFSET, "Attached").state;
   }
@@ -93,6 +101,22 @@ function createRecord(editScript?: (script: Script) => unknown): EditableRecord 
   const script = new Script();
   editScript?.(script);
   return new EditableRecord(generateRun(script));
+}
+
+/** Avatar 3 sends one accepted `Custom` action at 3 s under revision 1 of the rules, and revision 2 starts at 5 s. */
+function createRulesRecord(status: Status, getState: (version: number) => [actionCount: number, revisionSum: number]) {
+  const sequence = 60;
+  const record = createRecord((script) => script.addAction(3, sequence, { type: "Custom", payload: "02" }, status));
+  record.add(0, 0, { type: "rules", revision: 1 });
+  record.add(5000, 0, { type: "rules", revision: 2 });
+  record.editStates((id, state) => {
+    const [actionCount, revisionSum] = id === 3 && state.version >= sequence ? getState(state.version) : [0, 0];
+    let hash = id;
+    for (let index = 0; index < actionCount; index++) hash = 31 * hash + sequence;
+    const header = [hash, revisionSum].map((value) => value.toString(16).padStart(8, "0")).join("");
+    state.customState = header + (actionCount ? "02" : "");
+  });
+  return record;
 }
 
 /** By rule, a change to what happened, which all clients then see consistently. */
@@ -136,6 +160,7 @@ const scriptEdits: { [rule: string]: (script: Script) => unknown } = {
 /** By rule, a change to what some client received. */
 const recordEdits: { [rule: string]: (record: EditableRecord) => unknown } = {
   "conflicting-state": (record) => (record.findUpdates(1, 3)[20].state.ownerNodeId = 2),
+  "wrong-access-decision": (record) => record.add(0, 0, { type: "access", name: "", expected: 401, actual: 200 }),
   "conflicting-events": (record) => (record.findUpdates(1, 3)[10].events = []),
   "conflicting-private-state": (record) =>
     record.add(9000, 1, { ...record.findUpdates(1, 1)[20], isShadow: true, lastInputSequence: 19 }),
@@ -233,6 +258,25 @@ for (const [rule, edit] of Object.entries(recordEdits)) {
   });
 }
 
+const rulesRecords: { [rule: string]: { [name: string]: () => EditableRecord } } = {
+  "wrong-custom-result": {
+    "an accepted action that is reported as rejected": () => createRulesRecord("REJECTED_BY_RULES", () => [1, 1]),
+  },
+  "wrong-custom-state": {
+    "a lost action": () => createRulesRecord("OK", (version) => (version < 150 ? [1, 1] : [0, 0])),
+    "a doubled action": () => createRulesRecord("OK", () => [2, 1]),
+    "an action under a jar that did not exist yet": () => createRulesRecord("OK", () => [1, 2]),
+    "an action that is replayed with a newer jar": () =>
+      createRulesRecord("OK", (version) => [1, version < 150 ? 1 : 2]),
+  },
+};
+
+test("passes custom state that survives a change of the rules", () =>
+  assert.deepEqual(findViolatedRules(createRulesRecord("OK", () => [1, 1])), []));
+
+for (const [rule, records] of Object.entries(rulesRecords))
+  for (const [name, create] of Object.entries(records)) test(`rejects ${name}`, () => assertRejected(create(), rule));
+
 test("has a falsified record for every rule that the checker names", () => {
   const directory = new URL("../src/check/", import.meta.url);
   const source = readdirSync(directory)
@@ -241,7 +285,7 @@ test("has a falsified record for every rule that the checker names", () => {
   const rules = [...source.matchAll(/report(?:Safety|Deadline)\(\s*"\w+",\s*"([\w-]+)"/g)].map(([, rule]) => rule);
   assert.ok(rules.length > 40);
   assert.deepEqual(
-    rules.filter((rule) => !(rule in scriptEdits || rule in recordEdits)),
+    rules.filter((rule) => !(rule in scriptEdits || rule in recordEdits || rule in rulesRecords)),
     [],
   );
 });
@@ -316,6 +360,26 @@ test("suspends deadlines, but not safety, when three nodes have failed", () => {
   record.failNode([1, 2, 3]);
   assert.deepEqual(findViolatedRules(record), ["item-not-conserved"]);
 });
+
+test("keeps the deadlines when three failed nodes are in two failure domains", () => {
+  const record = createRecord();
+  record.stallSession(2200);
+  record.failNode([1, 2, 3]);
+  record.faults[0].failureDomains = ["a", "b"];
+  assertRejected(record, "slow-recovery");
+});
+
+for (const [timeMs, actualCode, expectedRules] of [
+  [24_500, 4008, []],
+  [24_500, 0, ["wrong-close-code"]],
+  [25_500, 4008, ["wrong-close-code"]],
+] as const)
+  test(`judges a probe's actualCode=${actualCode} at ${timeMs} ms, with a drain from 24 to 25 s`, () => {
+    const record = createRecord();
+    record.add(0, 0, { type: "fault", fault: { action: "drain", nodeIds: [2], startMs: 24_000, endMs: 25_000 } });
+    record.add(timeMs, 0, { type: "probe", name: "", expectedCode: 4004, actualCode });
+    assert.deepEqual(findViolatedRules(record), expectedRules);
+  });
 
 test("accepts an old version while the gateway has marked it", () => {
   const record = createRecord();

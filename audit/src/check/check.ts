@@ -4,6 +4,7 @@ import { checkActions } from "./action-rules";
 import { createAvatarLogs } from "./avatar-log";
 import { checkCluster } from "./cluster-rules";
 import type { Context } from "./context";
+import { checkCustomRules } from "./custom-rules";
 import { FaultTimeline } from "./fault-timeline";
 import { Findings, type Report } from "./findings";
 import { checkGroupOwners, VoiceRules } from "./group-rules";
@@ -38,7 +39,15 @@ export function checkRun(
     faultUncertaintyMs,
   );
   const context: Context = { history, logs: createAvatarLogs(history, findings), faults, findings, roundTripMs };
-  for (const check of [checkInputs, checkActions, checkItems, checkSessions, checkGroupOwners, checkCluster])
+  for (const check of [
+    checkInputs,
+    checkActions,
+    checkItems,
+    checkCustomRules,
+    checkSessions,
+    checkGroupOwners,
+    checkCluster,
+  ])
     check(context);
 
   const [views, voice] = [new ViewRules(context), new VoiceRules(context)];

@@ -1,11 +1,11 @@
-/** What only the servers can report (P7, P8), the probes' close codes, and the health of the run itself. */
+/** What only the servers can report (P7, P8), the probes' results, and the health of the run itself. */
 import { CloseCode } from "../protocol/messages";
 import type { NodeStatus } from "../record/notes";
 import type { Context } from "./context";
 
 const MAX_SKEW_MICROS = 5000;
 const MAX_STALLED_FRACTION = 0.1;
-/** Results of a probe that a fault or a drain can cause. 0 is a connection that stayed open. */
+/** Results of a probe that a fault can cause. 0 is a connection that stayed open. */
 const INCONCLUSIVE_CODES: number[] = [0, CloseCode.CONNECTION_LOST, CloseCode.UNAVAILABLE];
 
 export function checkCluster(context: Context): void {
@@ -13,6 +13,7 @@ export function checkCluster(context: Context): void {
   for (const { timeMs, detail } of history.getNotes("clusterFailure"))
     findings.reportSafety("P2", "cluster-failure", timeMs, detail);
   for (const { timeMs, name, expectedCode, actualCode } of history.getNotes("probe")) {
+    if (actualCode === CloseCode.UNAVAILABLE && faults.isDraining(timeMs)) continue;
     if (actualCode === expectedCode) findings.addEvidence("probes");
     else if (!INCONCLUSIVE_CODES.includes(actualCode) || faults.isFaultFree(timeMs - 10_000, timeMs)) {
       findings.reportSafety(
@@ -22,6 +23,16 @@ export function checkCluster(context: Context): void {
         `${name}: expectedCode=${expectedCode} actualCode=${actualCode}`,
       );
     }
+  }
+  for (const { timeMs, name, expected, actual } of history.getNotes("access")) {
+    if (actual === expected) findings.addEvidence("accessDecisions");
+    else
+      findings.reportSafety(
+        "protocol",
+        "wrong-access-decision",
+        timeMs,
+        `${name}: expected=${expected} actual=${actual}`,
+      );
   }
   checkStatuses(context);
   for (const entity of history.entities.values()) {

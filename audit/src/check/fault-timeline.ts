@@ -37,6 +37,7 @@ export class FaultTimeline {
   private readonly suspensions: IntervalSet;
   private readonly failovers: IntervalSet;
   private readonly downtimes: IntervalSet;
+  private readonly drains: IntervalSet;
 
   constructor(history: History, externalFaults: Fault[], uncertaintyMs: number) {
     const faults = [...history.getNotes("fault").map(({ fault }) => fault), ...externalFaults].map((fault) => ({
@@ -53,7 +54,8 @@ export class FaultTimeline {
       const lastEndMs = Math.max(
         ...this.failures.filter((fault) => fault.startMs <= startMs).map(({ endMs }) => endMs),
       );
-      return new Set(concurrent.flatMap(({ nodeIds }) => nodeIds)).size > 2
+      return new Set(concurrent.flatMap<string | number>(({ nodeIds, failureDomains }) => failureDomains ?? nodeIds))
+        .size > 2
         ? [{ startMs: startMs - 100, endMs: lastEndMs + OUTAGE_GRACE_MS }]
         : [];
     });
@@ -66,6 +68,7 @@ export class FaultTimeline {
       this.failures.map(({ startMs }) => ({ startMs, endMs: startMs + 2 * uncertaintyMs + RECOVERY_MS })),
     );
     this.downtimes = new IntervalSet(downtimes);
+    this.drains = new IntervalSet(faults.filter(({ action }) => action === "drain" || action === "restart"));
   }
 
   /** True if the audit process itself was blocked during the interval. */
@@ -80,6 +83,11 @@ export class FaultTimeline {
   /** True outside the warm-up and outages. */
   isInService(startMs: number, endMs: number): boolean {
     return !this.suspensions.overlaps(startMs, endMs);
+  }
+
+  /** True while some node is drained or in an orderly restart. */
+  isDraining(timeMs: number): boolean {
+    return this.drains.overlaps(timeMs, timeMs);
   }
 
   isFailingOver(startMs: number, endMs: number): boolean {

@@ -67,6 +67,8 @@ export class HistoryBuilder {
       case "run":
       case "stall":
       case "probe":
+      case "access":
+      case "rules":
       case "grant":
       case "fault":
       case "status":

@@ -2,12 +2,12 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { webcrypto } from "node:crypto";
 import { createSecureContext, type SecureContext } from "node:tls";
-import { SignJWT } from "jose";
+import { type JWTPayload, SignJWT } from "jose";
 
 // Node.js 18 has the Web Crypto API, which jose needs, but not the global.
 globalThis.crypto ??= webcrypto as Crypto;
 
-export interface Claims {
+export interface Claims extends JWTPayload {
   performer?: boolean;
   party?: number;
   members?: number[];
@@ -28,11 +28,9 @@ export class Credentials {
   }
 
   signToken(avatarId: number, claims: Claims = {}, lifetimeSeconds = 86_400, key = this.tokenKey): Promise<string> {
-    return new SignJWT({ ...claims })
+    const exp = Math.floor(Date.now() / 1000) + lifetimeSeconds;
+    return new SignJWT({ sub: String(avatarId), aud: "throng", exp, ...claims })
       .setProtectedHeader({ alg: "HS256" })
-      .setSubject(String(avatarId))
-      .setAudience("throng")
-      .setExpirationTime(Math.floor(Date.now() / 1000) + lifetimeSeconds)
       .sign(key);
   }
 

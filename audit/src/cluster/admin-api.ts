@@ -11,10 +11,10 @@ const REQUEST_TIMEOUT_MS = 3000;
 export class AdminApi {
   private readonly agent: HttpAgent;
   private readonly sendRequest: typeof requestHttp;
-  private readonly authorization: string;
+  private readonly adminToken: string;
 
   constructor(
-    private readonly address: string,
+    readonly address: string,
     credentials: Credentials,
   ) {
     const isSecure = address.startsWith("https:");
@@ -22,7 +22,7 @@ export class AdminApi {
       ? new HttpsAgent({ keepAlive: true, secureContext: credentials.secureContext })
       : new HttpAgent({ keepAlive: true });
     this.sendRequest = isSecure ? requestHttps : requestHttp;
-    this.authorization = `Bearer ${credentials.readAdminToken()}`;
+    this.adminToken = credentials.readAdminToken();
   }
 
   /** Returns the HTTP status, or 0 without a response. */
@@ -55,8 +55,17 @@ export class AdminApi {
     if (status) recorder.writeNote({ type: "status", status });
   }
 
-  private callRoute(method: string, path: string, body?: string): Promise<{ statusCode: number; content: string }> {
-    const headers = { authorization: this.authorization, "content-type": "application/json" };
+  /** Sends no `Authorization` header if `token` is null. */
+  callRoute(
+    method: string,
+    path: string,
+    body?: string,
+    token: string | null = this.adminToken,
+  ): Promise<{ statusCode: number; content: string }> {
+    const headers = {
+      "content-type": "application/json",
+      ...(token === null ? {} : { authorization: `Bearer ${token}` }),
+    };
     const options = { method, headers, agent: this.agent, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
     return new Promise((resolve) => {
       const fail = () => resolve({ statusCode: 0, content: "" });

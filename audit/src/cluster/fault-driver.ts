@@ -1,11 +1,12 @@
-/** Injects one fault at a time into a local cluster, and waits for full replication before the next. */
+/** Injects one fault or operation at a time into a local cluster, and waits for full replication before the next. */
 import { cp, rename, rm } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Random } from "../random";
 import type { FaultAction } from "../record/notes";
 import type { Recorder } from "../record/record-file";
 import { waitUntil } from "../wait";
-import type { LocalCluster, LocalNode } from "./local-cluster";
+import { type LocalCluster, type LocalNode, RECOVERY_TIMEOUT_MS } from "./local-cluster";
+import { type Operation, Operator } from "./operations";
 
 export const LOCAL_ACTIONS = [
   "kill",
@@ -20,8 +21,8 @@ export const LOCAL_ACTIONS = [
 export type LocalAction = (typeof LOCAL_ACTIONS)[number];
 /** One action for each of one or two nodes, or SIGKILL for every node. */
 export type PlannedFault = LocalAction[] | "all";
+export type PlanEntry = PlannedFault | Operation;
 
-const RECOVERY_TIMEOUT_MS = 90_000;
 const SNAPSHOT_AGE_MS = 4000;
 
 export function drawFaults(random: Random, count: number): PlannedFault[] {
@@ -37,40 +38,52 @@ export class FaultDriver {
     private readonly recorder: Recorder,
     private readonly random: Random,
   ) {
-    for (const node of cluster.nodes)
-      node.onUnexpectedExit = (detail) => recorder.writeNote({ type: "clusterFailure", detail });
+    cluster.onUnexpectedExit = (detail) => recorder.writeNote({ type: "clusterFailure", detail });
   }
 
-  async injectFaults(plan: PlannedFault[]): Promise<void> {
-    for (const planned of plan) {
+  async runPlan(plan: PlanEntry[]): Promise<void> {
+    const operator = new Operator(this.cluster, this.recorder, this.random);
+    for (const entry of plan) {
       await sleep(this.random.nextInteger(3000, 7000));
-      const nodes = planned === "all" ? this.cluster.nodes : await this.chooseTargets(planned.length);
-      const targets = nodes.map((node, index) => ({
-        node,
-        action: planned === "all" ? ("kill" as const) : planned[index],
-      }));
-      const rolledBack = targets.filter(({ action }) => action === "rollback");
-      await Promise.all(rolledBack.map(({ node }) => this.recordFault("pause", node, () => copyDisk(node))));
-      if (rolledBack.length > 0) await sleep(SNAPSHOT_AGE_MS);
-      // The second of two faults is either simultaneous or lands in the first one's failover.
-      const staggerMs = planned === "all" ? 0 : this.random.pickElement([0, 0, 150, 400])!;
-      const durationMs = this.random.pickElement([300, 1500, 3000, 6000, 12_000, 25_000])!;
-      console.error(
-        `${(this.recorder.getTimeMs() / 1000).toFixed(1)} s: ${targets.map(({ node, action }) => `${action} ${node.nodeId}`).join(", ")} for ${durationMs} ms`,
-      );
-      await Promise.all(
-        targets.map(async ({ node, action }, index) => {
-          await sleep(index * staggerMs);
-          await this.recordFault(action, node, () =>
-            this.applyFault(action, node, planned === "all" ? Math.min(durationMs, 6000) : durationMs),
-          );
-        }),
-      );
-      if (!(await waitUntil(async () => (await this.cluster.findProblems()).length === 0, RECOVERY_TIMEOUT_MS))) {
-        const detail = `no recovery within ${RECOVERY_TIMEOUT_MS} ms: ${(await this.cluster.findProblems()).join("; ")}`;
-        return this.recorder.writeNote({ type: "clusterFailure", detail });
+      try {
+        if (entry === "all" || Array.isArray(entry)) {
+          await this.injectFault(entry);
+        } else {
+          console.error(`${(this.recorder.getTimeMs() / 1000).toFixed(1)} s: ${entry}`);
+          await operator.runOperation(entry);
+        }
+        await this.cluster.waitUntilHealthy();
+      } catch (error) {
+        return this.recorder.writeNote({ type: "clusterFailure", detail: `${entry}: ${error}` });
       }
     }
+  }
+
+  private async injectFault(planned: PlannedFault): Promise<void> {
+    const nodes = planned === "all" ? this.cluster.nodes : await this.chooseTargets(planned.length);
+    const targets = nodes.map((node, index) => ({
+      node,
+      action: planned === "all" ? ("kill" as const) : planned[index],
+    }));
+    const rolledBack = targets.filter(({ action }) => action === "rollback");
+    await Promise.all(
+      rolledBack.map(({ node }) => this.recorder.recordFault("pause", [node.nodeId], () => copyDisk(node))),
+    );
+    if (rolledBack.length > 0) await sleep(SNAPSHOT_AGE_MS);
+    // The second of two faults is either simultaneous or lands in the first one's failover.
+    const staggerMs = planned === "all" ? 0 : this.random.pickElement([0, 0, 150, 400])!;
+    const durationMs = this.random.pickElement([300, 1500, 3000, 6000, 12_000, 25_000])!;
+    console.error(
+      `${(this.recorder.getTimeMs() / 1000).toFixed(1)} s: ${targets.map(({ node, action }) => `${action} ${node.nodeId}`).join(", ")} for ${durationMs} ms`,
+    );
+    await Promise.all(
+      targets.map(async ({ node, action }, index) => {
+        await sleep(index * staggerMs);
+        await this.recorder.recordFault(action, [node.nodeId], () =>
+          this.applyFault(action, node, planned === "all" ? Math.min(durationMs, 6000) : durationMs),
+        );
+      }),
+    );
   }
 
   /** Usually returns the busiest node and replicas of its busiest region. */
@@ -87,16 +100,7 @@ export class FaultDriver {
       ...aimedIds,
       ...this.random.shuffleElements(this.cluster.nodes).map((node) => node.nodeId),
     ]);
-    return [...nodeIds].slice(0, count).map((nodeId) => this.cluster.nodes[nodeId - 1]);
-  }
-
-  private async recordFault(action: FaultAction, node: LocalNode, apply: () => Promise<void>): Promise<void> {
-    const startMs = this.recorder.getTimeMs();
-    await apply();
-    this.recorder.writeNote({
-      type: "fault",
-      fault: { action, nodeIds: [node.nodeId], startMs, endMs: this.recorder.getTimeMs() },
-    });
+    return [...nodeIds].slice(0, count).map((nodeId) => this.cluster.nodes.find((node) => node.nodeId === nodeId)!);
   }
 
   private async applyFault(action: LocalAction, node: LocalNode, durationMs: number): Promise<void> {

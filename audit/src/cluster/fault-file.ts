@@ -6,7 +6,7 @@ import { UsageError } from "../usage-error";
 export function readFaultFile(path: string, startUnixMs: number): Fault[] {
   const { faults } = JSON.parse(readFileSync(path, "utf8"));
   if (!Array.isArray(faults)) throw new UsageError(`${path}: faults must be an array`);
-  return faults.map(({ action, nodeIds, atSeconds, atUnixSeconds, durationSeconds }, index) => {
+  return faults.map(({ action, nodeIds, failureDomains, atSeconds, atUnixSeconds, durationSeconds }, index) => {
     const startMs = atUnixSeconds === undefined ? atSeconds * 1000 : atUnixSeconds * 1000 - startUnixMs;
     const endMs = startMs + durationSeconds * 1000;
     if (!FAULT_ACTIONS.includes(action) || !Array.isArray(nodeIds) || !(endMs >= startMs)) {
@@ -14,6 +14,6 @@ export function readFaultFile(path: string, startUnixMs: number): Fault[] {
         `${path}: faults[${index}] needs nodeIds, atSeconds or atUnixSeconds, durationSeconds, and an action among ${FAULT_ACTIONS}`,
       );
     }
-    return { action, nodeIds, startMs, endMs };
+    return { action, nodeIds, failureDomains, startMs, endMs };
   });
 }

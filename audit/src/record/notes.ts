@@ -17,6 +17,8 @@ export type FaultAction = (typeof FAULT_ACTIONS)[number];
 export interface Fault {
   action: FaultAction;
   nodeIds: number[];
+  /** If set, these count towards an outage instead of `nodeIds`. */
+  failureDomains?: string[];
   startMs: number;
   endMs: number;
 }
@@ -44,6 +46,9 @@ export type Note =
   | { type: "stall"; durationMs: number }
   | { type: "probe"; name: string; expectedCode: number; actualCode: number }
   | { type: "grant"; avatarId: number; itemId: number; confirmed: boolean }
+  | { type: "access"; name: string; expected: number | boolean; actual: number | boolean }
+  /** Nodes that start from now on run this revision of the audit's rules. */
+  | { type: "rules"; revision: number }
   | { type: "fault"; fault: Fault }
   | { type: "status"; status: NodeStatus }
   | { type: "clusterFailure"; detail: string }

@@ -3,7 +3,7 @@
  * then the payload. Session 0 is the run itself.
  */
 import { closeSync, openSync, readSync, writeFileSync } from "node:fs";
-import type { Note } from "./notes";
+import type { FaultAction, Note } from "./notes";
 
 export enum EntryKind {
   SENT,
@@ -58,6 +58,13 @@ export class Recorder {
     offset = this.buffer.writeUInt32LE(payload.length, offset);
     this.length = offset + payload.copy(this.buffer, offset);
     if (this.length >= FLUSH_BYTES) this.flushBuffer(this.descriptor);
+  }
+
+  /** Runs `apply`, and records the time that it took as a fault. */
+  async recordFault(action: FaultAction, nodeIds: number[], apply: () => Promise<void>): Promise<void> {
+    const startMs = this.getTimeMs();
+    await apply();
+    this.writeNote({ type: "fault", fault: { action, nodeIds, startMs, endMs: this.getTimeMs() } });
   }
 
   writeNote(note: Note, session = 0, connection = 0): void {

@@ -44,6 +44,12 @@ export class ActionChooser {
     return this.chooseGroupAction(session);
   }
 
+  /** The audit's rules reject a first byte of 0, throw on 1, and return too large a state for over 248 bytes. */
+  chooseCustomAction(): Action {
+    const byteCount = this.random.nextBoolean(0.1) ? this.random.nextInteger(244, 256) : this.random.nextInteger(1, 8);
+    return { type: "Custom", payload: Buffer.alloc(byteCount, this.random.nextInteger(0, 30)).toString("hex") };
+  }
+
   /** Returns the avatar's reply to one of its own events, if any. */
   chooseReply(session: Session, event: EntityEvent): Action | null {
     if (event.type === "Invited") return { type: "JoinGroup", groupId: event.groupId };

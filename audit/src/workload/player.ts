@@ -10,6 +10,8 @@ export interface World {
   environment: Environment;
   population: Population;
   players: Map<number, Player>;
+  /** True if the cluster runs the audit's rules. */
+  hasRules: boolean;
   /** False once the load has ended: players then only send queued actions and idle inputs. */
   isPlaying: boolean;
 }
@@ -122,6 +124,8 @@ export class Player {
   private chooseAction(session: Session, nowMs: number): Action | null {
     if (this.occursEvery(150)) return { type: "Logout" };
     if (this.occursEvery(1 / this.profile.actionsPerSecond)) return this.chooser.chooseAction(session);
+    if (this.world.hasRules && this.occursEvery(2 / this.profile.actionsPerSecond))
+      return this.chooser.chooseCustomAction();
     return nowMs >= this.nextTeleportMs && this.occursEvery(3) ? this.chooseTeleport(session, nowMs) : null;
   }
 

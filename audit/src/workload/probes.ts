@@ -1,5 +1,7 @@
 /** Invalid messages, each of which must close its own connection with the documented code. */
 import { randomBytes, randomInt } from "node:crypto";
+import { UnsecuredJWT } from "jose";
+import type { Claims } from "../client/credentials";
 import { type Environment, RecordedSocket } from "../client/recorded-socket";
 import { encode } from "../protocol/codec";
 import {
@@ -38,6 +40,8 @@ export async function createProbes({ credentials }: Environment, avatarId: numbe
   const pins = Array.from({ length: 65 }, (_, index) =>
     encodeMessage({ type: "Pin", avatarId: index + 1, pinned: true }),
   );
+  const encodeClaims = async (claims: Claims) => encodeHello(await credentials.signToken(avatarId, claims));
+  const unsignedToken = new UnsecuredJWT({ sub: String(avatarId), aud: "throng" }).setExpirationTime("1d").encode();
   const table: [string, number, Probe["stage"], ...Probe["messages"]][] = [
     ["text message", CloseCode.TEXT_MESSAGE, "welcomed", "text"],
     ["oversized message", CloseCode.OVERSIZED_MESSAGE, "welcomed", Buffer.alloc(41 << 10, 1)],
@@ -49,6 +53,18 @@ export async function createProbes({ credentials }: Environment, avatarId: numbe
       "connected",
       encodeHello(await credentials.signToken(avatarId, {}, 3600, randomBytes(32))),
     ],
+    ["unsigned token", UNAUTHORIZED, "connected", encodeHello(unsignedToken)],
+    ["admin token", UNAUTHORIZED, "connected", encodeHello(credentials.readAdminToken())],
+    ["token for another audience", UNAUTHORIZED, "connected", await encodeClaims({ aud: "other" })],
+    ["token without exp", UNAUTHORIZED, "connected", await encodeClaims({ exp: undefined })],
+    [
+      "token before its nbf",
+      UNAUTHORIZED,
+      "connected",
+      await encodeClaims({ nbf: Math.floor(Date.now() / 1000) + 80_000 }),
+    ],
+    ["token for an object", UNAUTHORIZED, "connected", await encodeClaims({ sub: String(2 ** 52) })],
+    ["party without its sub", UNAUTHORIZED, "connected", await encodeClaims({ party: 1, members: [1] })],
     [
       "unsupported version",
       CloseCode.UNSUPPORTED_VERSION,

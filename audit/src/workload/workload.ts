@@ -15,6 +15,13 @@ const STALL_THRESHOLD_MS = 50;
 const SETTLE_TIMEOUT_MS = 60_000;
 const FIRST_GRANTED_ITEM_ID = 2 ** 44;
 
+export interface WorkloadOptions {
+  seed: number;
+  avatarCount: number;
+  /** The revision of the audit's rules that the cluster runs at the start, or 0 if it has none. */
+  rulesRevision: number;
+}
+
 export class Workload {
   private readonly random: Random;
   private readonly world: World;
@@ -24,15 +31,16 @@ export class Workload {
 
   constructor(
     private readonly environment: Environment,
-    private readonly admins: AdminApi[],
-    private readonly seed: number,
-    avatarCount: number,
+    private readonly getAdmins: () => AdminApi[],
+    private readonly options: WorkloadOptions,
   ) {
+    const { seed, avatarCount, rulesRevision } = options;
     this.random = new Random(seed);
     this.world = {
       environment,
       population: createPopulation(seed, avatarCount, this.random),
       players: new Map(),
+      hasRules: rulesRevision > 0,
       isPlaying: true,
     };
   }
@@ -40,7 +48,9 @@ export class Workload {
   /** Plays until `loadEnd` resolves. */
   async run(loadEnd: Promise<unknown>): Promise<void> {
     const { credentials, recorder } = this.environment;
-    recorder.writeNote({ type: "run", seed: this.seed, startUnixMs: recorder.startUnixMs, warmupMs: WARMUP_MS });
+    const { seed, rulesRevision } = this.options;
+    recorder.writeNote({ type: "run", seed, startUnixMs: recorder.startUnixMs, warmupMs: WARMUP_MS });
+    if (rulesRevision > 0) recorder.writeNote({ type: "rules", revision: rulesRevision });
     for (const profile of this.world.population.profiles) {
       const party = profile.partyId ? { party: profile.partyId, members: profile.memberIds } : {};
       const token = await credentials.signToken(profile.avatarId, { ...party, performer: profile.isPerformer });
@@ -50,7 +60,7 @@ export class Workload {
       setInterval(() => this.pollPlayers(), POLL_INTERVAL_MS),
       setInterval(() => this.collectObjects(), 500),
       setInterval(() => this.inviteApplicants(), 6000),
-      setInterval(() => this.admins.forEach((admin) => void admin.recordStatus(recorder)), 1000),
+      setInterval(() => this.getAdmins().forEach((admin) => void admin.recordStatus(recorder)), 1000),
     ];
     try {
       const backgroundTasks = [this.runProbes(this.random.createChild()), this.grantItems(this.random.createChild())];
@@ -112,7 +122,7 @@ export class Workload {
 
   /** Repeats each grant on random nodes until two calls were answered. Most go to one avatar, to fill its inventory. */
   private async grantItems(random: Random): Promise<void> {
-    if (this.admins.length === 0) return;
+    if (this.getAdmins().length === 0) return;
     const { profiles, firstAvatarId } = this.world.population;
     const [busiest] = profiles.toSorted((a, b) => b.actionsPerSecond - a.actionsPerSecond);
     await sleep(WARMUP_MS);
@@ -124,7 +134,7 @@ export class Workload {
         statusCodes.filter((code) => code !== 0 && code !== 503).length < 2 &&
         (this.world.isPlaying || statusCodes.length < 6)
       ) {
-        statusCodes.push(await random.pickElement(this.admins)!.post("/api/items", grant));
+        statusCodes.push(await random.pickElement(this.getAdmins())!.post("/api/items", grant));
         await sleep(100);
       }
       this.environment.recorder.writeNote({ type: "grant", ...grant, confirmed: statusCodes.includes(200) });

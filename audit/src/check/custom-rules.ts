@@ -1,0 +1,80 @@
+/** Recomputes the state that the rules of `cluster/rules-jar.ts` keep, at every version with a known last input. */
+import { type ActionOutcome, type AvatarLog, describeOutcome } from "./avatar-log";
+import type { Context } from "./context";
+import { countLeading } from "./history";
+
+const HEADER_BYTES = 8;
+const MAX_STATE_BYTES = 256;
+
+/** The state after one accepted action. An action that was in flight at a change of the jar can have either revision. */
+interface ExpectedState {
+  sequence: number;
+  hash: number;
+  payload: string;
+  minRevisionSum: number;
+  maxRevisionSum: number;
+  /** The first sum that a client saw for this state. */
+  seenRevisionSum?: number;
+}
+
+export function checkCustomRules(context: Context): void {
+  if (context.history.getNotes("rules").length === 0) return;
+  for (const log of context.logs.values()) checkStates(context, log, computeStates(context, log));
+}
+
+function isAccepted(payload: string): boolean {
+  const bytes = Buffer.from(payload, "hex");
+  return bytes[0] > 1 && HEADER_BYTES + bytes.length <= MAX_STATE_BYTES;
+}
+
+function computeStates({ history, findings }: Context, { avatarId, outcomes }: AvatarLog): ExpectedState[] {
+  const changes = history.getNotes("rules");
+  const getRevision = (atMs: number) => (changes.findLast(({ timeMs }) => timeMs <= atMs) ?? changes[0]).revision;
+  const states = [{ sequence: 0, hash: avatarId | 0, payload: "", minRevisionSum: 0, maxRevisionSum: 0 }];
+  const compareSequences = (a: ActionOutcome, b: ActionOutcome) => a.input.sequence - b.input.sequence;
+  for (const outcome of [...outcomes.values()].sort(compareSequences)) {
+    const { action, input, status } = outcome;
+    if (action.type !== "Custom") continue;
+    if (status && status !== (isAccepted(action.payload) ? "OK" : "REJECTED_BY_RULES"))
+      findings.reportSafety("P5", "wrong-custom-result", input.dueMs, describeOutcome(outcome));
+    if (!isAccepted(action.payload)) continue;
+    const previous = states.at(-1)!;
+    states.push({
+      sequence: input.sequence,
+      hash: (Math.imul(31, previous.hash) + input.sequence) | 0,
+      payload: action.payload,
+      minRevisionSum: previous.minRevisionSum + getRevision(input.dueMs),
+      maxRevisionSum: previous.maxRevisionSum + getRevision(input.acknowledgedMs),
+    });
+  }
+  return states;
+}
+
+function checkStates({ history, findings }: Context, { avatarId, sessions }: AvatarLog, states: ExpectedState[]): void {
+  const attachments = sessions.flatMap((session) => session.attachments);
+  const samples = [
+    ...history.getEntity(avatarId).versions.filter((version) => version !== undefined),
+    ...attachments.map(({ state, timeMs }) => ({ ...state, firstSeenMs: timeMs })),
+  ];
+  for (const { version, lastInputSequence, customState, firstSeenMs } of samples) {
+    if (lastInputSequence === undefined) continue;
+    const expected = states[countLeading(states, ({ sequence }) => sequence <= lastInputSequence) - 1];
+    findings.addEvidence("comparedCustomStates");
+    if (matchState(expected, Buffer.from(customState, "hex"))) continue;
+    const detail = `avatar=${avatarId} version=${version} has customState=${customState}, expected ${JSON.stringify(expected)}`;
+    findings.reportSafety("P5", "wrong-custom-state", firstSeenMs, detail);
+  }
+}
+
+/** Compares `actual` with `expected`, whose revision sum the first comparison fixes. */
+function matchState(expected: ExpectedState, actual: Buffer): boolean {
+  if (actual.length < HEADER_BYTES) return false;
+  const revisionSum = actual.readInt32BE(4);
+  return (
+    actual.readInt32BE(0) === expected.hash &&
+    actual.subarray(HEADER_BYTES).toString("hex") === expected.payload &&
+    revisionSum >= expected.minRevisionSum &&
+    revisionSum <= expected.maxRevisionSum &&
+    revisionSum === (expected.seenRevisionSum ??= revisionSum)
+  );
+}
