@@ -89,7 +89,7 @@ final class VacancyTrimmer {
             return;
         }
         RegionLeader spare = spares.getLast();
-        spare.getDemand().promise(0, region.getDemand().getOccupancy().getFormerCrowd());
+        spare.getDemand().promise(0, Rectangle.EMPTY);
         List<Leaf> leaves = Stream.of(
                         new Leaf(part.vacant, spare.getRegionId()), new Leaf(part.remainder, region.getRegionId()))
                 .filter(leaf -> !leaf.bounds().isEmpty())

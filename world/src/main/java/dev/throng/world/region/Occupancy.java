@@ -93,6 +93,11 @@ public final class Occupancy {
         return formerCrowd;
     }
 
+    /** Returns the bounds that {@link #wasCrowded} tests. */
+    public Rectangle getCrowdedBounds() {
+        return crowdedBounds;
+    }
+
     /** Returns whether a crowd has stood in {@code bounds}. */
     public boolean wasCrowded(Rectangle bounds) {
         return !bounds.isEmpty() && crowdedBounds.intersects(bounds);

@@ -161,7 +161,7 @@ public final class RegionLeader implements ShardLeader {
                 // The guests that it is handing over must not make its next leader take it for populated.
                 leavingPool ? residents.getAvatars().size() : countAreaAvatars(),
                 demand.getPeak(),
-                getArea().isCutFromCrowd() ? demand.getOccupancy().getFormerCrowd() : Rectangle.EMPTY);
+                getArea().isCutFromCrowd() ? demand.getOccupancy().getCrowdedBounds() : Rectangle.EMPTY);
     }
 
     @Override
