@@ -264,3 +264,74 @@ old objects, and its minima change little after the first third. Its region coun
 | Documented close codes for invalid input; every message decodes | The audit | |
 | Bounded growth | Memory and disks in both soaks | The region count of soak 4101 is inconclusive |
 | Custom rules, backups, upgrades, the viewer and console, peer authentication | | Not checked |
+
+## Operations, custom rules and access control, at 241d2bd
+
+A model that wrote neither the product nor the earlier audit added what the previous table left unchecked: the [operations](../audit/README.md#faults)
+`rolling`, `drain`, `add`, `remove`, `backup`, `rules` and `access`, game rules whose state the checker recomputes, and seven more invalid tokens. No run was repeated.
+
+### Local runs
+
+Six nodes with TLS, the audit's rules and 150 avatars shared 8 CPUs with the audit. Seeds 5303 and 5304 used the audit's load and checker with one-off steps.
+
+| Seed | Commit | Steps | Findings | Worst-window p99 | Longest input delay |
+| --- | --- | --- | --- | --- | --- |
+| 5301 | a5b90d6 | `access,kill+wipe,rules,drain,backup,kill` | **The latency goal**, from 13 to 23 s. All 604 access decisions were right | 130 ms | 204 ms |
+| 5302 | a5b90d6 | `add,rolling,remove,kill+kill,add,drain,wipe` | **An early expiry**, and one wrong report | 90 ms | 166 ms |
+| 5303 | a5b90d6 | Node 5 started with another cluster's data directory, then with another jar, then after missing a jar | None. It stayed unready twice, and then halted and named the missing jar, as documented | 84 ms | 156 ms |
+| 5304 | 0578065 | The three rolling restarts that replace the certificates, then `add` | **The latency goal**, from 231 s | 273 ms | 402 ms |
+
+None lost or doubled anything, and all 2.3 million recomputed custom states matched. Seed 5301's window contains a `throng credentials` process that had a higher priority than the nodes;
+commands now have the nodes' priority. In seed 5304's, a Maven build ran on the same CPUs by mistake. Neither cause is proven.
+
+A last test restored a backup that was 22 s older than the cluster, under five running clients. Every new login had the backup's items and input number. The session that the
+backup did not know ended at once. The four others got no version and no error until they expired 60 s later.
+
+### The early expiry
+
+In seed 5302 a disconnected avatar left 64 sampled views 58 s after its last input. Offers showed the same error: 5 of 693 that expired did so after 8.1 to 8.4 s instead of 10,
+each after a handoff of the receiver.
+
+An entry carries the time since the region's previous one, up to 2 s, and charges it to every avatar, including those that it installs. The first guess was that any handoff into an
+empty region does this. Three tests built on it passed without a fix, because a seat request forces an entry first. But a new leader counts its election as a recent commit, so its first
+entry can both end a long idle time and install avatars. Two more tests, which used logins, also passed without a fix, probably because attaching resets the idle time.
+
+The leader now limits an entry to one tick if it delivers messages to an empty region. Replay is unchanged, so the entry format is too. `ExpiryTest` measures 59,066 ms without the change.
+
+The wrong report was a probe that a draining gateway closed with 4008, as protocol.md says it does. The audit now accepts that one code, and only while a node drains. Checked again, the
+record loses exactly that report. Nobody but its author has reviewed this correction.
+
+### Thirty nodes on ten machines
+
+Ten virtual machines of 4 cores each ran three nodes and were one failure domain, with TLS, the audit's rules and `--node-capacity 100`. Two more each ran one recorder of 150 avatars for 280 s.
+The least round trip was 2 ms, so the latency goal is 102 ms.
+
+| At | Fault | Machines |
+| --- | --- | --- |
+| 36 s | Power loss, restarted after 10 s | 2, one with a ZooKeeper member |
+| 97 s | Partition from peers and clients for 10 s | 2, one with a ZooKeeper member |
+| 137 s | Machines destroyed | 2, one with a ZooKeeper member |
+| 207 s | Power loss, restarted after 5 s | all 8 |
+
+Two machines are six nodes, which the documented rules count as an outage without deadlines. Each record was therefore checked twice, as decided before the run: by those rules, and with
+`failureDomains`, which keeps the deadlines through the first three faults.
+
+| Seed | Counted | Verdict | Worst-window p99 | Overall p99 | Longest input delay | Longest recovery | Voice p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5391 | nodes | **fail**: the latency goal | 151 ms | 90 ms | 159 ms | | 66 ms |
+| 5391 | domains | **fail**: the latency goal | 124 ms | | 176 ms | 391 ms | 66 ms |
+| 5392 | nodes | **fail**: the latency goal | 104 ms | 89 ms | 137 ms | | 73 ms |
+| 5392 | domains | pass | 98 ms | | 172 ms | 387 ms | 73 ms |
+
+**No rule of P1 to P8 was violated** in 128 million updates, 1.7 million inputs, 19,438 handoffs, 1.5 million custom states and 3,421 items. All 125 shards had replicas in five domains again 47 s after the
+destruction, and every node was ready within 25 s of the last restart.
+
+Three embedded ZooKeeper members again found log entries without a snapshot after a power loss; their nodes were registered within 5 s.
+
+Seed 5391's worst seconds were the two before the first fault, with a p99 of 133 and 153 ms. One server's host took 42% of its CPU time in its last sample, from 29 to 34 s, which may be the cause. Seed 5392's
+worst window has under 2 s of samples, before the outage begins. Single seconds exceeded 102 ms at other times too: three more in seed 5391 and eight in seed 5392, with at most 130 ms.
+
+### Not checked
+
+The pages in a browser, upgrades between builds, an external ZooKeeper, and whatever needs a large crowd: P7's limits, a full hotspot, the nearest 1,000 and the 60,000 field. Backups, jar changes,
+rolling restarts and access control were checked on one machine only, and before the last commits.
