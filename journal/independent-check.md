@@ -242,7 +242,7 @@ old objects, and its minima change little after the first third. Its region coun
 
 | Finding | Analysis |
 | --- | --- |
-| Seed 4100, at 939 and 1,238 s: 2 of 5 nodes still served a venue that had been empty for 120 s; the limit is 1 | **A miss of P7 by the product, still open.** Steal was at most 1%. The count fell to 1 about 180 and 40 s later. `./throng simulate --scenario benchmarks/venue-after-partition.json --nodes 7 --node-capacity 200` reproduces it with seed 6, one of six tried. There the region around the venue had changed its leader, and the parked regions stayed on the former one. A trial that unparks them in that case got the venue to one node, but still after the 120 s, and was not adopted |
+| Seed 4100, at 939 and 1,238 s: 2 of 5 nodes still served a venue that had been empty for 120 s; the limit is 1 | **A miss of P7 by the product**, since fixed ([parking.md](parking.md#parking-through-failures)). Steal was at most 1%. The count fell to 1 about 180 and 40 s later. `./throng simulate --scenario benchmarks/venue-after-partition.json --nodes 7 --node-capacity 200` reproduces it with seed 6, one of six tried. There the region around the venue had changed its leader, and the parked regions stayed on the former one. A trial that unparks them in that case got the venue to one node, but still after the 120 s, and was not adopted |
 | Seed 4100 missed the latency goal around 145, 433 and 733 s | The bots' own lag was 191, 332 and 217 ms then, each time within 15 s of a fault. Seed 4101's bots lagged in the same three seconds, and no later fault did this in seed 4100. The causes were a burst of TLS handshakes and the growth of the bots' heap ([soak-lag.md](soak-lag.md)) |
 | Seed 4101: inputs later than 500 ms, two recoveries with a p99 over 500 ms, and tick overruns | All came with a steal of 14 to 53%, so this run cannot judge those deadlines |
 
@@ -299,7 +299,7 @@ entry can both end a long idle time and install avatars. Two more tests, which u
 The leader now limits an entry to one tick if it delivers messages to an empty region. Replay is unchanged, so the entry format is too. `ExpiryTest` measures 59,066 ms without the change.
 
 The wrong report was a probe that a draining gateway closed with 4008, as protocol.md says it does. The audit now accepts that one code, and only while a node drains. Checked again, the
-record loses exactly that report. Nobody but its author has reviewed this correction.
+record loses exactly that report. A second model reviewed this correction against protocol.md.
 
 ### Thirty nodes on ten machines
 
