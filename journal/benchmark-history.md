@@ -135,3 +135,19 @@ Changes: one region per node, the warm-up, late application on followers, three 
 | --- | --- | --- | --- | --- |
 | 6b07824 | fail, pass, void | 130.5, 78.7, 491.5 | 3,207, 2,957, 3,669 | 338, 10, 4,340 |
 | 6225c93 | pass, pass, pass | 77.2, 77.1, 76.9 | 2,826, 2,766, 2,778 | 14, 27, 104 |
+
+## The whole field, a5b90d6 to 241d2bd
+
+Changes: parking through failures, and cleanups in the gateway. Neither was meant to change speed, and no difference was measured. Each cell has the worst-window p99 in ms, the nodes' CPU time and the host's CPU wait in s.
+
+| Machine | Seed | a5b90d6 | 241d2bd |
+| --- | --- | --- | --- |
+| First | 51 | pass: 78.1, 3,039, 88 | pass: 77.4, 2,945, 6 |
+| First | 52 | pass: 76.9, 2,919, 7 | pass: 92.5, 3,214, 356 |
+| First | 53 | pass: 77.6, 2,923, 4 | missed deadlines: 6,586, 3,806, 4,575 |
+| Second | 53 | pass: 84.7, 3,377, 73 | pass: 78.2, 3,084, 5 |
+| Second | 54 | pass: 77.8, 2,964, 3 | pass: 77.6, 2,936, 4 |
+| Second | 55 | pass: 94.0, 3,019, 116 | pass: 76.4, 3,009, 33 |
+
+In the run that missed, the host took 29% of the CPU time, and a node reached 563 MB. The start of its summary was not kept, so its verdict and any safety finding are unknown. That is why the second
+comparison was made. The same seed was also overloaded on purpose, on 18 cores: it was void, with a p99 of 2.2 s, and broke no safety rule.
