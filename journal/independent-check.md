@@ -335,3 +335,27 @@ worst window has under 2 s of samples, before the outage begins. Single seconds 
 
 The pages in a browser, upgrades between builds, an external ZooKeeper, and whatever needs a large crowd: P7's limits, a full hotspot, the nearest 1,000 and the 60,000 field. Backups, jar changes,
 rolling restarts and access control were checked on one machine only, and before the last commits.
+
+## The soak at 241d2bd
+
+Two machines of 8 cores each ran `soak.json --nodes 7 --node-capacity 200 --server-cpus 0-4 --tls`. A first attempt at the whole hour lost its machines, and its records with them, before it ended.
+These runs have the same seeds, and only the first 2,400 s, with eight faults. Three figures are the thirds of a run.
+
+| | Seed 5100 | Seed 5101 |
+| --- | --- | --- |
+| Verdict | fail | fail |
+| Safety violations; late releases of a venue | 0; 0 | 0; 0 |
+| Mean CPU steal | 0.4% | 11% |
+| Median heap after a collection, MB | 74, 93, 95 | 83, 118, 115 |
+| Largest resident size, MB | 439, 441, 441 | 440, 442, 448 |
+| The seven disks in all, MB | 515, 517, 518 | 513, 518, 517 |
+| Median of each second's p99, ms | 61, 60, 60 | 77, 74, 72 |
+| Regions: median; maximum | 10, 13, 19; 14, 17, 30 | 11, 22, 20; 16, 31, 38 |
+| Worst-window p99; recovery p99, ms | 127; 312 | 282; 851 |
+
+| Open finding | What is known |
+| --- | --- |
+| Seed 5100, 2,176 to 2,177 s: five crowd summaries broke P3; the three that the report lists had 63 or 64 avatars too many | There was no fault and no steal. In those two seconds splits moved 215 avatars, at the end of a surge. The avatars may have been counted in both regions, which is not confirmed |
+| The region count still rose in seed 5100, and both runs have more regions than at 6225c93 | Probably a cost of [parking through failures](parking.md#parking-through-failures): each change of leader holds a region's peak again, for 30 minutes if a crowd is within 1 km, and two of the venues are 500 m apart. Not confirmed |
+| Seed 5100, 1,642 s: a p99 of 173 ms in one second | It came 7 s after the end of a power cut on two nodes, without steal. [soak-lag.md](soak-lag.md#what-remains) has a like spike after a partition |
+| Seed 5101, 425 to 430 s: the worst window, one tick overrun and the slow recovery | Steal was 20 to 34% |
