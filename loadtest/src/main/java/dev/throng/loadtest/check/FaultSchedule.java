@@ -52,11 +52,19 @@ final class FaultSchedule {
             incidentUs = startUs;
         }
 
+        boolean isSlowdown() {
+            return kind == FaultKind.SLOW_CPU || kind == FaultKind.SLOW_NETWORK;
+        }
+
+        long getRecoveryUs() {
+            return isSlowdown() ? 5_000_000 : RECOVERY_US;
+        }
+
         /** Returns whether the nodes were down or catching up at some time in the interval. */
         boolean isFailedDuring(long fromUs, long toUs) {
             boolean restarts = switch (kind) {
                 case KILL, WIPE, ROLLBACK, POWER_CUT -> true;
-                case PAUSE, PARTITION, PARTITION_ONE_WAY, CLOCK_SKEW -> false;
+                case PAUSE, PARTITION, PARTITION_ONE_WAY, CLOCK_SKEW, CUT_LINK, SLOW_CPU, SLOW_NETWORK -> false;
             };
             return kind != FaultKind.CLOCK_SKEW
                     && toUs >= startUs
@@ -156,7 +164,7 @@ final class FaultSchedule {
         for (Fault fault : faults) {
             if (avatar != null
                     && endUs >= fault.startUs
-                    && startUs <= fault.endUs + RECOVERY_US
+                    && startUs <= fault.endUs + fault.getRecoveryUs()
                     && isHitBy(fault, avatar.routes, startUs, endUs)) {
                 return fault;
             }
@@ -181,10 +189,10 @@ final class FaultSchedule {
             boolean used = route.startUs() <= (fault.kind == FaultKind.CLOCK_SKEW ? fault.startUs : fault.endUs)
                     && (fault.nodeIds.contains(route.ownerNodeId()) || fault.nodeIds.contains(route.gatewayNodeId()));
             long hitUs = Math.max(fault.startUs, route.startUs());
-            if (used && !previouslyUsed && endUs >= hitUs && startUs <= hitUs + RECOVERY_US) {
+            if (used && !previouslyUsed && endUs >= hitUs && startUs <= hitUs + fault.getRecoveryUs()) {
                 return true;
             }
-            if (Math.max(route.startUs(), startUs) <= fault.startUs + RECOVERY_US
+            if (Math.max(route.startUs(), startUs) <= fault.startUs + fault.getRecoveryUs()
                     && fault.regionIds.contains(route.regionId())) {
                 return true;
             }
@@ -214,6 +222,7 @@ final class FaultSchedule {
                 .filter(other -> other.isFailedDuring(timeUs, timeUs))
                 .toList();
         long failedCount = active.stream()
+                .filter(other -> other.kind != FaultKind.CUT_LINK && !other.isSlowdown())
                 .flatMap(other -> other.nodeIds.stream())
                 .distinct()
                 .count();

@@ -9,5 +9,9 @@ public enum FaultKind {
     PAUSE,
     PARTITION,
     PARTITION_ONE_WAY,
-    CLOCK_SKEW
+    CLOCK_SKEW,
+    /** The listed servers cannot reach each other. The list names both ends, also if one is a gateway. */
+    CUT_LINK,
+    SLOW_CPU,
+    SLOW_NETWORK
 }

@@ -83,6 +83,28 @@ public final class HistoryRecorder implements AutoCloseable {
                 residentBytes));
     }
 
+    /** Records the status of a dedicated gateway: a server with no capacity for avatars. Call it about every second. */
+    public void recordGatewayStatus(int gatewayId, long bootNonce, double cpuSeconds, long residentBytes) {
+        long cpuMs = Math.round(cpuSeconds * 1000);
+        append(new ServerSample(
+                gatewayId,
+                bootNonce,
+                0,
+                false,
+                List.of(),
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                cpuMs,
+                residentBytes));
+    }
+
     public Progress getProgress() {
         return counters.createSummary();
     }
