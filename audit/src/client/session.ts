@@ -166,7 +166,14 @@ export class Session {
     this.progressTimeoutMs = state ? PROGRESS_TIMEOUT_MS : FIRST_PROGRESS_TIMEOUT_MS;
     if (!state) {
       const ageMs = Math.floor(performance.now() - this.startMs);
-      return this.pool.send({ type: "Login", sessionId, spawn: this.options.spawn, regionId: redirectRegionId, ageMs });
+      return this.pool.send({
+        type: "Login",
+        sessionId,
+        spawn: this.options.spawn,
+        regionId: redirectRegionId,
+        ageMs,
+        preferSavedPosition: false,
+      });
     }
     const cursor = this.needsReset ? "" : this.view.getCursor();
     this.pool.send({

@@ -17,7 +17,7 @@ import {
 } from "./codec";
 
 export const TICK_MS = 50;
-export const PROTOCOL_VERSION = 2;
+export const PROTOCOL_VERSION = 3;
 export const VIEW_FRAME_TAG = 0;
 export const WELCOME_TAG = 1;
 export const FIRST_OBJECT_ID = 2 ** 52;
@@ -120,7 +120,7 @@ const input = createStruct({
 export const clientMessage = createUnion({
   Inputs: [1, { firstSequence: varint, inputs: createTrailingArray(input) }],
   Hello: [2, { version: int, token: string }],
-  Login: [3, { sessionId: int, spawn: position, regionId: int, ageMs: int }],
+  Login: [3, { sessionId: int, spawn: position, regionId: int, ageMs: int, preferSavedPosition: bool }],
   Resume: [
     4,
     {

@@ -82,7 +82,14 @@ export async function createProbes({ credentials }: Environment, avatarId: numbe
       "spawn outside the world",
       PROTOCOL_ERROR,
       "welcomed",
-      encodeMessage({ type: "Login", sessionId: 1, spawn: { ...SPAWN, x: -1 }, regionId: 0, ageMs: 0 }),
+      encodeMessage({
+        type: "Login",
+        sessionId: 1,
+        spawn: { ...SPAWN, x: -1 },
+        regionId: 0,
+        ageMs: 0,
+        preferSavedPosition: false,
+      }),
     ],
     ["message rate", CloseCode.RATE_LIMITED, "welcomed", ...new Array<Buffer>(3000).fill(ping)],
     ["step over 125 cm", PROTOCOL_ERROR, "attached", encodeInput({ dx: 100, dy: 100 })],
@@ -136,7 +143,14 @@ export function runProbe(environment: Environment, address: string, token: strin
         if (tag === (stage === "welcomed" ? WELCOME_TAG : ATTACHED_TAG)) sendMessages();
         else if (tag === WELCOME_TAG)
           socket.send(
-            encodeMessage({ type: "Login", sessionId: randomInt(1, 2 ** 48), spawn: SPAWN, regionId: 0, ageMs: 0 }),
+            encodeMessage({
+              type: "Login",
+              sessionId: randomInt(1, 2 ** 48),
+              spawn: SPAWN,
+              regionId: 0,
+              ageMs: 0,
+              preferSavedPosition: false,
+            }),
           );
       },
       onClose(code) {

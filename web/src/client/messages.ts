@@ -4,7 +4,7 @@ import { boolean, bytes, type Codec, type Decoded, int, listOf, long, recordOf, 
 import { avatarStateCodec, type Input, inputCodec, positionCodec } from "./game.js";
 import { MAX_VOICE_BYTES } from "./limits.js";
 
-export const PROTOCOL_VERSION = 2;
+export const PROTOCOL_VERSION = 3;
 export const VIEW_FRAME_TAG = 0;
 
 const endpointCodec = recordOf({ nodeId: int, failureDomain: string(), address: string() });
@@ -28,7 +28,7 @@ const trailingInputs: Codec<Input[]> = {
 export const clientMessageCodec = unionOf("ClientMessage", {
   Inputs: [1, { firstSequence: varint, inputs: trailingInputs }],
   Hello: [2, { version: int, token: string() }],
-  Login: [3, { sessionId: long, spawn: positionCodec, regionId: int, ageMs: int }],
+  Login: [3, { sessionId: long, spawn: positionCodec, regionId: int, ageMs: int, preferSavedPosition: boolean }],
   Resume: [
     4,
     {

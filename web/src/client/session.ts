@@ -18,6 +18,8 @@ export interface LoginOptions extends ConnectionOptions {
   gatewayAddresses: readonly string[];
   /** Where an offline avatar appears, in centimetres. */
   spawn: Position;
+  /** Whether an avatar that has been online appears where it logged out instead of at `spawn`. The default is false. */
+  preferSavedPosition?: boolean;
 }
 
 /** The protocol state that outlives connections: login, resume, reset and fencing. */
@@ -30,6 +32,7 @@ export class Session implements RoutedSession {
   private readonly sessionId = createSessionId();
   private readonly startMs = performance.now();
   private readonly spawn: Position;
+  private readonly preferSavedPosition: boolean;
   private readonly latestVoices = new Map<number, { sessionEpoch: number; sequence: number }>();
   private sessionEpoch = 0;
   private voiceSequence = 0;
@@ -57,6 +60,7 @@ export class Session implements RoutedSession {
     }
     encode(positionCodec, options.spawn);
     this.spawn = { ...options.spawn };
+    this.preferSavedPosition = options.preferSavedPosition ?? false;
     this.router = new Router([...options.gatewayAddresses], options, () => this.runningMs, this);
     this.timer = setInterval(() => this.poll(), POLL_INTERVAL_MS);
     this.router.poll();
@@ -120,7 +124,8 @@ export class Session implements RoutedSession {
     this.viewStarting = false;
     if (!avatar || !view) {
       const ageMs = Math.min(Math.floor(performance.now() - this.startMs), 2 ** 31 - 1);
-      return connection.send({ type: "Login", sessionId, spawn: this.spawn, regionId, ageMs });
+      const { spawn, preferSavedPosition } = this;
+      return connection.send({ type: "Login", sessionId, spawn, regionId, ageMs, preferSavedPosition });
     }
     connection.send({
       type: "Resume",

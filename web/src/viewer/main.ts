@@ -37,8 +37,9 @@ function findRequestedSpawn(): Position | undefined {
 async function joinWorld(token: string): Promise<void> {
   const { gatewayAddresses, regions } = await fetchWorldMap(location.href, token);
   const fetchRegions = async () => (await fetchWorldMap(location.href, token)).regions;
-  const spawn = findRequestedSpawn() ?? findCrowdPosition(regions);
-  const client = login({ gatewayAddresses, getToken: () => token, spawn });
+  const requestedSpawn = findRequestedSpawn();
+  const spawn = requestedSpawn ?? findCrowdPosition(regions);
+  const client = login({ gatewayAddresses, getToken: () => token, spawn, preferSavedPosition: !requestedSpawn });
   try {
     new Viewer(client, { fetchRegions, findCrowdPosition: async () => findCrowdPosition(await fetchRegions()) });
   } catch (error) {

@@ -33,6 +33,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     private final ClientLoop loop;
     private final ClientListener listener;
     private final Position spawn;
+    private final boolean preferSavedPosition;
     private final long sessionId;
     private final long startNs;
     private final FailureDetector detector = new FailureDetector();
@@ -63,6 +64,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         this.loop = loop;
         this.listener = listener;
         spawn = options.spawn();
+        preferSavedPosition = options.preferSavedPosition();
         startNs = loop.nanoTime();
         sessionId = random.nextLong(1, Ids.MAX_ID + 1);
         links = new LinkSelector(this, loop, connector, random, options, detector);
@@ -161,7 +163,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     public void onActivated(GatewayLink link, int regionHint) {
         if (avatar == null || decoder == null) {
             long ageMs = Math.min(TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNs), Integer.MAX_VALUE);
-            link.sendMessage(new ClientMessage.Login(sessionId, spawn, regionHint, ageMs));
+            link.sendMessage(new ClientMessage.Login(sessionId, spawn, regionHint, ageMs, preferSavedPosition));
             pinnedIds.forEach(pinnedId -> link.sendMessage(new ClientMessage.Pin(pinnedId, true)));
         } else {
             sendResume(link, avatar, resetRequired ? new byte[0] : decoder.exportCursor(), regionHint);

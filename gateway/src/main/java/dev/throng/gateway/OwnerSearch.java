@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OwnerSearch {
     /** {@code startNs} is the time of the client's first attempt, which can have used another gateway. */
-    record Login(Position spawn, long startNs) {}
+    record Login(Position spawn, long startNs, boolean preferSavedPosition) {}
 
     private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long LOGIN_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -68,7 +68,9 @@ final class OwnerSearch {
                             regionId, identity.avatarId(), sessionId, login == null, replacedSessionEpoch));
         } else if (login != null) {
             long ageMs = TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - login.startNs);
-            context.link().sendRequest(new GatewayRequest.Login(homeId, identity, sessionId, login.spawn, ageMs));
+            context.link()
+                    .sendRequest(new GatewayRequest.Login(
+                            homeId, identity, sessionId, login.spawn, ageMs, login.preferSavedPosition));
             retryDueNs = context.nanoTime() + LOGIN_RETRY_INTERVAL_NS;
         } else {
             context.link().queueLocate(identity.avatarId());

@@ -107,7 +107,8 @@ final class Session implements Views.Owner {
 
     void login(ClientMessage.Login login) {
         mayRedirectLogin = login.regionId() == 0;
-        var attempt = new OwnerSearch.Login(login.spawn(), startNs - TimeUnit.MILLISECONDS.toNanos(login.ageMs()));
+        var attempt = new OwnerSearch.Login(
+                login.spawn(), startNs - TimeUnit.MILLISECONDS.toNanos(login.ageMs()), login.preferSavedPosition());
         search = new OwnerSearch(context, identity, sessionId, attempt, login.regionId());
         // After a pause, the release of an abandoned login is in the same batch, and the login must have no effect.
         context.deferredTasks().add(() -> {

@@ -41,7 +41,7 @@ class ConnectionLimitsTest {
         }
 
         RawClient login(long avatarId) {
-            sendHello(avatarId).send(new ClientMessage.Login(1, SPAWN, FakeWorld.WEST_ID + 1, 0));
+            sendHello(avatarId).send(new ClientMessage.Login(1, SPAWN, FakeWorld.WEST_ID + 1, 0, false));
             cluster.runFor(200);
             return this;
         }
@@ -67,10 +67,10 @@ class ConnectionLimitsTest {
 
     @Test
     void unsupportedVersionIsNamedWhateverFollowsIt() {
-        new RawClient().send(new byte[] {2, 6, -1, -1}).assertClosed(CloseCode.UNSUPPORTED_VERSION, "version=3");
+        new RawClient().send(new byte[] {2, 8, -1, -1}).assertClosed(CloseCode.UNSUPPORTED_VERSION, "version=4");
         new RawClient()
-                .send(new ClientMessage.Hello(1, "1:0"))
-                .assertClosed(CloseCode.UNSUPPORTED_VERSION, "version=1 differs from supportedVersion=2");
+                .send(new ClientMessage.Hello(2, "1:0"))
+                .assertClosed(CloseCode.UNSUPPORTED_VERSION, "version=2 differs from supportedVersion=3");
     }
 
     @Test
@@ -91,7 +91,9 @@ class ConnectionLimitsTest {
         unauthenticated.assertClosed(CloseCode.UNAVAILABLE, "helloTimeoutMs=5000");
 
         cluster.runFor(30_000);
-        oldStandby.send(new ClientMessage.Login(1, SPAWN, 0, 0)).assertClosed(CloseCode.UNAVAILABLE, "new connection");
+        oldStandby
+                .send(new ClientMessage.Login(1, SPAWN, 0, 0, false))
+                .assertClosed(CloseCode.UNAVAILABLE, "new connection");
         assertThat(idle.closeReason).isNull();
 
         cluster.runFor(60_000);
@@ -130,7 +132,7 @@ class ConnectionLimitsTest {
         RawClient client = new RawClient().sendHello(1);
         cluster.runFor(10);
         cluster.getNode(1).setHealth(FakeCluster.Health.PAUSED);
-        client.send(new ClientMessage.Login(1, SPAWN, 0, 0)).send(new ClientMessage.Release());
+        client.send(new ClientMessage.Login(1, SPAWN, 0, 0, false)).send(new ClientMessage.Release());
         cluster.runFor(100);
         cluster.getNode(1).setHealth(FakeCluster.Health.UP);
         cluster.runFor(500);
@@ -176,7 +178,7 @@ class ConnectionLimitsTest {
             byte[] cursor = new byte[random.nextInt(30)];
             random.nextBytes(cursor);
             List<byte[]> messages = List.of(
-                    ClientMessage.CODEC.encode(new ClientMessage.Login(1, SPAWN, 0, 0)),
+                    ClientMessage.CODEC.encode(new ClientMessage.Login(1, SPAWN, 0, 0, false)),
                     new byte[] {1, 1, 1, 1, 0, 0, 1, 1, 6},
                     ClientMessage.CODEC.encode(new ClientMessage.Voice(1, new byte[3])),
                     ClientMessage.CODEC.encode(new ClientMessage.Pin(1, true)),

@@ -116,7 +116,8 @@ final class FakeWorld {
             case GatewayRequest.Locate locate ->
                 locate.avatarIds().forEach(avatarId -> sendLocated(shard, gatewayId, avatarId));
             case GatewayRequest.Attach attach
-            when shard.shardId == homeId && avatars.get(attach.avatarId()).regionId == 0 ->
+            when shard.shardId == homeId
+                    && (!avatars.containsKey(attach.avatarId()) || avatars.get(attach.avatarId()).regionId == 0) ->
                 sendNotice(shard, gatewayId, new WorldNotice.Offline(attach.avatarId(), attach.sessionId()));
             case GatewayRequest.Attach attach when attach.resume() -> answerAttach(shard, gatewayId, attach);
             case GatewayRequest.Attach attach -> shard.attaches.add(new QueuedAttach(gatewayId, attach));

@@ -2,7 +2,7 @@ package dev.throng.protocol.client;
 
 /** The version and limits of the session protocol, which {@code docs/protocol.md} specifies. */
 public final class SessionLimits {
-    public static final int PROTOCOL_VERSION = 2;
+    public static final int PROTOCOL_VERSION = 3;
 
     /** The longest WebSocket message from a client: a resume with the longest cursor, or a full batch of inputs. */
     public static final int MAX_CLIENT_MESSAGE_BYTES = 40 << 10;

@@ -28,9 +28,11 @@ public sealed interface GatewayRequest {
      * for an avatar that was online and stays where it is, or {@link WorldNotice.LoginRefused}, within 4.5 s.
      *
      * @param ageMs the time since the client's first attempt of this login
+     * @param preferSavedPosition whether the position of the last logout, if there is one, replaces {@code spawn}
      */
     @Tag(1)
-    record Login(int shardId, Identity identity, long sessionId, Position spawn, long ageMs)
+    record Login(
+            int shardId, Identity identity, long sessionId, Position spawn, long ageMs, boolean preferSavedPosition)
             implements GatewayRequest {}
 
     /**

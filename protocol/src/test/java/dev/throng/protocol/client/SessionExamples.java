@@ -21,9 +21,10 @@ final class SessionExamples {
     static final Endpoint GATEWAY = new Endpoint(3, "a", "ws://h");
 
     static final List<ClientMessage> CLIENT_MESSAGES = List.of(
-            new ClientMessage.Hello(2, "abc"),
-            new ClientMessage.Login(99, SPAWN, 0, 0),
-            new ClientMessage.Login(Ids.MAX_ID, new Position(Limits.WORLD_SIZE, 0, Limits.WORLD_HEIGHT), 65, 1_500),
+            new ClientMessage.Hello(3, "abc"),
+            new ClientMessage.Login(99, SPAWN, 0, 0, false),
+            new ClientMessage.Login(
+                    Ids.MAX_ID, new Position(Limits.WORLD_SIZE, 0, Limits.WORLD_HEIGHT), 65, 1_500, true),
             new ClientMessage.Resume(99, 1, 65, 4, 2, List.of(8L), new byte[0]),
             new ClientMessage.Resume(99, 1, 0, 300, 298, List.of(), new byte[] {1, -1}),
             new ClientMessage.Release(),

@@ -93,7 +93,8 @@ class GroupVerdictTest {
                         new Identity(avatarId, false, party),
                         sessionId,
                         new Position(1_000, 1_000, 0),
-                        ageMs));
+                        ageMs,
+                        false));
     }
 
     private boolean tryLogIn(long avatarId, long sessionId, int partySize) {

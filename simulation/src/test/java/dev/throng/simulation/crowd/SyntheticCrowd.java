@@ -309,7 +309,7 @@ final class SyntheticCrowd {
                 Position spawn = member.getPosition(group.path.getX(), group.path.getY());
                 cluster.findRunningNode(member.id)
                         .sendRequest(new GatewayRequest.Login(
-                                cluster.definition.findHomeShardId(member.id), identity, member.id, spawn, 0));
+                                cluster.definition.findHomeShardId(member.id), identity, member.id, spawn, 0, false));
             }
         }
     }

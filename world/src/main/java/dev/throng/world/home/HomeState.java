@@ -3,6 +3,7 @@ package dev.throng.world.home;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.ShardDefinition;
@@ -172,6 +173,13 @@ public final class HomeState implements ShardState {
     Roster getStoredRoster(long avatarId) {
         Avatar avatar = offlineAvatars.get(avatarId);
         return avatar == null ? Roster.NONE : avatar.getRoster();
+    }
+
+    /** Returns where an offline avatar logged out, or null if it has never been online. */
+    @Nullable
+    Position findSavedPosition(long avatarId) {
+        Avatar avatar = offlineAvatars.get(avatarId);
+        return avatar == null || avatar.ownershipEpoch() == 0 ? null : new Position(avatar.x(), avatar.y(), avatar.z());
     }
 
     /** Returns whether the avatar is offline and {@code sessionId} is one of its ended sessions. */

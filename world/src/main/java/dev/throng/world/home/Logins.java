@@ -1,5 +1,6 @@
 package dev.throng.world.home;
 
+import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.WorldNotice;
@@ -26,6 +27,7 @@ final class Logins {
 
     private static final class Login {
         final GatewayRequest.Login request;
+        final Position spawn;
         final Set<Integer> gatewayNodeIds = new TreeSet<>();
         Roster roster = Roster.NONE;
 
@@ -40,8 +42,9 @@ final class Logins {
         boolean proposed;
         boolean refused;
 
-        Login(GatewayRequest.Login request, long startNs) {
+        Login(GatewayRequest.Login request, Position spawn, long startNs) {
             this.request = request;
+            this.spawn = spawn;
             this.startNs = startNs;
         }
 
@@ -80,7 +83,8 @@ final class Logins {
             if (logins.size() == MAX_PENDING_COUNT) {
                 return;
             }
-            login = new Login(request, startNs);
+            Position savedPosition = request.preferSavedPosition() ? state.findSavedPosition(avatarId) : null;
+            login = new Login(request, savedPosition == null ? request.spawn() : savedPosition, startNs);
             Roster party = request.identity().party();
             login.roster = party.groupId() != 0 ? party : state.getStoredRoster(avatarId);
             login.admissionRequestNs = context.nanoTime() - ADMISSION_REPEAT_NS;
@@ -147,7 +151,7 @@ final class Logins {
                     login.getAvatarId(),
                     login.request.sessionId(),
                     login.roster,
-                    login.request.spawn(),
+                    login.spawn,
                     TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - login.startNs)));
         }
     }
@@ -168,7 +172,7 @@ final class Logins {
     }
 
     private void startSearch(Login login, Seat.Kind kind, boolean refusable) {
-        login.search = new SeatSearch(context, seats, login.getAvatarId(), login.request.spawn(), 1, kind, refusable);
+        login.search = new SeatSearch(context, seats, login.getAvatarId(), login.spawn, 1, kind, refusable);
     }
 
     private void propose(Login login, int regionId, long seatKey) {
@@ -177,7 +181,7 @@ final class Logins {
                 login.getAvatarId(),
                 login.request.identity().performer(),
                 login.roster,
-                login.request.spawn(),
+                login.spawn,
                 regionId,
                 seatKey));
     }
