@@ -4,18 +4,21 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.replication.ShardDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * Chooses the replicas of a node's shards: the next nodes on a ring that alternates between failure domains. All shards
- * of a node share one set, so each node replicates with few peers.
+ * Chooses the replicas of a node's shards: the next nodes on a ring. Each failure domain is spaced evenly around the
+ * whole ring, so its nodes follow equally many others whatever the sizes of the domains. All shards of a node share one
+ * set, so each node replicates with few peers.
  */
 public final class ReplicaPlacement {
     public static final int REPLICA_COUNT = 5;
+
+    private record RingEntry(double position, NodeDescriptor node) {}
 
     private final List<NodeDescriptor> ring;
 
@@ -23,12 +26,21 @@ public final class ReplicaPlacement {
         List<NodeDescriptor> sorted = nodes.stream()
                 .sorted(Comparator.comparingInt(NodeDescriptor::nodeId))
                 .toList();
-        Map<String, Integer> countByDomain = new HashMap<>();
-        Map<Integer, Integer> rankByNodeId = new HashMap<>();
-        sorted.forEach(
-                node -> rankByNodeId.put(node.nodeId(), countByDomain.merge(node.failureDomain(), 1, Integer::sum)));
-        ring = sorted.stream()
-                .sorted(Comparator.comparingInt(node -> rankByNodeId.getOrDefault(node.nodeId(), 0)))
+        List<List<NodeDescriptor>> domains = List.copyOf(sorted.stream()
+                .collect(Collectors.groupingBy(NodeDescriptor::failureDomain, LinkedHashMap::new, Collectors.toList()))
+                .values());
+        List<RingEntry> entries = new ArrayList<>();
+        for (int domainIndex = 0; domainIndex < domains.size(); domainIndex++) {
+            List<NodeDescriptor> domain = domains.get(domainIndex);
+            // Distinct phases keep domains of equal size from sharing their positions.
+            double phase = (domainIndex + 0.5) / domains.size();
+            for (int rank = 0; rank < domain.size(); rank++) {
+                entries.add(new RingEntry((rank + phase) / domain.size(), domain.get(rank)));
+            }
+        }
+        ring = entries.stream()
+                .sorted(Comparator.comparingDouble(RingEntry::position))
+                .map(RingEntry::node)
                 .toList();
     }
 

@@ -1,0 +1,50 @@
+package dev.throng.world.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.replication.ShardDefinition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplicaPlacementTest {
+    @Test
+    void equalDomainsGiveEachNodeFourLeaders() {
+        assertThat(countFollowedNodes(20, 20, 20, 20, 20, 20)).containsOnly(4);
+        assertThat(countFollowedNodes(1, 1, 1, 1, 1, 1, 1)).containsOnly(4);
+    }
+
+    /** The 110 nodes must follow 480 others, so 5 is the least possible maximum. */
+    @Test
+    void smallerDomainSharesItsLeadersEvenly() {
+        assertThat(countFollowedNodes(120, 120, 120, 120, 110)).allMatch(count -> count <= 5);
+    }
+
+    @Test
+    void domainsOfManySizesStayWithinTwiceTheMean() {
+        assertThat(countFollowedNodes(120, 97, 83, 110, 64, 101, 7)).allMatch(count -> count <= 8);
+    }
+
+    private static List<Integer> countFollowedNodes(int... domainSizes) {
+        List<NodeDescriptor> nodes = new ArrayList<>();
+        for (int domainIndex = 0; domainIndex < domainSizes.length; domainIndex++) {
+            for (int rank = 0; rank < domainSizes[domainIndex]; rank++) {
+                nodes.add(new NodeDescriptor(nodes.size() + 1, 1, "domain" + domainIndex, "", "", "", 1));
+            }
+        }
+        var placement = new ReplicaPlacement(nodes);
+        var counts = new int[nodes.size()];
+        for (NodeDescriptor node : nodes) {
+            List<ShardDefinition.Member> members = placement.chooseMembers(node.nodeId());
+            assertThat(members.getFirst().nodeId()).isEqualTo(node.nodeId());
+            assertThat(members)
+                    .map(member -> nodes.get(member.nodeId() - 1).failureDomain())
+                    .hasSize(5)
+                    .doesNotHaveDuplicates();
+            members.stream().skip(1).forEach(member -> counts[member.nodeId() - 1]++);
+        }
+        return Arrays.stream(counts).boxed().toList();
+    }
+}
