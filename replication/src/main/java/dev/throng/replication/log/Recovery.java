@@ -69,7 +69,12 @@ public final class Recovery {
     }
 
     private void readSegments() {
-        for (long number : wal.storage.listSegments()) {
+        List<Long> numbers = wal.storage.listSegments();
+        if (!numbers.isEmpty()) {
+            // Only the last frame can lack a successful fsync, and this run will treat it as durable.
+            wal.storage.rewriteSegment(numbers.getLast());
+        }
+        for (long number : numbers) {
             List<WalFrame> frames = WalFrame.decodeSegment(number, wal.storage.readSegment(number));
             wal.addSegment(number, frames.isEmpty() ? endLsn : frames.getFirst().firstLsn());
             frames.forEach(this::readFrame);

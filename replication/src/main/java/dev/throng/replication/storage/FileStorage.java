@@ -151,6 +151,17 @@ public final class FileStorage implements Storage, AutoCloseable {
         return readFile(resolveFile(directory, segmentNumber, SEGMENT_SUFFIX));
     }
 
+    /** Writes a new file, since a failed writeback can also leave the old one's blocks unallocated. */
+    @Override
+    public void rewriteSegment(long segmentNumber) {
+        Path segment = resolveFile(directory, segmentNumber, SEGMENT_SUFFIX);
+        try {
+            replaceFile(segment, List.of(readFile(segment)));
+        } catch (IOException e) {
+            throw describeFailure("rewrite " + segment.getFileName(), directory, e);
+        }
+    }
+
     @Override
     public List<Integer> listCheckpoints() {
         return listNumbers(directory, CHECKPOINT_SUFFIX).stream()
@@ -178,13 +189,7 @@ public final class FileStorage implements Storage, AutoCloseable {
     @Override
     public void writeCheckpoint(int shardId, List<byte[]> parts, Runnable onDurable) {
         submitOperation(checkpointExecutor, "write and fsync a checkpoint", () -> {
-            Path temporary = directory.resolve(TEMPORARY_FILE);
-            try (FileChannel channel = FileChannel.open(temporary, CREATE, WRITE, TRUNCATE_EXISTING)) {
-                writeParts(channel, checkpointBuffer, parts);
-                channel.force(false);
-            }
-            Files.move(temporary, resolveFile(directory, shardId, CHECKPOINT_SUFFIX), ATOMIC_MOVE);
-            syncPath(directory);
+            replaceFile(resolveFile(directory, shardId, CHECKPOINT_SUFFIX), parts);
             reportCompletion(onDurable);
         });
     }
@@ -253,6 +258,17 @@ public final class FileStorage implements Storage, AutoCloseable {
                 wakeUp.run();
             }
         });
+    }
+
+    /** Runs on the checkpoint thread, or during recovery, before that thread has work. */
+    private void replaceFile(Path file, List<byte[]> parts) throws IOException {
+        Path temporary = directory.resolve(TEMPORARY_FILE);
+        try (FileChannel channel = FileChannel.open(temporary, CREATE, WRITE, TRUNCATE_EXISTING)) {
+            writeParts(channel, checkpointBuffer, parts);
+            channel.force(false);
+        }
+        Files.move(temporary, file, ATOMIC_MOVE);
+        syncPath(directory);
     }
 
     private void reportCompletion(Runnable onDurable) {

@@ -3,6 +3,7 @@ package dev.throng.replication.storage;
 import dev.throng.protocol.node.Clock;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -21,12 +22,16 @@ import java.util.random.RandomGenerator;
 public final class MemoryStorage implements Storage {
     private static final int SECTOR_BYTES = 512;
 
-    /** {@code tear} applies an arbitrary part of {@code effect}. */
-    private record Operation(long dueNs, Runnable effect, Runnable tear, Runnable onDurable) {}
+    /** {@code tear} applies an arbitrary part of {@code effect}, and {@code failure} what a failed fsync leaves. */
+    private record Operation(long dueNs, Runnable effect, Runnable tear, Runnable failure, Runnable onDurable) {}
+
+    /** A write whose fsync failed. It is readable from clean pages, which no later fsync writes. */
+    private record CachedWrite(long segmentNumber, int offset) {}
 
     private final RandomGenerator random;
     private final TreeMap<Long, TreeMap<Integer, byte[]>> segments = new TreeMap<>();
     private final TreeMap<Integer, List<byte[]>> checkpoints = new TreeMap<>();
+    private final List<CachedWrite> cachedWrites = new ArrayList<>();
     private final ArrayDeque<Operation> logQueue = new ArrayDeque<>();
     private final ArrayDeque<Operation> checkpointQueue = new ArrayDeque<>();
     private final List<ArrayDeque<Operation>> queues = List.of(logQueue, checkpointQueue);
@@ -52,7 +57,10 @@ public final class MemoryStorage implements Storage {
         maxLatencyNs = maxNs;
     }
 
-    /** Makes {@link #poll} report a failed fsync whenever a write is queued. */
+    /**
+     * Makes {@link #poll} report a failed fsync whenever a write is queued. As on Linux, a failed segment write stays
+     * readable until the power is cut.
+     */
     public void setFailing(boolean failsWrites) {
         failing = failsWrites;
     }
@@ -65,6 +73,7 @@ public final class MemoryStorage implements Storage {
     /** Cuts the power: each write in progress is lost, torn or complete. */
     public void cutPower() {
         interruptWrites(Operation::tear);
+        dropPageCache();
     }
 
     /** Empties the disk of a stopped node. */
@@ -86,6 +95,9 @@ public final class MemoryStorage implements Storage {
         source.segments.forEach((number, writes) -> segments.put(number, new TreeMap<>(writes)));
         checkpoints.clear();
         checkpoints.putAll(source.checkpoints);
+        cachedWrites.clear();
+        cachedWrites.addAll(source.cachedWrites);
+        dropPageCache();
     }
 
     /** Flips one bit in a random write of a random segment, if there is one. */
@@ -127,6 +139,11 @@ public final class MemoryStorage implements Storage {
     }
 
     @Override
+    public void rewriteSegment(long segmentNumber) {
+        cachedWrites.removeIf(write -> write.segmentNumber == segmentNumber);
+    }
+
+    @Override
     public List<Integer> listCheckpoints() {
         return List.copyOf(checkpoints.keySet());
     }
@@ -148,7 +165,11 @@ public final class MemoryStorage implements Storage {
                 store.accept(dropSectors(bytes));
             }
         };
-        logQueue.add(new Operation(drawDueTime(logQueue), () -> store.accept(bytes), tear, onDurable));
+        Runnable failure = () -> {
+            store.accept(bytes);
+            cachedWrites.add(new CachedWrite(segmentNumber, offset));
+        };
+        logQueue.add(new Operation(drawDueTime(logQueue), () -> store.accept(bytes), tear, failure, onDurable));
     }
 
     @Override
@@ -171,6 +192,8 @@ public final class MemoryStorage implements Storage {
         long nowNs = clock.nanoTime();
         for (ArrayDeque<Operation> queue : queues) {
             if (failing && !queue.isEmpty()) {
+                queue.element().failure.run();
+                queues.forEach(ArrayDeque::clear);
                 throw new StorageException("storage failed to write and fsync: injected failure");
             }
             while (getDueTime(queue) <= nowNs) {
@@ -192,7 +215,17 @@ public final class MemoryStorage implements Storage {
                 effect.run();
             }
         };
-        checkpointQueue.add(new Operation(drawDueTime(checkpointQueue), effect, tear, onDurable));
+        checkpointQueue.add(new Operation(drawDueTime(checkpointQueue), effect, tear, () -> {}, onDurable));
+    }
+
+    private void dropPageCache() {
+        for (CachedWrite write : cachedWrites) {
+            TreeMap<Integer, byte[]> writes = segments.get(write.segmentNumber);
+            if (writes != null) {
+                writes.computeIfPresent(write.offset, (_, bytes) -> new byte[bytes.length]);
+            }
+        }
+        cachedWrites.clear();
     }
 
     private void interruptWrites(Function<Operation, Runnable> outcome) {

@@ -17,6 +17,11 @@ public record ObservedStorage(Storage disk, Consumer<byte[]> segmentObserver, Co
     }
 
     @Override
+    public void rewriteSegment(long segmentNumber) {
+        disk.rewriteSegment(segmentNumber);
+    }
+
+    @Override
     public List<Integer> listCheckpoints() {
         return disk.listCheckpoints();
     }

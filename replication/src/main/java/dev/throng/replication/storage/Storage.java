@@ -19,6 +19,12 @@ public interface Storage {
     /** Returns a segment. Unwritten ranges hold zeros or the content of a deleted segment. */
     byte[] readSegment(long segmentNumber);
 
+    /**
+     * Writes a segment's readable content to the disk again, and blocks until it is durable. After a failed writeback
+     * Linux marks the pages clean, so reads return bytes that the disk lacks and a later fsync succeeds without them.
+     */
+    void rewriteSegment(long segmentNumber);
+
     /** Returns the shards that have a checkpoint, in ascending order. */
     List<Integer> listCheckpoints();
 

@@ -42,6 +42,27 @@ class RecoveryTest {
     }
 
     @Test
+    void entryRecoveredAfterFailedFsyncSurvivesPowerCut() {
+        failFsyncOfThirdEntry();
+        ReplicaStore store = recoverStore();
+        assertThat(store.getLog().getLastIndex()).isEqualTo(3);
+        writeEntries(store, 1);
+
+        disk.cutPower();
+
+        assertThat(recoverStore().getLog().getLastIndex()).isEqualTo(4);
+    }
+
+    @Test
+    void powerCutAfterFailedFsyncLosesOnlyUnacknowledgedEntry() {
+        failFsyncOfThirdEntry();
+
+        disk.cutPower();
+
+        assertThat(recoverStore().getLog().getLastIndex()).isEqualTo(2);
+    }
+
+    @Test
     void deletesReplicaWithCorruptFrameBeforeTail() {
         writeEntries(createReplica(), 10);
         disk.writeSegment(2, Storage.BLOCK_BYTES, new byte[100], () -> {});
@@ -105,6 +126,15 @@ class RecoveryTest {
         completeWrites();
         assertThat(wal.getSyncCount()).isEqualTo(2);
         assertThat(recoverStore().getLog().getLastIndex()).isEqualTo(10);
+    }
+
+    private void failFsyncOfThirdEntry() {
+        ReplicaStore store = createReplica();
+        writeEntries(store, 2);
+        disk.setFailing(true);
+        assertThatThrownBy(() -> writeEntries(store, 1)).isInstanceOf(StorageException.class);
+        disk.crashProcess();
+        disk.setFailing(false);
     }
 
     private void assertReplicaIsDeleted() {

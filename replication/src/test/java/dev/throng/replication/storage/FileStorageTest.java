@@ -74,6 +74,18 @@ class FileStorageTest {
     }
 
     @Test
+    void rewritesSegmentIntoNewFile() throws IOException {
+        Path segment = directory.resolve("0000000001.wal");
+        Path originalFile = Files.createLink(directory.resolve("original"), Files.write(segment, new byte[] {1, 2}));
+        try (FileStorage storage = openStorage()) {
+            storage.rewriteSegment(1);
+
+            assertThat(storage.readSegment(1)).containsExactly(1, 2);
+            assertThat(Files.isSameFile(segment, originalFile)).isFalse();
+        }
+    }
+
+    @Test
     void refusesDirectoryInUse() {
         try (FileStorage _ = openStorage()) {
             assertThatThrownBy(this::openStorage)
