@@ -7,7 +7,9 @@ import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.Transport;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -33,6 +35,7 @@ final class SimulatedCluster {
     private final int[][] blockCounts;
 
     private final long[][] lastDeliveryNs;
+    private final Map<List<Integer>, SimulatedNode> routes = new HashMap<>();
     private final int domainCount;
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::timeNs).thenComparingLong(Event::sequence));
@@ -141,6 +144,11 @@ final class SimulatedCluster {
         blockCounts[senderNodeId][receiverNodeId] += blocked ? 1 : -1;
     }
 
+    /** Makes {@code senderNodeId} reach {@code receiver} instead of the other process with its identifier. */
+    void routeMessages(int senderNodeId, SimulatedNode receiver) {
+        routes.put(List.of(senderNodeId, receiver.nodeId), receiver);
+    }
+
     void setIsolated(int nodeId, boolean isolated) {
         for (SimulatedNode other : nodes) {
             setLinkBlocked(nodeId, other.nodeId, isolated);
@@ -157,7 +165,10 @@ final class SimulatedCluster {
         long timeNs = Math.max(
                 lastDeliveryNs[senderNodeId][receiverNodeId], nowNs + random.nextLong(minDelayNs, maxDelayNs + 1));
         lastDeliveryNs[senderNodeId][receiverNodeId] = timeNs;
-        scheduleAt(timeNs, () -> getNode(receiverNodeId).receiveMessage(senderNodeId, message));
+        scheduleAt(
+                timeNs,
+                () -> routes.getOrDefault(List.of(senderNodeId, receiverNodeId), getNode(receiverNodeId))
+                        .receiveMessage(senderNodeId, message));
     }
 
     void scheduleAt(long timeNs, Runnable action) {

@@ -12,6 +12,9 @@ import java.util.function.Predicate;
  * responds. It needs the grant of every responder, since any one of them may hold the last copy of a committed entry.
  * The responders must include all voters, or else a quorum whose {@link RecoveryWitness} speaks for the missing ones.
  * Replicas that have never counted make up neither.
+ *
+ * <p>A voter counts only if the candidate's membership names its incarnation. Otherwise two processes with one node
+ * identifier could each complete a quorum.
  */
 final class Ballot {
     final Message.VoteRequest request;
@@ -27,7 +30,9 @@ final class Ballot {
 
     void recordResponse(int nodeId, Message.VoteResponse response, long nowNs) {
         responses.values().removeIf(earlier -> nowNs - earlier.receivedNs > Timing.RECOVERY_GRACE_NS);
-        responses.put(nodeId, new Response(response, nowNs));
+        boolean superseded =
+                response.standing() == Standing.COUNTED && !membership.namesIncarnation(nodeId, response.nonce());
+        responses.put(nodeId, new Response(superseded ? response.withStanding(Standing.RESTARTED) : response, nowNs));
     }
 
     boolean hasResponse(int nodeId) {

@@ -80,6 +80,9 @@ final class Follower {
             replica.context.countEvent(Counter.LOG_TRUNCATIONS);
         }
         store.putEntry(index, entry);
+        if (entry.membership()) {
+            replica.renewNonceIfSuperseded();
+        }
     }
 
     private boolean raiseMatchIndex(long index) {

@@ -64,7 +64,11 @@ sealed interface Message {
             Standing standing,
             boolean granted,
             boolean supportsRecovery)
-            implements Message {}
+            implements Message {
+        VoteResponse withStanding(Standing newStanding) {
+            return new VoteResponse(shardId, round, maxTerm, nonce, newStanding, granted, supportsRecovery);
+        }
+    }
 
     /** The committed membership entry at {@code index} and {@code term} excludes the receiver. */
     @Tag(7)

@@ -24,7 +24,7 @@ final class RaftReplica implements Replica {
     final HostContext context;
     final ReplicaStore store;
     /** Identifies this incarnation, which remembers every vote and acknowledgement that it has sent. */
-    final long nonce;
+    long nonce;
 
     final Applier applier;
     private final Election election;
@@ -133,6 +133,7 @@ final class RaftReplica implements Replica {
         }
         context.countEvent(Counter.SNAPSHOTS_INSTALLED);
         store.resetLog(snapshot);
+        renewNonceIfSuperseded();
         applier.scheduleRestore(snapshot);
         writeBaseCheckpoint(snapshot, () -> {});
     }
@@ -147,6 +148,20 @@ final class RaftReplica implements Replica {
             members.stream()
                     .filter(member -> member.nodeId() != context.nodeId)
                     .forEach(member -> context.outbox.sendMessage(member.nodeId(), create));
+        }
+    }
+
+    /**
+     * Call it whenever the log takes a leader's membership. If that names another incarnation, a second process has
+     * this node's identifier and may vote and acknowledge for it. This one then counts only after a rejoin, as if it
+     * had restarted.
+     */
+    void renewNonceIfSuperseded() {
+        Membership.Member member = getLog().getMembership().findMember(context.nodeId);
+        if (admitted && member != null && member.nonce() != nonce) {
+            nonce = context.drawNonce();
+            admitted = false;
+            counted = false;
         }
     }
 
@@ -303,8 +318,9 @@ final class RaftReplica implements Replica {
                 || (latest.recovery() && latest.namesIncarnation(context.nodeId, nonce));
         if (admitted) {
             store.markEstablished();
+            long admittedNonce = nonce;
             context.wal.runWhenDurable(() -> {
-                counted = true;
+                counted = nonce == admittedNonce;
                 context.requestPoll(context.getNowNs());
                 if (follower != null && !installing) {
                     follower.sendAcceptance();
