@@ -101,6 +101,10 @@ public final class Gateway implements Component {
         context.migrations().setDraining(draining);
     }
 
+    public Directory getDirectory() {
+        return context.directory();
+    }
+
     public int getSessionCount() {
         return context.connections().getSessionCount();
     }

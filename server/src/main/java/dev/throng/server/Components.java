@@ -9,6 +9,7 @@ import dev.throng.server.admin.ApiException;
 import dev.throng.server.fault.SkewedClock;
 import dev.throng.server.net.ComponentLoop;
 import dev.throng.server.net.PeerAddresses;
+import dev.throng.server.net.PeerNetwork;
 import dev.throng.server.registry.NodeRegistry;
 import dev.throng.server.registry.RegistryEntry;
 import dev.throng.world.WorldNode;
@@ -32,7 +33,8 @@ record Components(
         WorldNode world,
         ComponentLoop gatewayLoop,
         Gateway gateway,
-        PeerAddresses addresses)
+        PeerAddresses addresses,
+        PeerNetwork network)
         implements NodeRegistry.Member {
     private static final Logger LOG = LoggerFactory.getLogger(Components.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
@@ -45,12 +47,16 @@ record Components(
         Map<String, Long> counters = new TreeMap<>();
         int sessionCount = callGateway(() -> {
             gateway.getCounters().forEach((name, value) -> counters.put("gateway." + name, value));
+            network.getGatewayTransport()
+                    .getCounters()
+                    .forEach((name, value) -> counters.put("gateway." + name, value));
             counters.put("clientConnections", (long) gateway.getConnectionCount());
             return gateway.getSessionCount();
         });
         return callWorld(() -> {
             WorldStatus status = world.getStatus();
             counters.putAll(world.getCounters());
+            counters.putAll(network.getWorldTransport().getCounters());
             counters.keySet().removeAll(status.counters().keySet());
             return new Report(
                     status, sessionCount, status.draining() && world.isDrained() && sessionCount == 0, counters);

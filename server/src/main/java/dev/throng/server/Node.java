@@ -30,6 +30,7 @@ import dev.throng.server.registry.NodeRegistry;
 import dev.throng.server.security.Credentials;
 import dev.throng.server.security.TlsContexts;
 import dev.throng.world.WorldNode;
+import dev.throng.world.cluster.DirectoryTopology;
 import dev.throng.world.shard.VersionedRules;
 import dev.throng.world.shard.WorldTiming;
 import java.io.IOException;
@@ -155,21 +156,26 @@ final class Node {
                 DataDirectory.getReplicaDirectory(options.getDataDirectory()), worldLoop::requestCycle);
         var gatewayOptions = new GatewayOptions(options.maxConnectionCount, options.helloTimeoutMs);
         // The gateway starts first, so that it exists when the world sends its first notice.
-        Gateway gateway = gatewayLoop.start(
-                () -> new Gateway(createEnvironment(network.getGatewayTransport()), definition, tokens, gatewayOptions),
-                network.getGatewayTransport()::flush);
+        Gateway gateway = network.getGatewayTransport()
+                .startComponent(
+                        () -> new Gateway(
+                                createEnvironment(network.getGatewayTransport()), definition, tokens, gatewayOptions),
+                        created -> new DirectoryTopology(created.getDirectory(), clock));
         NodeEnvironment environment = createEnvironment(network.getWorldTransport());
-        WorldNode world = worldLoop.start(
-                () -> new WorldNode(
-                        environment,
-                        descriptor,
-                        definition,
-                        ShardHosts.createFactory(
-                                storage, ReplicationLimits.DEFAULT, Duration.ofMillis(options.failureTimeoutMs)),
-                        new StreamPublisher(environment),
-                        rules,
-                        WorldTiming.DEFAULT),
-                network.getWorldTransport()::flush);
+        WorldNode world = network.getWorldTransport()
+                .startComponent(
+                        () -> new WorldNode(
+                                environment,
+                                descriptor,
+                                definition,
+                                ShardHosts.createFactory(
+                                        storage,
+                                        ReplicationLimits.DEFAULT,
+                                        Duration.ofMillis(options.failureTimeoutMs)),
+                                new StreamPublisher(environment),
+                                rules,
+                                WorldTiming.DEFAULT),
+                        created -> new DirectoryTopology(created.getDirectory(), clock));
         network.startAccepting();
         var _ = new WebSocketServer(
                         gatewayLoop,
@@ -177,7 +183,7 @@ final class Node {
                         options.maxConnectionCount + SPARE_SOCKET_COUNT,
                         gateway::acceptConnection)
                 .bind(sockets, getBindAddress(options.clientPort));
-        var running = new Components(descriptor.nodeId(), worldLoop, world, gatewayLoop, gateway, addresses);
+        var running = new Components(descriptor.nodeId(), worldLoop, world, gatewayLoop, gateway, addresses, network);
         worldLoop.scheduleRepeating(running::copyGossipedAddresses, ADDRESS_REFRESH_INTERVAL);
         coordination.registry().setMember(running);
         components = running;

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,7 @@ public final class ComponentLoop implements Executor, AutoCloseable {
     private final Runnable cycleTask = this::onCycleTask;
     private final Runnable timerTask = this::onTimer;
     private @Nullable Component component;
-    private Runnable flusher = () -> {};
+    private LongSupplier flusher = () -> Long.MAX_VALUE;
     private @Nullable ScheduledFuture<?> timer;
     private long timerDeadlineNs;
     private long readDelayNs;
@@ -65,8 +66,8 @@ public final class ComponentLoop implements Executor, AutoCloseable {
         this.failureHandler = failureHandler;
     }
 
-    /** Creates the component on this thread and starts polling it. {@code flush} runs after each poll. */
-    public <T extends Component> T start(Supplier<T> factory, Runnable flush) {
+    /** Creates the component on this thread and starts polling it. {@code flush} follows each poll, and returns its own deadline. */
+    public <T extends Component> T start(Supplier<T> factory, LongSupplier flush) {
         return call(() -> {
                     T created = factory.get();
                     component = created;
@@ -109,6 +110,10 @@ public final class ComponentLoop implements Executor, AutoCloseable {
     @Override
     public void close() {
         eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    Clock getClock() {
+        return clock;
     }
 
     EventLoop getEventLoop() {
@@ -193,7 +198,7 @@ public final class ComponentLoop implements Executor, AutoCloseable {
             long startNs = System.nanoTime();
             deliverLocalMessages(current);
             long deadlineNs = current.poll();
-            flusher.run();
+            deadlineNs = Math.min(deadlineNs, flusher.getAsLong());
             long cycleNs = System.nanoTime() - startNs;
             recordCycle(startNs, cycleNs);
             long nowNs = clock.nanoTime();

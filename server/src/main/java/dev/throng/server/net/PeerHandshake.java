@@ -5,8 +5,8 @@ import dev.throng.protocol.node.NodeDescriptor;
 import io.netty.buffer.ByteBuf;
 
 /**
- * The first frame on a peer connection. A frame is a 4-byte big-endian payload length, a type byte and the payload.
- * The type of this frame is {@link #VERSION}; that of each later frame is its {@link Service} ordinal.
+ * The first frame on a peer connection. It is a 4-byte big-endian payload length, the byte {@link #VERSION} and the
+ * payload. {@link PacketFrames} follow.
  *
  * @param connectionNumber grows with each connection that one run of the sender's thread opens
  */
@@ -19,7 +19,8 @@ record PeerHandshake(
     static final int MAX_BYTES = 4096;
     static final RecordCodec<PeerHandshake> CODEC = RecordCodec.of(PeerHandshake.class);
 
-    static ByteBuf writeFrame(ByteBuf buffer, int type, byte[] payload) {
-        return buffer.writeInt(payload.length).writeByte(type).writeBytes(payload);
+    ByteBuf writeFrame(ByteBuf buffer) {
+        byte[] payload = CODEC.encode(this);
+        return buffer.writeInt(payload.length).writeByte(VERSION).writeBytes(payload);
     }
 }

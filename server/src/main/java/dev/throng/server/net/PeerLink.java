@@ -1,6 +1,6 @@
 package dev.throng.server.net;
 
-import dev.throng.protocol.node.Service;
+import dev.throng.protocol.link.Packet;
 import dev.throng.protocol.node.Transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -48,14 +48,13 @@ final class PeerLink {
                 .createPeerClient(loop, created -> created.pipeline().addLast(new CloseOnError()));
     }
 
-    /** Queues or drops a message. Returns true if the link now needs a {@link #flush} that it did not need before. */
-    @SuppressWarnings("EnumOrdinal") // The ordinal is the documented wire value.
-    boolean append(Service service, byte[] message) {
+    /** Queues or drops a packet. Returns true if the link now needs a {@link #flush} that it did not need before. */
+    boolean append(Packet packet) {
         used = true;
         if (channel == null) {
             connect();
         }
-        int frameBytes = PeerHandshake.HEADER_BYTES + message.length;
+        int frameBytes = PacketFrames.HEADER_BYTES + packet.payload().length;
         if (channel == null || queuedBytes + frameBytes > MAX_QUEUED_BYTES) {
             context.counters().peerMessagesDropped.increment();
             return false;
@@ -63,7 +62,7 @@ final class PeerLink {
         if (batch == null) {
             batch = channel.alloc().directBuffer(frameBytes);
         }
-        PeerHandshake.writeFrame(batch, service.ordinal(), message);
+        PacketFrames.writePacket(batch, packet);
         queuedBytes += frameBytes;
         if (connected && batch.readableBytes() >= BATCH_BYTES) {
             writeBatch(channel);
@@ -129,8 +128,7 @@ final class PeerLink {
         context.counters().peerConnects.increment();
         var handshake =
                 new PeerHandshake(context.identity().get(), nodeId, context.node(), fromGateway, ++connectionNumber);
-        var _ = created.write(PeerHandshake.writeFrame(
-                created.alloc().directBuffer(), PeerHandshake.VERSION, PeerHandshake.CODEC.encode(handshake)));
+        var _ = created.write(handshake.writeFrame(created.alloc().directBuffer()));
         writeBatch(created);
         created.flush();
     }

@@ -46,12 +46,13 @@ public final class PeerNetwork {
         gatewayTransport = new PeerTransport(context, true, worldLoop, gatewayLoop);
         for (boolean gateway : new boolean[] {false, true}) {
             ComponentLoop loop = gateway ? gatewayLoop : worldLoop;
+            PeerTransport transport = gateway ? gatewayTransport : worldTransport;
             Map<Integer, PeerReceiver> newestReceivers = new HashMap<>();
             ServerBootstrap bootstrap = sockets.createServer(
                             loop.getEventLoop(),
                             TlsContexts::peerServer,
-                            channel -> channel.pipeline()
-                                    .addLast(new PeerReceiver(context, loop, gateway, newestReceivers)))
+                            channel ->
+                                    channel.pipeline().addLast(new PeerReceiver(context, transport, newestReceivers)))
                     .option(ChannelOption.AUTO_READ, false);
             var address = new InetSocketAddress(bindAddress.getAddress(), getPort(bindAddress.getPort(), gateway));
             listeners.add(Sockets.bind(bootstrap, address, "--peer-port"));

@@ -2,6 +2,8 @@ package dev.throng.server.net;
 
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.link.ComponentIds;
+import dev.throng.protocol.link.Packet;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.Transport;
@@ -24,31 +26,25 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(PeerReceiver.class);
-    private static final Service[] SERVICES = Service.values();
+
     private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
 
     private final PeerNetwork.Context network;
-    private final ComponentLoop loop;
-    private final boolean gateway;
+    private final PeerTransport transport;
     private final Map<Integer, PeerReceiver> newestReceivers;
-    private final ByteBuffer header = ByteBuffer.allocate(PeerHandshake.HEADER_BYTES);
+    private final ByteBuffer header =
+            ByteBuffer.allocate(PacketFrames.HEADER_BYTES).limit(PeerHandshake.HEADER_BYTES);
     private @Nullable Channel channel;
     private @Nullable Future<?> handshakeTimeout;
     private @Nullable PeerHandshake handshake;
     private byte @Nullable [] payload;
     private int payloadOffset;
-    private int frameType;
     private boolean closed;
 
     /** {@code newestReceivers} is shared by the connections of one thread, and keyed by sending component. */
-    PeerReceiver(
-            PeerNetwork.Context network,
-            ComponentLoop loop,
-            boolean gateway,
-            Map<Integer, PeerReceiver> newestReceivers) {
+    PeerReceiver(PeerNetwork.Context network, PeerTransport transport, Map<Integer, PeerReceiver> newestReceivers) {
         this.network = network;
-        this.loop = loop;
-        this.gateway = gateway;
+        this.transport = transport;
         this.newestReceivers = newestReceivers;
     }
 
@@ -62,14 +58,13 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
     protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
         while (!closed && input.isReadable()) {
             if (payload == null) {
-                while (header.hasRemaining() && input.isReadable()) {
-                    header.put(input.readByte());
-                }
+                int headerByteCount = Math.min(header.remaining(), input.readableBytes());
+                input.readBytes(header.array(), header.position(), headerByteCount);
+                header.position(header.position() + headerByteCount);
                 if (header.hasRemaining()) {
                     return;
                 }
-                payload = startFrame(header.getInt(0), header.get(Integer.BYTES));
-                header.clear();
+                payload = startFrame();
             }
             byte[] message = payload;
             int byteCount = Math.min(input.readableBytes(), message.length - payloadOffset);
@@ -80,8 +75,9 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
                 if (handshake == null) {
                     acceptHandshake(PeerHandshake.CODEC.decode(message));
                 } else {
-                    loop.deliver(handshake.sender().nodeId(), SERVICES[frameType], message);
+                    receivePacket(handshake, PacketFrames.readPacket(header, message));
                 }
+                header.clear();
             }
         }
     }
@@ -103,17 +99,25 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
         close();
     }
 
-    private byte[] startFrame(int length, int type) {
+    private byte[] startFrame() {
         if (handshake == null) {
-            Limits.requireRange("peer protocol version", type, PeerHandshake.VERSION, PeerHandshake.VERSION);
-        } else if (type < 0 || type >= SERVICES.length || SERVICES[type].isGatewayService() != gateway) {
-            throw new MalformedMessageException("service=%d is not received on this port".formatted(type));
+            Limits.requireRange(
+                    "peer protocol version", header.get(Integer.BYTES), PeerHandshake.VERSION, PeerHandshake.VERSION);
         }
+        int length = header.getInt(0);
         Limits.requireRange(
                 "frame length", length, 0, handshake == null ? PeerHandshake.MAX_BYTES : Transport.MAX_MESSAGE_BYTES);
-        frameType = type;
         payloadOffset = 0;
         return new byte[length];
+    }
+
+    private void receivePacket(PeerHandshake hop, Packet packet) {
+        Service service = packet.service();
+        if (service != null && service.isGatewayService() != ComponentIds.isGateway(packet.targetId())) {
+            throw new MalformedMessageException(
+                    "service=%s is not received by targetId=%d".formatted(service, packet.targetId()));
+        }
+        transport.receivePacket(ComponentIds.of(hop.sender().nodeId(), hop.fromGateway()), packet);
     }
 
     private void acceptHandshake(PeerHandshake received) {
@@ -132,7 +136,7 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
         }
         Limits.requireRange("sender nodeId", received.sender().nodeId(), 1, ShardIds.MAX_NODE_ID);
         // Only the sender's newest connection delivers; bytes left in an older one would arrive out of order.
-        int key = received.sender().nodeId() * 2 + (received.fromGateway() ? 1 : 0);
+        int key = ComponentIds.of(received.sender().nodeId(), received.fromGateway());
         PeerReceiver previous = newestReceivers.get(key);
         if (previous != null) {
             PeerHandshake known = Objects.requireNonNull(previous.handshake);

@@ -1,14 +1,24 @@
 package dev.throng.server.net;
 
-import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.link.ComponentIds;
+import dev.throng.protocol.link.LinkRouter;
+import dev.throng.protocol.link.Packet;
+import dev.throng.protocol.link.Topology;
+import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.Transport;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
 
-/** The {@link Transport} of one component. Only that component's thread may use it. */
+/** Connects one component's {@link LinkRouter} to sockets. Only that component's thread may use it. */
 public final class PeerTransport implements Transport {
     private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(60);
 
@@ -16,6 +26,7 @@ public final class PeerTransport implements Transport {
     private final boolean fromGateway;
     private final ComponentLoop worldLoop;
     private final ComponentLoop gatewayLoop;
+    private final LinkRouter router;
     private final Int2ObjectHashMap<PeerLink> links = new Int2ObjectHashMap<>();
     private final List<PeerLink> unflushedLinks = new ArrayList<>();
     private long idleCheckNs = System.nanoTime();
@@ -26,29 +37,64 @@ public final class PeerTransport implements Transport {
         this.fromGateway = fromGateway;
         this.worldLoop = worldLoop;
         this.gatewayLoop = gatewayLoop;
+        router = new LinkRouter(
+                ComponentIds.of(context.node().nodeId(), fromGateway),
+                getLoop(fromGateway).getClock(),
+                new SplittableRandom(new SecureRandom().nextLong()),
+                this::sendPacket);
+    }
+
+    /** Creates the component on its thread and starts polling it. {@code topologyFactory} names its possible relays. */
+    public <T extends Component> T startComponent(Supplier<T> factory, Function<T, Topology> topologyFactory) {
+        Supplier<T> routedFactory = () -> {
+            T component = factory.get();
+            router.setTopology(topologyFactory.apply(component));
+            return component;
+        };
+        return getLoop(fromGateway).start(routedFactory, this::flush);
     }
 
     @Override
     public void send(int nodeId, Service service, byte[] message) {
-        Limits.requireRange("messageBytes", message.length, 0, MAX_MESSAGE_BYTES);
-        boolean toGateway = service.isGatewayService();
+        router.send(nodeId, service, message);
+    }
+
+    public Map<String, Long> getCounters() {
+        return router.getCounters();
+    }
+
+    void receivePacket(int hopId, Packet packet) {
+        ComponentLoop loop = getLoop(fromGateway);
+        if (router.receivePacket(hopId, packet)) {
+            loop.deliver(
+                    ComponentIds.getNodeId(packet.sourceId()),
+                    Objects.requireNonNull(packet.service()),
+                    packet.payload());
+        } else {
+            loop.requestCycle();
+        }
+    }
+
+    private void sendPacket(int nextHopId, Packet packet) {
+        int nodeId = ComponentIds.getNodeId(nextHopId);
+        boolean toGateway = ComponentIds.isGateway(nextHopId);
         if (nodeId == context.node().nodeId()) {
-            getLoop(toGateway).enqueue(nodeId, service, message);
+            getLoop(toGateway).enqueue(nodeId, Objects.requireNonNull(packet.service()), packet.payload());
             return;
         }
-        int key = nodeId * 2 + (toGateway ? 1 : 0);
-        PeerLink link = links.get(key);
+        PeerLink link = links.get(nextHopId);
         if (link == null) {
             link = new PeerLink(context, getLoop(fromGateway).getEventLoop(), fromGateway, nodeId, toGateway);
-            links.put(key, link);
+            links.put(nextHopId, link);
         }
-        if (link.append(service, message)) {
+        if (link.append(packet)) {
             unflushedLinks.add(link);
         }
     }
 
-    /** Writes each link's messages with one system call. */
-    public void flush() {
+    /** Polls the router, writes each link's packets with one system call, and returns the router's deadline. */
+    private long flush() {
+        long deadlineNs = router.poll();
         for (int index = 0; index < unflushedLinks.size(); index++) {
             unflushedLinks.get(index).flush();
         }
@@ -58,6 +104,7 @@ public final class PeerTransport implements Transport {
             idleCheckNs = nowNs;
             links.values().forEach(PeerLink::closeIfUnused);
         }
+        return deadlineNs;
     }
 
     private ComponentLoop getLoop(boolean gateway) {

@@ -41,7 +41,8 @@ class ComponentLoopTest {
     @Test
     void runsTasksWhileComponentIsAlwaysDue() {
         var pollCount = new AtomicInteger();
-        loop.start(() -> new PollingComponent(() -> pollCount.incrementAndGet() + Long.MIN_VALUE), () -> {});
+        loop.start(
+                () -> new PollingComponent(() -> pollCount.incrementAndGet() + Long.MIN_VALUE), () -> Long.MAX_VALUE);
         await().until(() -> pollCount.get() > 1000);
         assertThat(loop.call(() -> "result").join()).isEqualTo("result");
     }
@@ -68,7 +69,7 @@ class ComponentLoopTest {
                         }
                         return Long.MAX_VALUE;
                     }),
-                    () -> {});
+                    () -> Long.MAX_VALUE);
             assertThat(acceptedAtPoll.join()).isLessThan(20);
         }
     }
@@ -82,7 +83,7 @@ class ComponentLoopTest {
                     pollCount.incrementAndGet();
                     throw violation;
                 }),
-                () -> {});
+                () -> Long.MAX_VALUE);
         await().until(() -> !failures.isEmpty());
         loop.enqueue(1, Service.WORLD, new byte[1]);
         loop.call(() -> true).join();

@@ -3,6 +3,9 @@ package dev.throng.server.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.throng.protocol.link.ComponentIds;
+import dev.throng.protocol.link.Packet;
+import dev.throng.protocol.link.Topology;
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Service;
@@ -29,6 +32,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +50,10 @@ class PeerNetworkTest {
     @TempDir
     Path directory;
 
-    private final List<TestNode> nodes = new ArrayList<>();
+    private final List<TestNode> nodes = new CopyOnWriteArrayList<>();
     private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
 
-    private final class TestNode implements Component {
+    private final class TestNode implements Component, Topology {
         final NetworkCounters counters = new NetworkCounters();
         final PeerAddresses addresses = new PeerAddresses();
         final NetworkPartition partition = new NetworkPartition();
@@ -67,8 +71,8 @@ class PeerNetworkTest {
             network = new PeerNetwork(
                     descriptor, address, new Sockets(tls, partition), addresses, counters, worldLoop, gatewayLoop);
             network.setIdentity(identity);
-            worldLoop.start(() -> this, network.getWorldTransport()::flush);
-            gatewayLoop.start(() -> this, network.getGatewayTransport()::flush);
+            network.getWorldTransport().startComponent(() -> this, _ -> this);
+            network.getGatewayTransport().startComponent(() -> this, _ -> this);
             network.startAccepting();
             nodes.forEach(other -> addresses.update(other.descriptor));
             nodes.forEach(other -> other.addresses.update(descriptor));
@@ -84,6 +88,16 @@ class PeerNetworkTest {
         @Override
         public long poll() {
             return Long.MAX_VALUE;
+        }
+
+        @Override
+        public List<Integer> listLiveNodeIds() {
+            return nodes.stream().map(node -> node.descriptor.nodeId()).toList();
+        }
+
+        @Override
+        public List<Integer> listReplicaNodeIds(int nodeId) {
+            return List.of();
         }
 
         void send(int nodeId, Service service, byte[] message) {
@@ -255,12 +269,19 @@ class PeerNetworkTest {
 
     private static void writeHandshakeAndMessage(Socket socket, int connectionNumber) throws IOException {
         var sender = new NodeDescriptor(1, 1, "domain", "127.0.0.1:" + socket.getLocalPort(), "", "", 100);
-        ByteBuf bytes = Unpooled.buffer();
-        PeerHandshake.writeFrame(
+        ByteBuf bytes = new PeerHandshake(IDENTITY, 2, sender, false, connectionNumber).writeFrame(Unpooled.buffer());
+        byte[] message = {(byte) connectionNumber};
+        PacketFrames.writePacket(
                 bytes,
-                PeerHandshake.VERSION,
-                PeerHandshake.CODEC.encode(new PeerHandshake(IDENTITY, 2, sender, false, connectionNumber)));
-        PeerHandshake.writeFrame(bytes, 0, new byte[] {(byte) connectionNumber});
+                new Packet(
+                        ComponentIds.of(1, false),
+                        ComponentIds.of(2, false),
+                        1,
+                        0,
+                        connectionNumber,
+                        0,
+                        Service.WORLD,
+                        message));
         socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));
     }
 

@@ -1,11 +1,9 @@
 package dev.throng.simulation.cluster;
 
 import dev.throng.protocol.node.NodeDescriptor;
-import dev.throng.protocol.node.Transport;
 import dev.throng.replication.storage.MemoryStorage;
 import dev.throng.simulation.network.GatewayPort;
 import dev.throng.simulation.runtime.DriftingClock;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +21,6 @@ public final class SimulatedNode {
     private final GatewayPort clientPort;
     private final MemoryStorage storage;
     private DriftingClock clock;
-    private @Nullable Transport transport;
     private @Nullable SimulatedProcess process;
 
     SimulatedNode(SimulatedCluster cluster, int nodeId, SplittableRandom random) {
@@ -103,16 +100,12 @@ public final class SimulatedNode {
         clock = new DriftingClock(cluster.getLoop(), random.nextLong(MAX_CLOCK_ORIGIN_NS));
         clock.setDriftPpm(random.nextDouble(-MAX_HEALTHY_DRIFT_PPM, MAX_HEALTHY_DRIFT_PPM));
         storage.setClock(clock);
-        transport = cluster.getPeerNetwork().attachNode(nodeId, (senderNodeId, service, message) -> {
+        cluster.getPeerNetwork().attachNode(nodeId, (hopId, componentId, packet) -> {
             if (process != null) {
-                process.receiveMessage(senderNodeId, service, message);
+                process.receivePacket(hopId, componentId, packet);
             }
         });
         process = new SimulatedProcess(cluster, this, descriptor, random.split());
         cluster.registerProcess(process);
-    }
-
-    Transport getTransport() {
-        return Objects.requireNonNull(transport);
     }
 }

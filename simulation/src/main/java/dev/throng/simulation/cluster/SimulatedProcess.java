@@ -3,16 +3,23 @@ package dev.throng.simulation.cluster;
 import dev.throng.gateway.Gateway;
 import dev.throng.gateway.GatewayOptions;
 import dev.throng.gateway.stream.StreamPublisher;
+import dev.throng.protocol.link.ComponentIds;
+import dev.throng.protocol.link.LinkRouter;
+import dev.throng.protocol.link.Packet;
+import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
 import dev.throng.replication.ShardHost;
 import dev.throng.replication.ShardHosts;
 import dev.throng.simulation.invariant.DurableCopies;
+import dev.throng.simulation.network.PeerNetwork;
 import dev.throng.simulation.runtime.SimulatedThread;
 import dev.throng.world.WorldNode;
+import dev.throng.world.cluster.DirectoryTopology;
 import dev.throng.world.shard.VersionedRules;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -24,12 +31,18 @@ public final class SimulatedProcess {
     private final Gateway gateway;
     private final SimulatedThread worldThread;
     private final SimulatedThread gatewayThread;
+    private final LinkRouter worldRouter;
+    private final LinkRouter gatewayRouter;
+    private final PeerNetwork network;
 
     SimulatedProcess(SimulatedCluster cluster, SimulatedNode node, NodeDescriptor descriptor, SplittableRandom random) {
         this.descriptor = descriptor;
         int nodeId = descriptor.nodeId();
-        var worldEnvironment = new NodeEnvironment(nodeId, node.getClock(), random.split(), node.getTransport());
-        var gatewayEnvironment = new NodeEnvironment(nodeId, node.getClock(), random.split(), node.getTransport());
+        network = cluster.getPeerNetwork();
+        worldRouter = createRouter(ComponentIds.of(nodeId, false), node.getClock(), random.split());
+        gatewayRouter = createRouter(ComponentIds.of(nodeId, true), node.getClock(), random.split());
+        var worldEnvironment = new NodeEnvironment(nodeId, node.getClock(), random.split(), worldRouter);
+        var gatewayEnvironment = new NodeEnvironment(nodeId, node.getClock(), random.split(), gatewayRouter);
         DurableCopies copies = cluster.getDurableCopies();
         ShardHost.Factory hosts = copies.observeHosts(ShardHosts.createFactory(
                 copies.observeStorage(nodeId, node.getStorage()),
@@ -44,8 +57,12 @@ public final class SimulatedProcess {
                 cluster.getProfile().worldTiming());
         gateway =
                 new Gateway(gatewayEnvironment, cluster.getDefinition(), cluster.getTokens(), GatewayOptions.DEFAULTS);
-        worldThread = new SimulatedThread("world of nodeId=" + nodeId, cluster.getLoop(), node.getClock(), world);
-        gatewayThread = new SimulatedThread("gateway of nodeId=" + nodeId, cluster.getLoop(), node.getClock(), gateway);
+        worldRouter.setTopology(new DirectoryTopology(world.getDirectory(), node.getClock()));
+        gatewayRouter.setTopology(new DirectoryTopology(gateway.getDirectory(), node.getClock()));
+        worldThread = new SimulatedThread(
+                "world of nodeId=" + nodeId, cluster.getLoop(), node.getClock(), world, worldRouter::poll);
+        gatewayThread = new SimulatedThread(
+                "gateway of nodeId=" + nodeId, cluster.getLoop(), node.getClock(), gateway, gatewayRouter::poll);
         node.getClientPort().startListening(gatewayThread, gateway::acceptConnection);
     }
 
@@ -61,6 +78,8 @@ public final class SimulatedProcess {
     public Map<String, Long> getCounters() {
         Map<String, Long> counters = new TreeMap<>(world.getCounters());
         gateway.getCounters().forEach((name, value) -> counters.put("gateway." + name, value));
+        counters.putAll(worldRouter.getCounters());
+        gatewayRouter.getCounters().forEach((name, value) -> counters.put("gateway." + name, value));
         return counters;
     }
 
@@ -91,12 +110,33 @@ public final class SimulatedProcess {
         worldThread.execute(() -> world.addPeer(peer));
     }
 
-    void receiveMessage(int senderNodeId, Service service, byte[] message) {
-        (service.isGatewayService() ? gatewayThread : worldThread).deliverMessage(senderNodeId, service, message);
+    void receivePacket(int hopId, int componentId, Packet packet) {
+        boolean forGateway = ComponentIds.isGateway(componentId);
+        SimulatedThread thread = forGateway ? gatewayThread : worldThread;
+        thread.execute(() -> {
+            if ((forGateway ? gatewayRouter : worldRouter).receivePacket(hopId, packet)) {
+                deliverMessage(thread, packet);
+            }
+        });
     }
 
     void stop() {
         worldThread.stop();
         gatewayThread.stop();
+    }
+
+    private LinkRouter createRouter(int componentId, Clock clock, RandomGenerator random) {
+        return new LinkRouter(componentId, clock, random, network.createSender(componentId));
+    }
+
+    private void deliverMessage(SimulatedThread thread, Packet packet) {
+        Service service = Objects.requireNonNull(packet.service());
+        Runnable delivery =
+                () -> thread.deliverMessage(ComponentIds.getNodeId(packet.sourceId()), service, packet.payload());
+        delivery.run();
+        PeerNetwork.DeliveryObserver observer = network.findObserver(service);
+        if (observer != null) {
+            observer.onDelivered(packet.payload(), delivery);
+        }
     }
 }

@@ -1,9 +1,10 @@
 package dev.throng.simulation.network;
 
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.link.ComponentIds;
+import dev.throng.protocol.link.Packet;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.ShardIds;
-import dev.throng.protocol.node.Transport;
 import dev.throng.simulation.runtime.EventLoop;
 import dev.throng.simulation.runtime.Latency;
 import dev.throng.simulation.runtime.Pipe;
@@ -14,8 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** The connections between nodes. Each delivers in order and at most once, as {@link Transport} promises. */
+/** The direct connections between nodes, as {@link Packet.Sender} describes them. */
 public final class PeerNetwork {
     private static final long LOOPBACK_DELAY_NS = 20_000;
     private static final int LOSS_RATIO = 8;
@@ -29,9 +31,9 @@ public final class PeerNetwork {
         LOSS
     }
 
-    /** Receives the messages for one node. */
+    /** Receives the packets for one node. {@code hopId} has sent {@code packet} to its component {@code componentId}. */
     public interface Receiver {
-        void receiveMessage(int senderNodeId, Service service, byte[] message);
+        void receivePacket(int hopId, int componentId, Packet packet);
     }
 
     /** Sees each delivered message, with an action that delivers it once more. */
@@ -52,15 +54,23 @@ public final class PeerNetwork {
         this.latency = latency;
     }
 
-    /** Returns a node's transport. Messages for {@code nodeId} go to {@code receiver} from now on. */
-    public Transport attachNode(int nodeId, Receiver receiver) {
+    /** Packets for {@code nodeId} go to {@code receiver} from now on. */
+    public void attachNode(int nodeId, Receiver receiver) {
         receivers.put(nodeId, receiver);
         getLink(nodeId, nodeId).pipe.clear();
-        return (targetNodeId, service, message) -> {
-            Limits.requireRange("messageBytes", message.length, 0, Transport.MAX_MESSAGE_BYTES);
-            Limits.requireRange("targetNodeId", targetNodeId, 1, ShardIds.MAX_NODE_ID);
-            getLink(nodeId, targetNodeId).send(service, message);
+    }
+
+    public Packet.Sender createSender(int componentId) {
+        return (nextHopId, packet) -> {
+            Limits.requireRange("nextHopId", nextHopId, ComponentIds.MIN_ID, ComponentIds.MAX_ID);
+            getLink(ComponentIds.getNodeId(componentId), ComponentIds.getNodeId(nextHopId))
+                    .send(componentId, nextHopId, packet);
         };
+    }
+
+    /** Returns the observer to which a process reports the messages of {@code service} that it delivers. */
+    public @Nullable DeliveryObserver findObserver(Service service) {
+        return observers.get(service);
     }
 
     public void observeDeliveries(Service service, DeliveryObserver observer) {
@@ -113,8 +123,8 @@ public final class PeerNetwork {
                     || (obstructions.contains(Obstruction.LOSS) && random.nextInt(LOSS_RATIO) == 0);
         }
 
-        void send(Service service, byte[] message) {
-            loop.recordTrace(Arrays.hashCode(message));
+        void send(int hopId, int nextHopId, Packet packet) {
+            loop.recordTrace(Arrays.hashCode(packet.payload()));
             // Messages of one poll are flushed together.
             if (batchTimeNs != loop.nanoTime()) {
                 batchTimeNs = loop.nanoTime();
@@ -123,11 +133,7 @@ public final class PeerNetwork {
             pipe.send(batchDelayNs, () -> {
                 Receiver receiver = receivers.get(targetNodeId);
                 if (receiver != null && !drawLoss()) {
-                    receiver.receiveMessage(sourceNodeId, service, message);
-                    DeliveryObserver observer = observers.get(service);
-                    if (observer != null) {
-                        observer.onDelivered(message, () -> receiver.receiveMessage(sourceNodeId, service, message));
-                    }
+                    receiver.receivePacket(hopId, nextHopId, packet);
                 }
             });
         }

@@ -4,6 +4,7 @@ import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Service;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.agrona.collections.LongArrayList;
 
 /** Drives one {@link Component} as a server's thread does: it runs tasks, and polls after each batch and when due. */
@@ -17,6 +18,7 @@ public final class SimulatedThread {
     private final EventLoop loop;
     private final DriftingClock clock;
     private final Component component;
+    private final LongSupplier transportPoll;
     private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
     private final Runnable pollTask = this::pollIfDue;
     /** The times of the poll events in the loop. A new one is earlier than all others, so this is a stack. */
@@ -26,11 +28,14 @@ public final class SimulatedThread {
     private boolean paused;
     private boolean stopped;
 
-    public SimulatedThread(String name, EventLoop loop, DriftingClock clock, Component component) {
+    /** {@code transportPoll} follows each poll of {@code component}, and returns its own deadline. */
+    public SimulatedThread(
+            String name, EventLoop loop, DriftingClock clock, Component component, LongSupplier transportPoll) {
         this.name = name;
         this.loop = loop;
         this.clock = clock;
         this.component = component;
+        this.transportPoll = transportPoll;
         requestPoll(0);
     }
 
@@ -100,7 +105,7 @@ public final class SimulatedThread {
         nextPollNs = Long.MAX_VALUE;
         long dueNs;
         try {
-            dueNs = component.poll();
+            dueNs = Math.min(component.poll(), transportPoll.getAsLong());
         } catch (RuntimeException e) {
             throw describeFailure(e);
         }

@@ -1,5 +1,8 @@
 package dev.throng.simulation.crowd;
 
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.link.ComponentIds;
+import dev.throng.protocol.link.Packet;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.GatewayRequest;
@@ -71,7 +74,18 @@ final class WorldCluster {
             clock.setDriftPpm(random.nextDouble(-50, 50));
             storage = new MemoryStorage(clock, random.split());
             storage.setLatency(200_000, 2_000_000);
-            transport = network.attachNode(nodeId, this::receiveMessage);
+            network.attachNode(
+                    nodeId,
+                    (hopId, _, packet) -> receiveMessage(
+                            ComponentIds.getNodeId(hopId), Objects.requireNonNull(packet.service()), packet.payload()));
+            int sourceId = ComponentIds.of(nodeId, false);
+            Packet.Sender sender = network.createSender(sourceId);
+            // No link router, since no gateway component would acknowledge its messages.
+            transport = (targetNodeId, service, message) -> {
+                Limits.requireRange("messageBytes", message.length, 0, Transport.MAX_MESSAGE_BYTES);
+                int targetId = ComponentIds.of(targetNodeId, service.isGatewayService());
+                sender.sendPacket(targetId, Packet.createUnsequenced(sourceId, targetId, service, message));
+            };
         }
 
         WorldNode getWorld() {
@@ -137,7 +151,7 @@ final class WorldCluster {
                     streams,
                     VersionedRules.createWithoutJar(),
                     WorldTiming.DEFAULT);
-            thread = new SimulatedThread("nodeId=" + nodeId, loop, clock, this);
+            thread = new SimulatedThread("nodeId=" + nodeId, loop, clock, this, () -> Long.MAX_VALUE);
             running = true;
         }
 
