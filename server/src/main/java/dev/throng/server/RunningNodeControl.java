@@ -94,6 +94,11 @@ record RunningNodeControl(
     }
 
     @Override
+    public void setLinkFaults(AdminMessages.LinkFaults request) {
+        Objects.requireNonNull(partition).setLinkFaults(request.unreachableNodeIds(), request.sendDelayMs());
+    }
+
+    @Override
     public void setClockSkew(AdminMessages.ClockSkew request) {
         requireStarted().setClockSkew(clock, request.offsetMs(), request.driftPpm());
     }

@@ -16,6 +16,7 @@ import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -31,6 +32,10 @@ public final class SpecGenerator {
     private static final int TIMED_FAULTS_PER_LONG_ONE = 8;
     private static final List<Fault.Target> TIMED_FAULT_TARGETS =
             List.of(Fault.Target.BUSIEST, Fault.Target.BUSIEST_AND_REPLICA, Fault.Target.RANDOM, Fault.Target.GATEWAY);
+
+    /** The cluster does not move load off a slow server, so those faults would miss their deadline. */
+    private static final List<Fault.Kind> TIMED_FAULT_KINDS =
+            List.copyOf(EnumSet.complementOf(EnumSet.of(Fault.Kind.SLOW_CPU, Fault.Kind.SLOW_NETWORK)));
 
     /** The smallest cluster with two home shards. */
     private static final int LARGE_NODE_COUNT = 16;
@@ -88,7 +93,7 @@ public final class SpecGenerator {
         while (faults.size() < TIMED_FAULT_COUNT) {
             var fault = new Fault(
                     at + random.nextDouble(),
-                    drawElement(List.of(Fault.Kind.values())),
+                    drawElement(TIMED_FAULT_KINDS),
                     drawElement(TIMED_FAULT_TARGETS),
                     random.nextInt(1, RandomFaults.TOLERATED_FAILURE_COUNT + 1),
                     random.nextInt(TIMED_FAULTS_PER_LONG_ONE) == 0
@@ -100,7 +105,8 @@ public final class SpecGenerator {
                         case KILL, WIPE, ROLLBACK, POWER_CUT -> fault.durationSeconds() + 11;
                         // A client that does not read holds up a drain for 10 s.
                         case RESTART -> fault.count() * (fault.durationSeconds() + 13);
-                        case PAUSE, PARTITION, PARTITION_ONE_WAY, CLOCK_SKEW, DRAIN -> fault.durationSeconds() + 3;
+                        case PAUSE, PARTITION, PARTITION_ONE_WAY, CLOCK_SKEW, DRAIN, CUT_LINK, SLOW_CPU, SLOW_NETWORK ->
+                            fault.durationSeconds() + 3;
                     };
         }
         int capacity = random.nextInt(40, 60);

@@ -246,6 +246,11 @@ public final class LocalCluster implements AutoCloseable {
         admin.setPartition(getAdminAddress(nodeId), new AdminMessages.Partition(inbound, !inbound));
     }
 
+    /** Makes the node drop what it sends to {@code unreachableNodeIds}, and delay the rest. It replaces the last call. */
+    public void setLinkFaults(int nodeId, List<Integer> unreachableNodeIds, int sendDelayMs) throws IOException {
+        admin.setLinkFaults(getAdminAddress(nodeId), new AdminMessages.LinkFaults(unreachableNodeIds, sendDelayMs));
+    }
+
     /** Ends a partition. As with TCP, the bytes that it delayed arrive now. */
     public void heal(int nodeId) throws IOException {
         admin.setPartition(getAdminAddress(nodeId), new AdminMessages.Partition(false, false));

@@ -147,6 +147,9 @@ final class FaultInjector implements AutoCloseable {
         int faultId = recorder.recordFaultStart(ClusterHistory.toFaultKind(fault.action()), nodeIds);
         double endSeconds = clock.getSeconds() + fault.durationSeconds();
         NodeOperation repair = injectFailure(fault.action(), nodeIds, random);
+        if (fault.action() == Fault.Kind.SLOW_CPU) {
+            pausePeriodically(nodeIds, endSeconds);
+        }
         clock.sleepUntil(endSeconds);
         boolean restarting = nodeIds.stream().noneMatch(cluster::isRunning);
         applyToAll(nodeIds, repair);
@@ -161,7 +164,15 @@ final class FaultInjector implements AutoCloseable {
     private NodeOperation injectFailure(Fault.Kind kind, List<Integer> nodeIds, RandomGenerator random)
             throws IOException {
         switch (kind) {
-            case PAUSE -> {
+            case CUT_LINK -> {
+                applyToAll(nodeIds, nodeId -> cluster.setLinkFaults(nodeId, nodeIds, 0));
+                return this::clearLinkFaults;
+            }
+            case SLOW_NETWORK -> {
+                applyToAll(nodeIds, nodeId -> cluster.setLinkFaults(nodeId, List.of(), Fault.SLOW_NETWORK_DELAY_MS));
+                return this::clearLinkFaults;
+            }
+            case PAUSE, SLOW_CPU -> {
                 applyToAll(nodeIds, cluster::pause);
                 return cluster::resume;
             }
@@ -194,6 +205,22 @@ final class FaultInjector implements AutoCloseable {
             applyToAll(nodeIds, cluster::restoreDiskCopy);
         }
         return cluster::restart;
+    }
+
+    private void clearLinkFaults(int nodeId) throws IOException {
+        cluster.setLinkFaults(nodeId, List.of(), 0);
+    }
+
+    /** Lets nodes that have just been paused run for the rest of each period. */
+    private void pausePeriodically(List<Integer> nodeIds, double endSeconds) throws IOException, InterruptedException {
+        for (double startSeconds = clock.getSeconds();
+                startSeconds + Fault.SLOW_CPU_PERIOD_SECONDS < endSeconds;
+                startSeconds += Fault.SLOW_CPU_PERIOD_SECONDS) {
+            clock.sleepUntil(startSeconds + Fault.SLOW_CPU_STOPPED_SECONDS);
+            applyToAll(nodeIds, cluster::resume);
+            clock.sleepUntil(startSeconds + Fault.SLOW_CPU_PERIOD_SECONDS);
+            applyToAll(nodeIds, cluster::pause);
+        }
     }
 
     private void drainNodes(List<Integer> nodeIds, double durationSeconds) throws IOException, InterruptedException {

@@ -19,7 +19,7 @@ final class FaultTargets {
 
     /**
      * Returns up to {@code fault.count()} of {@code availableNodeIds}, the best match first. Where the target names
-     * fewer nodes than the count, random ones follow.
+     * fewer nodes than the count, random ones follow. A link cut with one target also gets its other end.
      */
     static List<Integer> select(
             Fault fault, List<Integer> availableNodeIds, List<NodeStatus> allStatuses, RandomGenerator random) {
@@ -40,10 +40,18 @@ final class FaultTargets {
             case RANDOM -> Stream.empty();
             case ALL -> availableNodeIds.stream();
         };
-        return Stream.concat(preferredNodeIds, shuffledNodeIds.stream())
+        List<Integer> nodeIds = Stream.concat(preferredNodeIds, shuffledNodeIds.stream())
                 .filter(availableNodeIds::contains)
                 .distinct()
                 .limit(fault.target() == Fault.Target.ALL ? Long.MAX_VALUE : fault.count())
+                .toList();
+        if (fault.action() != Fault.Kind.CUT_LINK || fault.count() > 1 || nodeIds.size() != 1) {
+            return nodeIds;
+        }
+        return Stream.concat(
+                        nodeIds.stream(), select(fault.toGatewayPair(), availableNodeIds, allStatuses, random).stream())
+                .distinct()
+                .limit(2)
                 .toList();
     }
 

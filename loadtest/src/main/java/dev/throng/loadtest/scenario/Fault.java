@@ -5,6 +5,10 @@ import java.util.regex.Pattern;
 
 /** A fault on {@code count} nodes, which ends after {@code durationSeconds} with a restart, a resume or a heal. */
 public record Fault(double atSeconds, Kind action, Target target, int count, double durationSeconds) {
+    public static final double SLOW_CPU_PERIOD_SECONDS = 0.1;
+    public static final double SLOW_CPU_STOPPED_SECONDS = 0.06;
+    public static final int SLOW_NETWORK_DELAY_MS = 80;
+
     /** What happens to the nodes. A scenario file spells the constants in lower camel case. */
     public enum Kind {
         KILL,
@@ -21,7 +25,13 @@ public record Fault(double atSeconds, Kind action, Target target, int count, dou
         /** Move all load off the node, and then make it available again. */
         DRAIN,
         /** Drain, stop and start the nodes, one after another. */
-        RESTART
+        RESTART,
+        /** Drop all packets between the nodes. A single node is cut from the other gateway that has the most sessions. */
+        CUT_LINK,
+        /** Stop the process for a part of each period. */
+        SLOW_CPU,
+        /** Delay all that the node sends, to peers and to clients. */
+        SLOW_NETWORK
     }
 
     /** How the nodes are chosen when the fault is due. */
@@ -37,6 +47,11 @@ public record Fault(double atSeconds, Kind action, Target target, int count, dou
         GATEWAY,
         /** Every node, whatever the count. */
         ALL
+    }
+
+    /** Returns this fault on the two gateways with the most sessions, of which one differs from any single target. */
+    public Fault toGatewayPair() {
+        return new Fault(atSeconds, action, Target.GATEWAY, 2, durationSeconds);
     }
 
     /** Returns the spelling of a {@link Kind} or a {@link Target} in a scenario file. */

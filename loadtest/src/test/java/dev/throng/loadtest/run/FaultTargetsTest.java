@@ -40,6 +40,18 @@ class FaultTargetsTest {
                 .containsExactly(7, 2);
     }
 
+    @Test
+    void cutsSingleTargetFromOtherGatewayWithMostSessions() {
+        assertThat(selectLinkEnds(Fault.Target.BUSIEST, 1)).containsExactly(7, 1);
+        assertThat(selectLinkEnds(Fault.Target.GATEWAY, 1)).containsExactly(1, 2);
+        assertThat(selectLinkEnds(Fault.Target.BUSIEST, 2)).containsExactly(7, 3);
+    }
+
+    private static List<Integer> selectLinkEnds(Fault.Target target, int count) {
+        return FaultTargets.select(
+                new Fault(0, Fault.Kind.CUT_LINK, target, count, 1), ALL_NODE_IDS, STATUSES, new SplittableRandom(1));
+    }
+
     private static List<Integer> selectNodes(Fault.Target target, int count, List<Integer> availableNodeIds) {
         return FaultTargets.select(
                 new Fault(0, Fault.Kind.KILL, target, count, 1), availableNodeIds, STATUSES, new SplittableRandom(1));

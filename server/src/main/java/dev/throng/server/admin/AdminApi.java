@@ -51,6 +51,7 @@ public final class AdminApi {
                 "POST /api/tokens", body -> Response.ofJson(issueToken(parse(body, AdminMessages.TokenRequest.class))));
         if (faultInjection) {
             routes.put("POST /api/faults/partition", accept(AdminMessages.Partition.class, node::setPartition));
+            routes.put("POST /api/faults/links", accept(AdminMessages.LinkFaults.class, node::setLinkFaults));
             routes.put("POST /api/faults/clock", accept(AdminMessages.ClockSkew.class, node::setClockSkew));
         }
         return routes;

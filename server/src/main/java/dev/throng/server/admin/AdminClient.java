@@ -63,6 +63,11 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /** Needs a node with {@code --fault-injection}. */
+    public void setLinkFaults(String address, AdminMessages.LinkFaults faults) throws IOException {
+        post(address, "/api/faults/links", faults);
+    }
+
+    /** Needs a node with {@code --fault-injection}. */
     public void setClockSkew(String address, AdminMessages.ClockSkew skew) throws IOException {
         post(address, "/api/faults/clock", skew);
     }

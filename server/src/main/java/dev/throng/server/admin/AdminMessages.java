@@ -1,5 +1,6 @@
 package dev.throng.server.admin;
 
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Rectangle;
 import java.util.List;
@@ -29,6 +30,16 @@ public final class AdminMessages {
 
     /** The request of {@code POST /api/faults/partition}: the directions in which the node's traffic stops. */
     public record Partition(boolean inbound, boolean outbound) {}
+
+    /** The request of {@code POST /api/faults/links}: the nodes to which nothing is sent, and the delay of the rest. */
+    public record LinkFaults(List<Integer> unreachableNodeIds, int sendDelayMs) {
+        private static final int MAX_SEND_DELAY_MS = 10_000;
+
+        public LinkFaults {
+            unreachableNodeIds = unreachableNodeIds == null ? List.of() : List.copyOf(unreachableNodeIds);
+            Limits.requireRange("sendDelayMs", sendDelayMs, 0, MAX_SEND_DELAY_MS);
+        }
+    }
 
     /** The request of {@code POST /api/faults/clock}. */
     public record ClockSkew(long offsetMs, double driftPpm) {}

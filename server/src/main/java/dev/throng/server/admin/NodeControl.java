@@ -23,5 +23,7 @@ public interface NodeControl {
 
     void setPartition(AdminMessages.Partition request);
 
+    void setLinkFaults(AdminMessages.LinkFaults request);
+
     void setClockSkew(AdminMessages.ClockSkew request);
 }

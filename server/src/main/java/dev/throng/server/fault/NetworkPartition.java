@@ -13,12 +13,14 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Partitions a node without root privileges. Like a real partition under TCP, it delays the bytes of each connection
- * until it is healed, and the remote end is not notified.
+ * until it is healed, and the remote end is not notified. It also cuts single links, and delays what the node sends.
  */
 public final class NetworkPartition {
     private final Set<Channel> channels = ConcurrentHashMap.newKeySet();
     private volatile boolean inboundBlocked;
     private volatile boolean outboundBlocked;
+    private volatile Set<Integer> unreachableNodeIds = Set.of();
+    private volatile int sendDelayMs;
 
     /** Call it on the channel's thread. The channel gets a handler only once there is a partition. */
     public void addChannel(Channel channel) {
@@ -29,12 +31,28 @@ public final class NetworkPartition {
 
     /** A caller that bypasses the pipeline must not write while this is true. */
     public boolean isOutboundBlocked() {
-        return outboundBlocked;
+        return outboundBlocked || sendDelayMs > 0;
+    }
+
+    /** Returns whether the packets for {@code nodeId} must be dropped, which no connection notices. */
+    public boolean isUnreachable(int nodeId) {
+        return unreachableNodeIds.contains(nodeId);
+    }
+
+    /** Replaces the nodes to which nothing is sent, and the delay of all that is sent to other nodes and to clients. */
+    public void setLinkFaults(List<Integer> unreachableNodeIds, int sendDelayMs) {
+        this.unreachableNodeIds = Set.copyOf(unreachableNodeIds);
+        this.sendDelayMs = sendDelayMs;
+        updateGates();
     }
 
     public void setBlocked(boolean inbound, boolean outbound) {
         inboundBlocked = inbound;
         outboundBlocked = outbound;
+        updateGates();
+    }
+
+    private void updateGates() {
         channels.forEach(channel -> channel.eventLoop().execute(() -> updateGate(channel)));
     }
 
@@ -42,8 +60,8 @@ public final class NetworkPartition {
         ChannelHandlerContext context = channel.pipeline().context(Gate.class);
         if (context != null) {
             ((Gate) context.handler()).release(context);
-        } else if ((inboundBlocked || outboundBlocked) && channel.isOpen()) {
-            channel.pipeline().addFirst(new Gate());
+        } else if ((inboundBlocked || isOutboundBlocked()) && channel.isOpen()) {
+            channel.pipeline().addFirst(new Gate(), new SendDelay(() -> sendDelayMs));
         }
     }
 

@@ -7,6 +7,7 @@ import dev.throng.protocol.link.Topology;
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.Transport;
+import dev.throng.server.fault.NetworkPartition;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +81,10 @@ public final class PeerTransport implements Transport {
         boolean toGateway = ComponentIds.isGateway(nextHopId);
         if (nodeId == context.node().nodeId()) {
             getLoop(toGateway).enqueue(nodeId, Objects.requireNonNull(packet.service()), packet.payload());
+            return;
+        }
+        NetworkPartition partition = context.sockets().partition();
+        if (partition != null && partition.isUnreachable(nodeId)) {
             return;
         }
         PeerLink link = links.get(nextHopId);

@@ -24,8 +24,11 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ImmediateExecutor;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,6 +42,10 @@ public record Sockets(@Nullable TlsContexts tls, @Nullable NetworkPartition part
     private static final int MAX_ACCEPTS_PER_CYCLE = 32;
     /** Replaces TCP's exponential backoff, which would keep a link down for seconds after a partition has healed. */
     private static final int PEER_ACKNOWLEDGEMENT_TIMEOUT_MS = 2_000;
+
+    /** Runs the delegated tasks of peers' TLS handshakes, such as certificate validation, which would delay a tick. */
+    private static final Executor PEER_HANDSHAKE_EXECUTOR =
+            Executors.newFixedThreadPool(2, new DefaultThreadFactory("peer-handshake", true));
 
     static EventLoop createEventLoop(String threadName) {
         var handlerFactory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
@@ -103,7 +110,10 @@ public record Sockets(@Nullable TlsContexts tls, @Nullable NetworkPartition part
                     partition.addChannel(channel);
                 }
                 if (tls != null) {
-                    channel.pipeline().addLast(role.apply(tls).newHandler(channel.alloc()));
+                    SslContext context = role.apply(tls);
+                    Executor executor =
+                            context.equals(tls.gateway()) ? ImmediateExecutor.INSTANCE : PEER_HANDSHAKE_EXECUTOR;
+                    channel.pipeline().addLast(context.newHandler(channel.alloc(), executor));
                 }
                 initializer.accept(channel);
             }

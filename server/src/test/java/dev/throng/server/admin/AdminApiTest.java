@@ -94,6 +94,11 @@ class AdminApiTest {
         }
 
         @Override
+        public void setLinkFaults(AdminMessages.LinkFaults request) {
+            calls.add("links");
+        }
+
+        @Override
         public void setClockSkew(AdminMessages.ClockSkew request) {
             calls.add("clock");
         }
@@ -152,6 +157,7 @@ class AdminApiTest {
 
     @Test
     void hasNoFaultRoutesByDefault() throws Exception {
+        assertThat(sendAsAdmin("POST /api/faults/links", "{}").statusCode()).isEqualTo(404);
         assertThat(sendAsAdmin("POST /api/faults/partition", "{}").statusCode()).isEqualTo(404);
     }
 

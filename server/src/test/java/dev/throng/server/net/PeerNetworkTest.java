@@ -24,9 +24,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
@@ -35,6 +37,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +110,10 @@ class PeerNetworkTest {
                         return true;
                     })
                     .join();
+        }
+
+        Map<String, Long> getLinkCounters() {
+            return worldLoop.call(network.getWorldTransport()::getCounters).join();
         }
 
         Received take() throws InterruptedException {
@@ -203,6 +210,84 @@ class PeerNetworkTest {
         assertThat(partitioned.received.poll(200, TimeUnit.MILLISECONDS)).isNull();
         partitioned.partition.setBlocked(false, false);
         assertThat(partitioned.take().message()).containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void relaysAroundCutLinkUntilItHeals(boolean useTls) throws Exception {
+        TlsContexts tls = useTls ? createTls("cluster") : null;
+        TestNode sender = startNode(1, tls);
+        TestNode receiver = startNode(2, tls);
+        startNode(3, tls);
+        sender.partition.setLinkFaults(List.of(2), 0);
+        receiver.partition.setLinkFaults(List.of(1), 0);
+
+        await().until(() -> {
+            sender.send(2, Service.MIRROR, new byte[] {1});
+            return !receiver.received.isEmpty();
+        });
+        Received received = receiver.take();
+        assertThat(received.senderNodeId()).isEqualTo(1);
+        assertThat(received.threadName()).startsWith("gateway");
+        assertThat(sender.getLinkCounters()).containsEntry("relayedLinks", 1L);
+
+        sender.partition.setLinkFaults(List.of(), 0);
+        await().untilAsserted(() -> assertThat(sender.getLinkCounters()).containsEntry("relayedLinks", 0L));
+    }
+
+    @Test
+    void sendDelayKeepsOrderWhenItEnds() throws Exception {
+        TestNode sender = startNode(1, null);
+        TestNode receiver = startNode(2, null);
+        sender.send(2, Service.WORLD, new byte[0]);
+        receiver.take();
+        sender.partition.setLinkFaults(List.of(), 80);
+        long sentBytes = sender.counters.peerBytesSent.sum();
+        long startNs = System.nanoTime();
+
+        sender.send(2, Service.WORLD, new byte[] {1});
+        await().pollInterval(1, TimeUnit.MILLISECONDS).until(() -> sender.counters.peerBytesSent.sum() > sentBytes);
+        sender.send(2, Service.WORLD, new byte[] {2});
+        sender.partition.setLinkFaults(List.of(), 0);
+        sender.send(2, Service.WORLD, new byte[] {3});
+
+        for (int expected = 1; expected <= 3; expected++) {
+            assertThat(receiver.take().message()).containsExactly(expected);
+            assertThat(System.nanoTime() - startNs).isGreaterThanOrEqualTo(TimeUnit.MILLISECONDS.toNanos(80));
+        }
+    }
+
+    @Test
+    void validatesCertificateOutsideComponentThread() throws Exception {
+        TlsContexts tls = createTls("cluster");
+        Queue<String> threadNames = new ConcurrentLinkedQueue<>();
+        var trustManager = new X509TrustManager() {
+            @Override
+            public void checkClientTrusted(X509Certificate[] chain, String authType) {}
+
+            @Override
+            public void checkServerTrusted(X509Certificate[] chain, String authType) {
+                threadNames.add(Thread.currentThread().getName());
+            }
+
+            @Override
+            public X509Certificate[] getAcceptedIssuers() {
+                return new X509Certificate[0];
+            }
+        };
+        File nodeFile =
+                new Credentials(directory.resolve("cluster")).getNodeFile().toFile();
+        var client = SslContextBuilder.forClient()
+                .keyManager(nodeFile, nodeFile)
+                .trustManager(trustManager)
+                .endpointIdentificationAlgorithm(null);
+        TestNode receiver = startNode(2, tls);
+
+        startNode(1, new TlsContexts(tls.peerServer(), client.build(), tls.gateway(), tls.admin()))
+                .send(2, Service.WORLD, new byte[0]);
+        receiver.take();
+
+        assertThat(threadNames).isNotEmpty().allMatch(name -> name.startsWith("peer-handshake"));
     }
 
     @Test

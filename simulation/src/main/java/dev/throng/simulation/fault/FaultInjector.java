@@ -122,7 +122,8 @@ public final class FaultInjector {
             }
             case PARTIAL_PARTITION -> {
                 peers.removeIf(_ -> random.nextBoolean());
-                yield obstructLinks(node, peers, true, true);
+                boolean outbound = random.nextInt(3) > 0;
+                yield obstructLinks(node, peers, outbound, !outbound || random.nextBoolean());
             }
             case ISOLATION ->
                 combine(List.of(
@@ -132,7 +133,13 @@ public final class FaultInjector {
                 node.getClientPort().resetConnections();
                 yield loseMessages(node, peers);
             }
-            case SLOW_NETWORK -> delayLinks(node, peers);
+            case RANDOM_DELAY -> delayLinks(node, peers);
+            case CUT_LINK -> obstructLinks(node, listOtherNodes(allNodes, node), true, false);
+            case SLOW_CPU ->
+                node.findProcess()
+                        .<Runnable>map(process -> new PeriodicPause(loop, process, random)::cancel)
+                        .orElse(() -> {});
+            case SLOW_NETWORK -> delaySends(node);
             case SLOW_DISK -> {
                 node.setDiskLatency(random.nextLong(MAX_DISK_LATENCY_NS));
                 yield () -> node.setDiskLatency(cluster.getProfile().maxDiskLatencyNs());
@@ -193,6 +200,21 @@ public final class FaultInjector {
             heals.add(network.delayLink(peer.getNodeId(), node.getNodeId(), random.nextLong(maxDelayNs)));
         }
         return combine(heals);
+    }
+
+    private Runnable delaySends(SimulatedNode node) {
+        long delayNs = TimeUnit.MILLISECONDS.toNanos(Fault.SLOW_NETWORK_DELAY_MS);
+        List<Runnable> heals = new ArrayList<>(List.of(node.getClientPort().delaySends(delayNs)));
+        for (SimulatedNode peer : listOtherNodes(cluster.getNodes(), node)) {
+            heals.add(cluster.getPeerNetwork().delayLink(node.getNodeId(), peer.getNodeId(), delayNs));
+        }
+        return combine(heals);
+    }
+
+    private static List<SimulatedNode> listOtherNodes(List<SimulatedNode> nodes, SimulatedNode excluded) {
+        return nodes.stream()
+                .filter(node -> node.getNodeId() != excluded.getNodeId())
+                .toList();
     }
 
     private Runnable loseMessages(SimulatedNode node, List<SimulatedNode> peers) {

@@ -156,10 +156,12 @@ public final class RandomFaults {
         } else {
             List<SimulatedNode> nodes = new ArrayList<>();
             claimNode(target, type, nodes);
-            if (random.nextDouble() < PAIR_PROBABILITY) {
+            if (type == FaultType.CUT_LINK || random.nextDouble() < PAIR_PROBABILITY) {
                 claimNode(drawNode(), type, nodes);
             }
-            if (!nodes.isEmpty()) {
+            if (type == FaultType.CUT_LINK && nodes.size() < 2) {
+                releaseNodes(nodes, false);
+            } else if (!nodes.isEmpty()) {
                 injector.injectFault(type, nodes, durationNs, trigger, () -> {
                     releaseNodes(nodes, type.isDataLost());
                     considerDataLoss(nodes);

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /** Injects the faults that a scenario file lists. */
 public final class ScenarioFaults {
@@ -55,7 +56,14 @@ public final class ScenarioFaults {
                     .ifPresent(shard ->
                             nodes.removeIf(node -> !shard.memberNodeIds().contains(node.getNodeId())));
         }
-        return List.copyOf(nodes.subList(0, Math.min(fault.count(), nodes.size())));
+        List<SimulatedNode> targets = List.copyOf(nodes.subList(0, Math.min(fault.count(), nodes.size())));
+        if (fault.action() != Fault.Kind.CUT_LINK || fault.count() > 1) {
+            return targets;
+        }
+        return Stream.concat(targets.stream(), selectNodes(fault.toGatewayPair(), cluster, random).stream())
+                .distinct()
+                .limit(2)
+                .toList();
     }
 
     private static List<WorldStatus.ShardStatus> listShards(SimulatedNode node) {

@@ -118,7 +118,7 @@ final class ClientSocket implements Connector.Connection {
 
     private void sendDownstream(Runnable event) {
         if (!clientClosed) {
-            downstream.send(delayNs, () -> {
+            downstream.send(delayNs + port.getSendDelayNs(), () -> {
                 if (!clientClosed) {
                     event.run();
                 }

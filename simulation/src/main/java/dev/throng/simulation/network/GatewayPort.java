@@ -16,6 +16,7 @@ public final class GatewayPort {
     private final Set<ClientSocket> sockets = new LinkedHashSet<>();
     private @Nullable Acceptor acceptor;
     private int obstructionCount;
+    private long sendDelayNs;
 
     GatewayPort() {}
 
@@ -40,6 +41,16 @@ public final class GatewayPort {
             obstructionCount--;
             sockets.forEach(ClientSocket::resumeDelivery);
         };
+    }
+
+    /** Adds delay to all that the clients receive, and returns the action that removes it. */
+    public Runnable delaySends(long delayNs) {
+        sendDelayNs += delayNs;
+        return () -> sendDelayNs -= delayNs;
+    }
+
+    long getSendDelayNs() {
+        return sendDelayNs;
     }
 
     boolean isObstructed() {
