@@ -13,13 +13,38 @@ groups:
           summary: "{{ $labels.instance }} is down or stalled"
           runbook: A lost node
       - alert: ThrongWorldNotReady
-        expr: max(throng_ready) == 0
+        expr: max(throng_serving) == 0
         for: 30s
         labels:
           severity: critical
         annotations:
-          summary: "A shard has no leader"
+          summary: "No node reaches a shard that can commit"
           runbook: More than two lost nodes
+      - alert: ThrongShardUnavailable
+        # A partitioned node takes every shard for unavailable, and is not serving.
+        expr: max(throng_unavailable_shards and throng_serving == 1) > 0
+        for: 10s
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $value }} shards cannot commit, so their players are frozen"
+          runbook: More than two lost nodes
+      - alert: ThrongNodePartitioned
+        expr: throng_serving == 0 and on() max(throng_serving) == 1
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} runs but reaches no shard"
+          runbook: A lost node
+      - alert: ThrongDecommissionStalled
+        expr: throng_decommissioning == 1
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} is not removable yet"
+          runbook: A decommission does not finish
       - alert: ThrongUnderReplicated
         expr: sum(throng_under_replicated_shards) > 0
         for: 3m

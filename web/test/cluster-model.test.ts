@@ -87,3 +87,21 @@ test("zooming keeps the point under the pointer fixed", () => {
   assert.ok(Math.hypot(actual.x - expected.x, actual.y - expected.y) < 0.01);
   assert.equal(viewport.toPixels(createSquare(0, 1_000)), undefined);
 });
+
+test("only a node that reports it is shown as removable", () => {
+  const decommission = { remainingReplicaCount: 0, blockedReason: null };
+  const report = createReport(
+    1_000,
+    createWorldStatus(1, { draining: true }),
+    createWorldStatus(2, { draining: true, decommission }),
+    createWorldStatus(3, { draining: true, decommission: { ...decommission, blockedReason: "failureDomainCount=4" } }),
+    createWorldStatus(4, { draining: true, decommission }),
+  );
+  report.nodes[3]!.removable = true;
+  const model = new ClusterModel();
+  model.update(report);
+  assert.deepEqual(
+    model.nodes.map((row) => row.state),
+    ["draining", "decommissioning", "decommission blocked", "removable"],
+  );
+});

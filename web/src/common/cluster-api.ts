@@ -56,11 +56,19 @@ export interface WorldStatus {
   maxNeighbourSkewMicros: number;
   recentChanges: TreeChange[];
   recentRefusals: Refusal[];
+  health: { serving: boolean };
+  decommission: { remainingReplicaCount: number; blockedReason: string | null } | null;
 }
 
 export interface NodeStatus {
   world: WorldStatus;
   sessionCount: number;
+  removable: boolean;
+}
+
+/** A shard that cannot commit. `lastLeaderNodeId` is 0 if no running node has heard from a leader. */
+export interface UnavailableShard extends Omit<ShardStatus, "occupied" | "objectCount" | "healthyNodeIds"> {
+  lastLeaderNodeId: number;
 }
 
 export interface ClusterReport {
@@ -68,6 +76,7 @@ export interface ClusterReport {
   generatedAtMs: number;
   nodes: NodeStatus[];
   unreachableNodes: NodeDescriptor[];
+  unavailableShards: UnavailableShard[];
 }
 
 export interface MapRegion extends Pick<ShardStatus, "shardId" | "area" | "occupied" | "avatarCount"> {

@@ -2,6 +2,8 @@ import type { ClusterReport, MapRegion, Rectangle, ShardStatus } from "./cluster
 
 export interface Shard extends ShardStatus {
   leaderNodeId: number;
+  /** Whether the shard cannot commit. `leaderNodeId` is then its last leader. */
+  unavailable?: boolean;
   /** Avatars per square metre of the occupied rectangles. */
   density: number;
 }
@@ -15,6 +17,17 @@ export function listShards(report: ClusterReport): Shard[] {
         shards.set(shard.shardId, { ...shard, leaderNodeId: status.node.nodeId, density: getDensity(shard) });
       }
     }
+  }
+  for (const { lastLeaderNodeId, ...shard } of report.unavailableShards) {
+    shards.set(shard.shardId, {
+      ...shard,
+      leaderNodeId: lastLeaderNodeId,
+      unavailable: true,
+      occupied: [],
+      objectCount: 0,
+      healthyNodeIds: [],
+      density: 0,
+    });
   }
   return [...shards.values()];
 }

@@ -118,7 +118,7 @@ export class ClusterModel {
     return [...changes, ...refusals];
   }
 
-  private createRow({ world: status, sessionCount }: NodeStatus): NodeRow {
+  private createRow({ world: status, sessionCount, removable }: NodeStatus): NodeRow {
     const { node, load } = status;
     const shards = this.shards.filter((shard) => shard.leaderNodeId === node.nodeId);
     const tickMs = status.maxTickMicros / 1000;
@@ -126,8 +126,11 @@ export class ClusterModel {
       [(status.counters.stateDivergences ?? 0) > 0, "diverged", "critical"],
       [shards.some((shard) => getReplicaSeverity(shard) === "critical"), "no quorum", "critical"],
       [tickMs > TICK_MS, "overrun", "critical"],
+      [removable, "removable", "warning"],
+      [Boolean(status.decommission?.blockedReason), "decommission blocked", "critical"],
+      [Boolean(status.decommission), "decommissioning", "warning"],
       [status.draining, "draining", "warning"],
-      [!status.ready, "not ready", "warning"],
+      [!status.health.serving, "not ready", "warning"],
       [load > node.capacity * BUSY_LOAD_FRACTION, "full", "warning"],
     ];
     const [, state, severity] = problems.find(([present]) => present) ?? [true, "up", "healthy"];

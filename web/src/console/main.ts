@@ -20,13 +20,15 @@ const map = new RegionMap(getElement("map"), {
   onFollowChange: (following) => (followButton.ariaPressed = String(following)),
 });
 const timeline = new TimelinePanel((bounds) => map.showBounds(bounds));
-const nodePanel = new NodePanel(({ shards }) => {
+const nodePanel = new NodePanel(({ shards }) => showBusiestShard(shards));
+let selectedShardId: number | undefined;
+let otherNodes: NodeDescriptor[] = [];
+
+function showBusiestShard(shards: Shard[]): void {
   const busiest = shards.filter((shard) => shard.area.length > 0).sort((a, b) => b.avatarCount - a.avatarCount)[0];
   selectShard((busiest ?? shards[0])?.shardId);
   if (busiest) map.showBounds((busiest.occupied.length > 0 ? busiest.occupied : busiest.area).reduce(union));
-});
-let selectedShardId: number | undefined;
-let otherNodes: NodeDescriptor[] = [];
+}
 
 function selectShard(shardId: number | undefined): void {
   selectedShardId = shardId;
@@ -40,14 +42,24 @@ function createDetails(shard: Shard): HTMLElement[] {
   const childIds = model.shards.filter((child) => child.parentId === shard.shardId).map((child) => child.shardId);
   const fields: [string, string | HTMLElement][] = [
     [shard.home ? "Home shard" : shard.area.length > 0 ? "Region" : "Spare region", String(shard.shardId)],
-    ["Leader", `node ${shard.leaderNodeId}`],
+    ["Leader", shard.unavailable ? "none that can commit" : `node ${shard.leaderNodeId}`],
     ["Parent", String(shard.parentId || "none")],
     ["Children", childIds.join(", ") || "none"],
     ["Avatars", `${formatCount(shard.avatarCount)} (${shard.density.toPrecision(2)} per m²)`],
-    ["Objects", formatCount(shard.objectCount)],
+    ["Objects", shard.unavailable ? "unknown" : formatCount(shard.objectCount)],
     ["Replicas", createElement("span", "", createReplicaDots(shard), ` ${shard.memberNodeIds.join(", ")}`)],
   ];
   return fields.flatMap(([name, value]) => [createElement("dt", "muted", name), createElement("dd", "", value)]);
+}
+
+function renderOutage(): void {
+  const shards = model.shards.filter((shard) => shard.unavailable);
+  const avatarCount = shards.reduce((sum, shard) => sum + (shard.home ? 0 : shard.avatarCount), 0);
+  const text = `${shards.length} shards cannot commit: about ${formatCount(avatarCount)} avatars are frozen`;
+  Object.assign(getElement("outage"), {
+    hidden: shards.length === 0,
+    textContent: shards.some((shard) => shard.home) ? `${text}, and logins fail` : text,
+  });
 }
 
 function showConnection(className: string, text: string): void {
@@ -71,6 +83,7 @@ async function pollCluster(): Promise<void> {
     otherNodes = report.nodes.map(({ world }) => world.node).filter((node) => node.adminAddress !== location.origin);
     showConnection("healthy", "● live");
     renderMetricTiles(getElement("tiles"), model);
+    renderOutage();
     nodePanel.update(model.nodes);
     timeline.update(model.events);
     selectShard(selectedShardId);
@@ -96,6 +109,9 @@ async function openViewer(): Promise<void> {
   }
 }
 
+getElement("outage").addEventListener("click", () =>
+  showBusiestShard(model.shards.filter((shard) => shard.unavailable)),
+);
 getElement("open-viewer").addEventListener("click", openViewer);
 followButton.addEventListener("click", () => map.setFollowing(followButton.ariaPressed !== "true"));
 getElement("show-world").addEventListener("click", () => map.showBounds(WORLD_BOUNDS));

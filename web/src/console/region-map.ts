@@ -90,7 +90,7 @@ export class RegionMap {
       viewport.fitBounds(crowd ? expand(crowd, 1_000 + (crowd.maxX - crowd.minX) / 10) : WORLD_BOUNDS);
     }
     for (const shard of this.shards) {
-      context.fillStyle = `hsl(${getHue(shard.leaderNodeId)} 28% 12%)`;
+      context.fillStyle = shard.unavailable ? "#6e1423" : `hsl(${getHue(shard.leaderNodeId)} 28% 12%)`;
       this.listVisible(shard.area).forEach((pixels) => context.fillRect(...pixels));
     }
     for (const shard of this.shards.filter((candidate) => candidate.avatarCount > 0)) {
@@ -133,7 +133,12 @@ export class RegionMap {
     context.fillText(`${formatCount(shard.avatarCount)} avatars`, x, y - 3, 94);
     context.fillStyle = "#b4bbd6";
     context.font = "10px system-ui, sans-serif";
-    context.fillText(`r${shard.shardId} · node ${shard.leaderNodeId}`, x, y + 12, 94);
+    context.fillText(
+      `r${shard.shardId} · ${shard.unavailable ? "unavailable" : `node ${shard.leaderNodeId}`}`,
+      x,
+      y + 12,
+      94,
+    );
   }
 
   private drawLegend(context: CanvasRenderingContext2D): void {

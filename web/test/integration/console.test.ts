@@ -5,6 +5,7 @@ import type { AddressInfo } from "node:net";
 import { once } from "node:events";
 import { extname } from "node:path";
 import { test } from "node:test";
+import type { UnavailableShard } from "../../src/common/cluster-api.js";
 import type { ClusterReport } from "../../src/common/cluster-api.js";
 import { launchBrowser, openPage } from "../support/browser.js";
 import { createRegionStatus, createReport } from "../support/sample-report.js";
@@ -41,10 +42,11 @@ function createLargeReport(): ClusterReport {
 
 test("the console asks for a token, navigates a report of 1,000 nodes, and shows an outage", async (context) => {
   let available = true;
+  const unavailableShards: UnavailableShard[] = [];
   const server = createServer(async ({ url = "", headers }, response) => {
     if (url === "/api/cluster") {
       response.statusCode = !available ? 503 : headers.authorization === "Bearer secret" ? 200 : 401;
-      response.end(JSON.stringify(createLargeReport()));
+      response.end(JSON.stringify({ ...createLargeReport(), unavailableShards }));
     } else {
       response.setHeader("Content-Type", CONTENT_TYPES[extname(url)] ?? "image/svg+xml");
       response.end(await readFile(new URL(`../../dist${url}`, import.meta.url)));
@@ -78,6 +80,19 @@ test("the console asks for a token, navigates a report of 1,000 nodes, and shows
   assert.equal(await page.locator("img").count(), 0);
   await page.locator("#map").click();
   await page.locator("#details").getByText("node 42").waitFor();
+
+  assert.equal(await page.locator("#outage").isVisible(), false);
+  unavailableShards.push({
+    shardId: 64_001,
+    home: false,
+    parentId: 65,
+    area: [{ minX: 0, minY: 0, maxX: 100_000, maxY: 100_000 }],
+    avatarCount: 160,
+    lastLeaderNodeId: 1_000,
+    memberNodeIds: [1_000, 1_001, 1_002, 1_003, 1_004],
+  });
+  await page.getByRole("button", { name: "1 shards cannot commit: about 160 avatars are frozen" }).click();
+  await page.locator("#details").getByText("1000, 1001, 1002, 1003, 1004").waitFor();
 
   available = false;
   await page.getByText("data is out of date").waitFor();

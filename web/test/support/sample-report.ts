@@ -5,6 +5,8 @@ export function createWorldStatus(nodeId: number, overrides: Partial<WorldStatus
     node: { nodeId, bootNonce: 1, failureDomain: `rack-${nodeId % 40}`, adminAddress: "", capacity: 2_000 },
     ready: true,
     draining: false,
+    health: { serving: true },
+    decommission: null,
     load: 0,
     shards: [],
     counters: {},
@@ -40,5 +42,10 @@ export function createRegionStatus(
 }
 
 export function createReport(generatedAtMs: number, ...worlds: WorldStatus[]): ClusterReport {
-  return { generatedAtMs, nodes: worlds.map((world) => ({ world, sessionCount: world.load })), unreachableNodes: [] };
+  return {
+    generatedAtMs,
+    nodes: worlds.map((world) => ({ world, sessionCount: world.load, removable: false })),
+    unreachableNodes: [],
+    unavailableShards: [],
+  };
 }

@@ -4,13 +4,17 @@ import dev.throng.loadtest.cluster.ClusterManifest;
 import dev.throng.loadtest.cluster.ClusterOptions;
 import dev.throng.loadtest.cluster.CpuList;
 import dev.throng.loadtest.cluster.LocalCluster;
+import dev.throng.protocol.node.UnavailableShard;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.admin.AdminClient;
+import dev.throng.server.admin.AdminMessages;
 import dev.throng.server.admin.NodeStatus;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -78,9 +82,11 @@ final class ClusterCommand {
         }
     }
 
-    @Command(name = "status", description = "Prints one line per node. Exits with status 1 unless all are ready.")
+    @Command(
+            name = "status",
+            description = "Prints one line per node and unavailable shard. Exits with status 1 unless all are ready.")
     static final class Status implements Callable<Integer> {
-        private static final String ROW_FORMAT = "%-5s %-12s %7s %8s %9s %8s %7s  %s%n";
+        private static final String ROW_FORMAT = "%-5s %-15s %7s %8s %9s %8s %7s  %s%n";
 
         @Mixin
         StateDirectoryOption state = new StateDirectoryOption();
@@ -90,28 +96,53 @@ final class ClusterCommand {
             ClusterManifest manifest = state.readManifest();
             List<Integer> runningNodeIds = LocalCluster.listRunningNodeIds(state.directory);
             Map<Integer, NodeStatus> statuses = new HashMap<>();
+            List<UnavailableShard> unavailableShards = List.of();
+            List<Integer> removedNodeIds = List.of();
             try (var admin = new AdminClient(ClusterManifest.getCredentials(state.directory))) {
                 admin.fetchStatuses(runningNodeIds.stream()
                                 .map(manifest::getAdminAddress)
                                 .toList())
                         .forEach(status -> statuses.put(status.world().node().nodeId(), status));
+                Optional<WorldStatus> source = statuses.values().stream()
+                        .map(NodeStatus::world)
+                        .max(Comparator.comparing(world -> world.health().serving()));
+                if (source.isPresent()) {
+                    AdminMessages.ClusterStatus cluster =
+                            admin.fetchClusterStatus(source.get().node().adminAddress());
+                    unavailableShards = cluster.unavailableShards();
+                    removedNodeIds = cluster.removedNodeIds().stream()
+                            .filter(nodeId -> !runningNodeIds.contains(nodeId))
+                            .toList();
+                }
             }
             System.out.printf(
                     ROW_FORMAT, "NODE", "STATE", "REGIONS", "AVATARS", "SESSIONS", "CPU (s)", "RSS (M)", "ADMIN");
             for (int nodeId : manifest.listNodeIds()) {
                 NodeStatus status = statuses.get(nodeId);
                 if (status == null) {
-                    String description = runningNodeIds.contains(nodeId) ? "unreachable" : "stopped";
+                    String stoppedDescription = removedNodeIds.contains(nodeId) ? "removed" : "stopped";
+                    String description = runningNodeIds.contains(nodeId) ? "unreachable" : stoppedDescription;
                     System.out.printf(
                             ROW_FORMAT, nodeId, description, "-", "-", "-", "-", "-", manifest.getAdminAddress(nodeId));
                 } else {
                     printRow(status);
                 }
             }
+            unavailableShards.forEach(Status::printUnavailableShard);
             long readyCount = statuses.values().stream()
                     .filter(status -> status.world().ready())
                     .count();
-            return readyCount == manifest.nodeCount() ? 0 : 1;
+            return unavailableShards.isEmpty() && readyCount + removedNodeIds.size() == manifest.nodeCount() ? 0 : 1;
+        }
+
+        private static void printUnavailableShard(UnavailableShard shard) {
+            System.out.printf(
+                    "%s %d cannot commit: avatarCount=%d lastLeaderNodeId=%d memberNodeIds=%s%n",
+                    shard.home() ? "Home shard" : "Region",
+                    shard.shardId(),
+                    shard.avatarCount(),
+                    shard.lastLeaderNodeId(),
+                    shard.memberNodeIds());
         }
 
         private static void printRow(NodeStatus status) {
@@ -130,10 +161,16 @@ final class ClusterCommand {
         }
 
         private static String describeState(NodeStatus status) {
+            if (status.world().decommission() != null) {
+                return status.removable() ? "removable" : "decommissioning";
+            }
             if (status.world().draining()) {
                 return status.drained() ? "drained" : "draining";
             }
-            return status.world().ready() ? "ready" : "not ready";
+            if (status.world().ready()) {
+                return "ready";
+            }
+            return status.world().health().serving() ? "degraded" : "not ready";
         }
     }
 

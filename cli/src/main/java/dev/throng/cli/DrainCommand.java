@@ -12,7 +12,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code throng drain}. */
-@Command(name = "drain", description = "Moves a node's regions and sessions to other nodes. The node keeps running.")
+@Command(
+        name = "drain",
+        description =
+                "Moves a node's regions and sessions to other nodes. The node keeps running, and keeps its replicas.")
 final class DrainCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -41,7 +44,10 @@ final class DrainCommand implements Callable<Integer> {
                         () -> admin.fetchStatus(address).drained());
             }
         }
-        System.out.println(address + (cancel ? " is in service." : " is drained."));
+        System.out.println(address
+                + (cancel
+                        ? " is in service."
+                        : " is drained. It keeps its replicas; run 'throng decommission' before you remove it."));
         return 0;
     }
 }

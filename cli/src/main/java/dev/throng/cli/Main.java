@@ -23,6 +23,7 @@ import picocli.CommandLine.Command;
             CredentialsCommand.class,
             TokenCommand.class,
             DrainCommand.class,
+            DecommissionCommand.class,
             GrantCommand.class,
             BackupCommand.class,
             RestoreCommand.class,

@@ -4,6 +4,7 @@ import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
+import java.util.List;
 import java.util.Map;
 
 /** All replicas of one node, with their shared write-ahead log. It receives {@code Service.REPLICATION}. */
@@ -13,6 +14,9 @@ public interface ShardHost extends Component {
      * shard. Members that are told late, or never, are caught up or replaced by the others.
      */
     void createShard(ShardDefinition definition);
+
+    /** Returns the shards of which this node stores a committed entry. */
+    List<Integer> listStoredShardIds();
 
     /** Returns counters and gauges for metrics. */
     Map<String, Long> getCounters();

@@ -4,8 +4,10 @@ import dev.throng.gateway.Gateway;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.NodeState;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.admin.ApiException;
+import dev.throng.server.admin.NodeControl;
 import dev.throng.server.fault.SkewedClock;
 import dev.throng.server.net.ComponentLoop;
 import dev.throng.server.net.PeerAddresses;
@@ -16,6 +18,7 @@ import dev.throng.world.WorldNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +26,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,6 +71,29 @@ record Components(
         LOG.info(draining ? "Draining" : "Drain cancelled");
         worldLoop.execute(() -> world.setDraining(draining));
         gatewayLoop.execute(() -> gateway.setDraining(draining));
+    }
+
+    void setDecommissioning(boolean decommissioning) {
+        worldLoop.execute(() -> world.getLifecycle().setDecommissioning(decommissioning));
+        setDraining(decommissioning);
+    }
+
+    @Nullable
+    String findDecommissionBlockedReason() {
+        return callWorld(() -> Optional.ofNullable(world.getLifecycle().findBlockedReason()))
+                .orElse(null);
+    }
+
+    NodeControl.GossipView getGossipView() {
+        Directory directory = world.getDirectory();
+        return callWorld(() -> new NodeControl.GossipView(
+                world.getAvailability().listUnavailableShards(),
+                directory.listNodes().stream()
+                        .filter(node -> node.state() == NodeState.DECOMMISSIONED)
+                        .map(node -> node.descriptor().nodeId())
+                        .filter(directory::isSuspected)
+                        .sorted()
+                        .toList()));
     }
 
     void setClockSkew(SkewedClock clock, long offsetMs, double driftPpm) {

@@ -16,6 +16,7 @@ public final class DataDirectory implements AutoCloseable {
     static final String ZOOKEEPER_DIRECTORY = "zookeeper";
     private static final String LOCK_FILE = "node.lock";
     private static final String DEFINITION_FILE = "definition.json";
+    private static final String DECOMMISSION_FILE = "decommission";
     private static final int FORMAT_VERSION = 1;
 
     private record Identity(int formatVersion, int nodeId) {}
@@ -67,6 +68,19 @@ public final class DataDirectory implements AutoCloseable {
 
     void writeDefinition(ClusterDefinition definition) throws IOException {
         writeDurably(DEFINITION_FILE, DefinitionFormat.encode(definition));
+    }
+
+    boolean isDecommissioning() {
+        return Files.exists(directory.resolve(DECOMMISSION_FILE));
+    }
+
+    void writeDecommissioning(boolean decommissioning) throws IOException {
+        if (decommissioning) {
+            writeDurably(DECOMMISSION_FILE, new byte[0]);
+        } else {
+            Files.deleteIfExists(directory.resolve(DECOMMISSION_FILE));
+            FileStorage.syncPath(directory);
+        }
     }
 
     Path getRulesJar(long rulesId) {

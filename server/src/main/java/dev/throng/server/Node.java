@@ -71,6 +71,7 @@ final class Node {
     private final ComponentLoop gatewayLoop;
     private final PeerNetwork network;
     private final Coordination coordination;
+    private final DecommissionControl decommission;
     private volatile @Nullable Components components;
 
     private Node(NodeOptions options, Consumer<Throwable> failureHandler) throws IOException {
@@ -99,6 +100,7 @@ final class Node {
                 options.nodeId <= ensemble.members().size()
                         ? new EmbeddedZooKeeper(ensemble, options.nodeId, bindAddress, zooKeeperDirectory)
                         : null);
+        decommission = new DecommissionControl(data, coordination.member() != null);
     }
 
     /** Returns once the node serves peers and clients. Only a node with an empty data directory waits for ZooKeeper. */
@@ -184,6 +186,7 @@ final class Node {
                         gateway::acceptConnection)
                 .bind(sockets, getBindAddress(options.clientPort));
         var running = new Components(descriptor.nodeId(), worldLoop, world, gatewayLoop, gateway, addresses, network);
+        decommission.resumeDecommission(running);
         worldLoop.scheduleRepeating(running::copyGossipedAddresses, ADDRESS_REFRESH_INTERVAL);
         coordination.registry().setMember(running);
         components = running;
@@ -197,8 +200,8 @@ final class Node {
     }
 
     private void startAdminServer() {
-        var control =
-                new RunningNodeControl(() -> components, coordination, counters, addresses, clock, sockets.partition());
+        var control = new RunningNodeControl(
+                () -> components, coordination, decommission, counters, addresses, clock, sockets.partition());
         TlsContexts tls = sockets.tls();
         var _ = AdminServer.start(
                 getBindAddress(options.adminPort),

@@ -1,6 +1,7 @@
 package dev.throng.server;
 
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.admin.AdminMessages;
 import dev.throng.server.admin.ApiException;
 import dev.throng.server.admin.NodeControl;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 record RunningNodeControl(
         Supplier<@Nullable Components> components,
         Coordination coordination,
+        DecommissionControl decommission,
         NetworkCounters networkCounters,
         PeerAddresses addresses,
         SkewedClock clock,
@@ -43,10 +45,12 @@ record RunningNodeControl(
         counters.put("zookeeperRegistered", coordination.registry().isRegistered() ? 1L : 0L);
         counters.put("worldCycleMaxMicros", running.worldLoop().getRecentMaxCycleNs() / 1000);
         counters.put("gatewayCycleMaxMicros", running.gatewayLoop().getRecentMaxCycleNs() / 1000);
+        WorldStatus.Decommission progress = report.world().decommission();
         return new NodeStatus(
                 report.world(),
                 report.sessionCount(),
                 report.drained(),
+                report.drained() && progress != null && progress.complete(),
                 ProcessHandle.current()
                                 .info()
                                 .totalCpuDuration()
@@ -79,7 +83,18 @@ record RunningNodeControl(
 
     @Override
     public void setDraining(boolean draining) {
-        requireStarted().setDraining(draining);
+        decommission.setDraining(requireStarted(), draining);
+    }
+
+    @Override
+    public void setDecommissioning(boolean decommissioning) {
+        decommission.setDecommissioning(requireStarted(), decommissioning);
+    }
+
+    @Override
+    public GossipView getGossipView() {
+        Components running = components.get();
+        return running == null ? new GossipView(List.of(), List.of()) : running.getGossipView();
     }
 
     @Override

@@ -1,7 +1,6 @@
 package dev.throng.world;
 
 import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Directory;
@@ -20,6 +19,8 @@ import dev.throng.world.cluster.Advertiser;
 import dev.throng.world.cluster.Gossip;
 import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.cluster.LogicalClock;
+import dev.throng.world.cluster.NodeLifecycle;
+import dev.throng.world.cluster.ShardAvailability;
 import dev.throng.world.home.HomeLeader;
 import dev.throng.world.home.HomeState;
 import dev.throng.world.partition.Partitioner;
@@ -35,11 +36,11 @@ import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldMetrics;
 import dev.throng.world.shard.WorldTiming;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** The world component of one node: its replicas, the shards that it leads, gossip and the tick. */
 public final class WorldNode implements Component {
@@ -56,6 +57,8 @@ public final class WorldNode implements Component {
     private final Map<Integer, Leadership> leaderships = new TreeMap<>();
     private final Set<ShardReplica> newShards = new LinkedHashSet<>();
     private final ShardHost host;
+    private final ShardAvailability availability;
+    private final NodeLifecycle lifecycle;
     private boolean started;
     private long lastTickNs;
 
@@ -81,6 +84,8 @@ public final class WorldNode implements Component {
         cluster.founders().forEach(gossip::addPeer);
         advertiser.advertiseNode();
         this.host = hostFactory.start(environment, node, context.getDirectory(), this::createStateMachine);
+        this.availability = new ShardAvailability(context, gossip);
+        this.lifecycle = new NodeLifecycle(context, advertiser, availability, host);
     }
 
     @Override
@@ -132,6 +137,7 @@ public final class WorldNode implements Component {
         if (tickDue) {
             context.sendToGateway(context.getNodeId(), new WorldNotice.TickPhase(tickNs));
             partitioner.onTick(leaderships.values(), advertiser.isDraining());
+            lifecycle.updateState();
             advertiser.onTick(leaderships.values());
             itemGrants.onTick();
         }
@@ -152,7 +158,15 @@ public final class WorldNode implements Component {
 
     /** A draining node gives up its leaderships and accepts no region. */
     public void setDraining(boolean draining) {
-        advertiser.setDraining(draining);
+        lifecycle.setDraining(draining);
+    }
+
+    public NodeLifecycle getLifecycle() {
+        return lifecycle;
+    }
+
+    public ShardAvailability getAvailability() {
+        return availability;
     }
 
     public boolean isDrained() {
@@ -187,37 +201,23 @@ public final class WorldNode implements Component {
 
     public WorldStatus getStatus() {
         WorldMetrics metrics = context.getMetrics();
+        List<WorldStatus.ShardStatus> shards = leaderships.values().stream()
+                .map(leadership -> leadership.getLeader().getStatus(leadership.getReplica()))
+                .toList();
+        WorldStatus.Health health = availability.getHealth(shards);
         return new WorldStatus(
                 context.getNode(),
-                isReady(),
+                health.unavailableShardIds().isEmpty(),
                 advertiser.isDraining(),
                 nodeLoad.getLoad(),
-                leaderships.values().stream()
-                        .map(leadership -> leadership.getLeader().getStatus(leadership.getReplica()))
-                        .toList(),
+                shards,
                 getCounters(),
                 metrics.getMaxTickMicros(),
                 metrics.getMaxSkewMicros(),
                 metrics.listChanges(),
-                metrics.listRefusals());
-    }
-
-    private boolean isReady() {
-        ClusterDefinition cluster = context.getCluster();
-        return gossip.isConnected()
-                && isSubtreeLed(cluster.getRootRegionId(), 0)
-                && IntStream.range(0, cluster.getHomeCount())
-                        .allMatch(index -> isSubtreeLed(cluster.getHomeShardId(index), 0));
-    }
-
-    private boolean isSubtreeLed(int shardId, int parentId) {
-        Advertisement.Shard shard = getDirectory().findShard(shardId);
-        return shard != null
-                && getDirectory().isLive(shard.leaderNodeId())
-                && (shard.parentId() != parentId
-                        || shard.leaves().stream()
-                                .allMatch(
-                                        leaf -> leaf.regionId() == shardId || isSubtreeLed(leaf.regionId(), shardId)));
+                metrics.listRefusals(),
+                health,
+                lifecycle.findDecommission());
     }
 
     private void onWorldMessage(int senderNodeId, WorldMessage message) {

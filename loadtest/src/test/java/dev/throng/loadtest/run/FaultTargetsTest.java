@@ -65,6 +65,6 @@ class FaultTargetsTest {
                 ShardIds.of(nodeId, 1), false, 0, List.of(), List.of(), avatarCount, 0, replicas, replicas);
         var node = new NodeDescriptor(nodeId, 1, "domain", "peer", "client", "admin", 1000);
         var world = new WorldStatus(node, true, false, 0, List.of(home, region), Map.of(), 0, 0, List.of(), List.of());
-        return new NodeStatus(world, 100 - nodeId, false, 0, 0, 0, nodeId == 4, Map.of());
+        return new NodeStatus(world, 100 - nodeId, false, false, 0, 0, 0, nodeId == 4, Map.of());
     }
 }

@@ -18,7 +18,7 @@ public sealed interface Advertisement {
     record Node(
             NodeDescriptor descriptor,
             long sequence,
-            boolean draining,
+            NodeState state,
             int load,
             int spareCount,
             int avatarCount,
@@ -26,7 +26,12 @@ public sealed interface Advertisement {
             implements Advertisement {
         /** Creates the advertisement of a node without reservations or history. */
         public Node(NodeDescriptor descriptor, long sequence, boolean draining, int load, int spareCount) {
-            this(descriptor, sequence, draining, load, spareCount, load, load);
+            this(descriptor, sequence, draining ? NodeState.DRAINING : NodeState.ACTIVE, load, spareCount, load, load);
+        }
+
+        /** Returns whether the node refuses leaderships, sessions and new replicas. */
+        public boolean draining() {
+            return state != NodeState.ACTIVE;
         }
     }
 
@@ -57,8 +62,37 @@ public sealed interface Advertisement {
             List<Performer> performers,
             int avatarCount,
             int peakLoad,
-            Rectangle formerCrowd)
+            Rectangle formerCrowd,
+            Replication replication)
             implements Advertisement {
+        /** Creates the advertisement of a committing shard whose members are not known. */
+        public Shard(
+                int shardId,
+                long term,
+                long sequence,
+                int leaderNodeId,
+                int parentId,
+                List<Leaf> leaves,
+                List<Rectangle> coverage,
+                List<Performer> performers,
+                int avatarCount,
+                int peakLoad,
+                Rectangle formerCrowd) {
+            this(
+                    shardId,
+                    term,
+                    sequence,
+                    leaderNodeId,
+                    parentId,
+                    leaves,
+                    coverage,
+                    performers,
+                    avatarCount,
+                    peakLoad,
+                    formerCrowd,
+                    new Replication(List.of(), true));
+        }
+
         /** Creates the advertisement of a shard in whose area no crowd has stood. */
         public Shard(
                 int shardId,
@@ -84,7 +118,30 @@ public sealed interface Advertisement {
                     peakLoad,
                     Rectangle.EMPTY);
         }
+
+        public Shard withReplication(long newSequence, Replication newReplication) {
+            return new Shard(
+                    shardId,
+                    term,
+                    newSequence,
+                    leaderNodeId,
+                    parentId,
+                    leaves,
+                    coverage,
+                    performers,
+                    avatarCount,
+                    peakLoad,
+                    formerCrowd,
+                    newReplication);
+        }
     }
+
+    /**
+     * The state of a shard's Raft group.
+     *
+     * @param committing false if the advertised leader cannot commit its entry, or has resigned and has no successor
+     */
+    record Replication(List<Integer> memberNodeIds, boolean committing) {}
 
     /** A performer's approximate position. */
     record Performer(long avatarId, int x, int y) {}

@@ -2,17 +2,19 @@ package dev.throng.protocol.node;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's report on its world component. Counters are totals since the process started, and count only what the node
  * did as a leader.
  *
- * @param ready whether the node knows a live leader for every home shard and every region with an area
+ * @param ready whether the node reaches its peers and every shard can commit
  * @param load as in {@link Advertisement.Node}
  * @param maxTickMicros the longest recent tick, from when it was due until it was proposed, plus its application
  * @param maxNeighbourSkewMicros the greatest recent lead of a neighbour's clock, once both clocks had settled
  * @param recentChanges the newest splits and merges that the node decided
  * @param recentRefusals the newest refusals that the node decided
+ * @param decommission null unless the node is being decommissioned
  */
 public record WorldStatus(
         NodeDescriptor node,
@@ -24,7 +26,9 @@ public record WorldStatus(
         long maxTickMicros,
         long maxNeighbourSkewMicros,
         List<TreeChange> recentChanges,
-        List<Refusal> recentRefusals) {
+        List<Refusal> recentRefusals,
+        Health health,
+        @Nullable Decommission decommission) {
     public static final String HANDOFFS = "handoffs";
     public static final String REPARTITION_MOVES = "repartitionMoves";
     public static final String SPLITS = "splits";
@@ -33,6 +37,33 @@ public record WorldStatus(
     public static final String TICK_OVERRUNS = "tickOverruns";
     public static final String REFUSALS = "refusals";
     public static final String STATE_DIVERGENCES = "stateDivergences";
+
+    /** Creates the status of a node that knows of no degraded shard and is not being decommissioned. */
+    public WorldStatus(
+            NodeDescriptor node,
+            boolean ready,
+            boolean draining,
+            int load,
+            List<ShardStatus> shards,
+            Map<String, Long> counters,
+            long maxTickMicros,
+            long maxNeighbourSkewMicros,
+            List<TreeChange> recentChanges,
+            List<Refusal> recentRefusals) {
+        this(
+                node,
+                ready,
+                draining,
+                load,
+                shards,
+                counters,
+                maxTickMicros,
+                maxNeighbourSkewMicros,
+                recentChanges,
+                recentRefusals,
+                new Health(ready, List.of(), 0),
+                null);
+    }
 
     /** Returns the regions that the node leads, spares included. */
     public List<ShardStatus> listRegions() {
@@ -48,6 +79,26 @@ public record WorldStatus(
     public int countAvatars() {
         return listRegions().stream().mapToInt(ShardStatus::avatarCount).sum();
     }
+
+    /**
+     * The node's view of the cluster's shards.
+     *
+     * @param serving whether the node reaches its peers and at least a part of the world can commit
+     * @param unavailableShardIds the shards of the whole cluster that cannot commit
+     * @param underReplicatedShardCount this node's part of the shards with fewer than five healthy replicas
+     */
+    public record Health(boolean serving, List<Integer> unavailableShardIds, int underReplicatedShardCount) {}
+
+    /**
+     * The progress of a decommission.
+     *
+     * @param complete whether no shard needs the node or its disk
+     * @param blockedReason why the remaining replicas cannot move, or null
+     */
+    public record Decommission(
+            boolean complete,
+            int remainingReplicaCount,
+            @Nullable String blockedReason) {}
 
     /**
      * A shard that the node leads.

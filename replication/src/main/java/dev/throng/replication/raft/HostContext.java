@@ -124,6 +124,11 @@ final class HostContext {
         return node != null && node.draining();
     }
 
+    boolean isLeaving(int otherNodeId) {
+        Advertisement.Node node = directory.findNode(otherNodeId);
+        return node != null && node.state().isLeaving();
+    }
+
     void countEvent(Counter counter) {
         counters.merge(counter, 1L, Long::sum);
     }

@@ -8,6 +8,8 @@ import dev.throng.replication.log.Membership.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * <ol>
  *   <li>Rejoin: name the current incarnation of each restarted or new replica.
  *   <li>With six voters, remove the replaced one.
- *   <li>Promote a healthy learner, or remove a stalled one.
- *   <li>Add a learner in place of a stalled voter, or for the preferred leader.
+ *   <li>Promote a healthy learner, or remove a stalled or leaving one.
+ *   <li>Add a learner for a stalled voter, for the preferred leader, or for a voter that is being decommissioned.
  * </ol>
  */
 final class MembershipPlanner {
@@ -51,8 +53,9 @@ final class MembershipPlanner {
             }
         } else if (membership.members().size() > Membership.VOTER_COUNT) {
             advanceLearner(membership);
-        } else if (!replaceStalledVoter(membership)) {
-            addPreferredLeader(membership);
+        } else if (!replaceVoter(membership, nodeId -> getStallNs(nodeId) >= Timing.REPLACEMENT_TIMEOUT_NS)
+                && !addPreferredLeader(membership)) {
+            replaceVoter(membership, context::isLeaving);
         }
     }
 
@@ -66,7 +69,9 @@ final class MembershipPlanner {
 
     private void advanceLearner(Membership membership) {
         Member learner = membership.members().getLast();
-        if (leader.isHealthy(learner.nodeId())) {
+        if (context.isLeaving(learner.nodeId())) {
+            removeMember(membership, learner.nodeId());
+        } else if (leader.isHealthy(learner.nodeId())) {
             // The sixth voter raises the quorum from three to four, and is itself the fourth.
             List<Member> members = new ArrayList<>(membership.members());
             members.set(members.size() - 1, new Member(learner.nodeId(), learner.nonce(), true));
@@ -77,9 +82,9 @@ final class MembershipPlanner {
         }
     }
 
-    private boolean replaceStalledVoter(Membership membership) {
+    private boolean replaceVoter(Membership membership, IntPredicate needsReplacement) {
         for (Member member : membership.members()) {
-            if (getStallNs(member.nodeId()) >= Timing.REPLACEMENT_TIMEOUT_NS) {
+            if (needsReplacement.test(member.nodeId())) {
                 int nodeId = chooseReplacement(membership, member.nodeId());
                 if (nodeId != 0) {
                     addLearner(membership, nodeId, member.nodeId());
@@ -112,19 +117,21 @@ final class MembershipPlanner {
         return preferred.isEmpty() ? nodes : preferred;
     }
 
-    /** Replaces the voter in the preferred node's failure domain, or else an unhealthy one, or else the oldest. */
-    private void addPreferredLeader(Membership membership) {
+    /** Replaces the voter in the preferred node's failure domain, or else an unhealthy, a leaving or the oldest one. */
+    private boolean addPreferredLeader(Membership membership) {
         int nodeId = leader.getPreferredNodeId();
         Advertisement.Node preferred = context.directory.findNode(nodeId);
         if (preferred == null || preferred.draining() || !context.directory.isLive(nodeId)) {
-            return;
+            return false;
         }
-        membership.listVoterIds().stream()
+        Optional<Integer> replacedNodeId = membership.listVoterIds().stream()
                 .filter(voterId -> canReplace(membership, preferred.descriptor(), voterId))
                 .min(Comparator.comparing((Integer voterId) -> voterId == context.nodeId)
                         .thenComparing(leader::isHealthy)
-                        .thenComparing(voterId -> voterId == ShardIds.getPreferredNodeId(replica.getShardId())))
-                .ifPresent(voterId -> addLearner(membership, nodeId, voterId));
+                        .thenComparing(voterId -> !context.isLeaving(voterId))
+                        .thenComparing(voterId -> voterId == ShardIds.getPreferredNodeId(replica.getShardId())));
+        replacedNodeId.ifPresent(voterId -> addLearner(membership, nodeId, voterId));
+        return replacedNodeId.isPresent();
     }
 
     /** A responsive member whose failure domain is not known yet might share the candidate's, so it blocks. */

@@ -112,6 +112,14 @@ public final class RaftHost implements ShardHost {
     }
 
     @Override
+    public List<Integer> listStoredShardIds() {
+        return context.replicas.values().stream()
+                .filter(replica -> replica.store.getCommitIndex() > 0)
+                .map(RaftReplica::getShardId)
+                .toList();
+    }
+
+    @Override
     public Map<String, Long> getCounters() {
         Map<String, Long> counters = new LinkedHashMap<>();
         for (Counter counter : Counter.values()) {

@@ -39,6 +39,7 @@ public final class AdminApi {
     public Map<String, AdminServer.Route> createRoutes(boolean faultInjection) {
         Map<String, AdminServer.Route> routes = new HashMap<>();
         routes.put("GET /health", _ -> run(node::checkHealth));
+        routes.put("GET /health/cluster", _ -> run(this::requireAvailableShards));
         routes.put("GET /ready", _ -> run(this::requireReady));
         routes.put("GET /metrics", _ -> getMetrics().scrape());
         routes.put("GET /api/status", _ -> Response.ofJson(node.getStatus()));
@@ -46,6 +47,8 @@ public final class AdminApi {
         routes.put(AdminServer.MAP_ROUTE, _ -> clusterStatus.get().map());
         routes.put("POST /api/drain", _ -> run(() -> node.setDraining(true)));
         routes.put("POST /api/undrain", _ -> run(() -> node.setDraining(false)));
+        routes.put("POST /api/decommission", _ -> run(() -> node.setDecommissioning(true)));
+        routes.put("POST /api/recommission", _ -> run(() -> node.setDecommissioning(false)));
         routes.put("POST /api/items", accept(AdminMessages.ItemGrant.class, this::grantItem));
         routes.put(
                 "POST /api/tokens", body -> Response.ofJson(issueToken(parse(body, AdminMessages.TokenRequest.class))));
@@ -65,12 +68,24 @@ public final class AdminApi {
         return metrics;
     }
 
+    /** An unavailable shard is the same on every node, so failing for it would make a load balancer drop them all. */
     private void requireReady() {
         WorldStatus world = node.getStatus().world();
-        if (world.draining() || !world.ready()) {
+        if (world.draining() || !world.health().serving()) {
             throw new ApiException(
                     ApiException.UNAVAILABLE,
-                    world.draining() ? "the node is draining" : "a shard has no known leader");
+                    world.draining() ? "the node is draining" : "the node has not joined a running world");
+        }
+    }
+
+    private void requireAvailableShards() {
+        int unavailableCount =
+                node.getStatus().world().health().unavailableShardIds().size();
+        if (unavailableCount > 0) {
+            throw new ApiException(
+                    ApiException.UNAVAILABLE,
+                    "unavailableShardCount=%d; GET /api/cluster lists the shards that cannot commit"
+                            .formatted(unavailableCount));
         }
     }
 

@@ -39,6 +39,10 @@ public final class AdminClient implements AutoCloseable {
                 send(createRequest(address, "/api/status").timeout(STATUS_TIMEOUT)), NodeStatus.class);
     }
 
+    public AdminMessages.ClusterStatus fetchClusterStatus(String address) throws IOException {
+        return Json.MAPPER.readValue(send(createRequest(address, "/api/cluster")), AdminMessages.ClusterStatus.class);
+    }
+
     /** Fetches concurrently, and returns the status of each node that answers within 2 s, in the given order. */
     public List<NodeStatus> fetchStatuses(List<String> addresses) {
         return addresses.stream()
@@ -50,6 +54,11 @@ public final class AdminClient implements AutoCloseable {
     /** Starts or cancels a drain, and returns at once; {@link NodeStatus#drained()} reports its end. */
     public void setDraining(String address, boolean draining) throws IOException {
         post(address, draining ? "/api/drain" : "/api/undrain", Map.of());
+    }
+
+    /** Starts or cancels a decommission, and returns at once; {@link NodeStatus#removable()} reports its end. */
+    public void setDecommissioning(String address, boolean decommissioning) throws IOException {
+        post(address, decommissioning ? "/api/decommission" : "/api/recommission", Map.of());
     }
 
     /** Grants an item. Repeating the call, after a failure too, never creates a second one. */

@@ -3,6 +3,7 @@ package dev.throng.server.admin;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.UnavailableShard;
 import java.util.List;
 
 /** The JSON bodies of the admin API, other than {@link NodeStatus}. */
@@ -10,7 +11,12 @@ public final class AdminMessages {
     private AdminMessages() {}
 
     /** The answer of {@code GET /api/cluster}. */
-    public record ClusterStatus(long generatedAtMs, List<NodeStatus> nodes, List<NodeDescriptor> unreachableNodes) {}
+    public record ClusterStatus(
+            long generatedAtMs,
+            List<NodeStatus> nodes,
+            List<NodeDescriptor> unreachableNodes,
+            List<UnavailableShard> unavailableShards,
+            List<Integer> removedNodeIds) {}
 
     /** The answer of {@code GET /api/map}: what a player may know of the cluster. */
     public record WorldMap(List<String> gatewayAddresses, List<MapRegion> regions) {}

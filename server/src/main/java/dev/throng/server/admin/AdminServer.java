@@ -29,7 +29,7 @@ public final class AdminServer implements AutoCloseable {
     private static final String CONTENT_SECURITY_POLICY =
             "default-src 'self'; img-src 'self' data:; connect-src 'self' ws: wss:; frame-ancestors 'none'";
     /** The web pages are public too, and hold no data. */
-    private static final Set<String> PUBLIC_ROUTES = Set.of("GET /health", "GET /ready");
+    private static final Set<String> PUBLIC_ROUTES = Set.of("GET /health", "GET /health/cluster", "GET /ready");
 
     /** The one route that a player's login token opens. Every other route that is not public needs the admin token. */
     static final String MAP_ROUTE = "GET /api/map";

@@ -1,6 +1,8 @@
 package dev.throng.server.admin;
 
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.UnavailableShard;
+import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.security.Credentials;
 import java.io.IOException;
 import java.util.List;
@@ -38,7 +40,10 @@ final class ClusterStatusCache {
         if (client == null) {
             client = new AdminClient(credentials);
         }
-        List<NodeDescriptor> known = node.listKnownNodes();
+        NodeControl.GossipView view = node.getGossipView();
+        List<NodeDescriptor> known = node.listKnownNodes().stream()
+                .filter(other -> !view.removedNodeIds().contains(other.nodeId()))
+                .toList();
         List<NodeStatus> statuses = client.fetchStatuses(
                 known.stream().map(NodeDescriptor::adminAddress).distinct().toList());
         Set<Integer> answeredIds =
@@ -47,9 +52,28 @@ final class ClusterStatusCache {
                 .filter(other -> !answeredIds.contains(other.nodeId()))
                 .toList();
         responses = new Responses(
-                Response.ofJson(new AdminMessages.ClusterStatus(System.currentTimeMillis(), statuses, unreachable)),
+                Response.ofJson(new AdminMessages.ClusterStatus(
+                        System.currentTimeMillis(),
+                        statuses,
+                        unreachable,
+                        selectUnavailableShards(view, statuses),
+                        view.removedNodeIds())),
                 Response.ofJson(WorldMaps.create(statuses)));
         expiryNs = System.nanoTime() + Math.max(MIN_LIFETIME_NS, known.size() * LIFETIME_PER_NODE_NS);
         return responses;
+    }
+
+    /** A leader's own report overrides this node's gossip, which is outdated if this node is partitioned. */
+    private static List<UnavailableShard> selectUnavailableShards(
+            NodeControl.GossipView view, List<NodeStatus> statuses) {
+        Set<Integer> committingIds = statuses.stream()
+                .map(NodeStatus::world)
+                .flatMap(world -> world.shards().stream()
+                        .map(WorldStatus.ShardStatus::shardId)
+                        .filter(shardId -> !world.health().unavailableShardIds().contains(shardId)))
+                .collect(Collectors.toSet());
+        return view.unavailableShards().stream()
+                .filter(shard -> !committingIds.contains(shard.shardId()))
+                .toList();
     }
 }

@@ -1,7 +1,6 @@
 package dev.throng.server.admin;
 
 import dev.throng.protocol.node.WorldStatus;
-import dev.throng.replication.log.Membership;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -55,22 +54,33 @@ final class Metrics {
         WorldStatus world = status.world();
 
         List<MetricSnapshot> metrics = new ArrayList<>(List.of(
-                createGauge("ready", "1 if every shard has a known leader", world.ready() ? 1 : 0),
+                createGauge("ready", "1 if every shard can commit", world.ready() ? 1 : 0),
+                createGauge(
+                        "serving",
+                        "1 if the node reaches a shard that can commit",
+                        world.health().serving() ? 1 : 0),
+                createGauge(
+                        "unavailable_shards",
+                        "Shards of the whole cluster that cannot commit",
+                        world.health().unavailableShardIds().size()),
+                createGauge(
+                        "decommissioning",
+                        "1 if a decommission has started and the node is not removable yet",
+                        world.decommission() != null && !status.removable() ? 1 : 0),
+                createGauge("removable", "1 if the node and its disk may be deleted", status.removable() ? 1 : 0),
                 createGauge("draining", "1 if the node is draining", world.draining() ? 1 : 0),
                 createGauge(
                         "capacity_avatars",
                         "The most avatars that the node is given",
                         world.node().capacity()),
-                createGauge("load_avatars", "Owned avatars and reserved seats", world.load()),
+                createGauge("load_avatars", "Owned avatars and reservations", world.load()),
                 createGauge("avatars", "Avatars in the regions that the node leads", world.countAvatars()),
                 createGauge("regions", "Led regions that have an area", world.countAreaRegions()),
                 createGauge("sessions", "Client sessions", status.sessionCount()),
                 createGauge(
                         "under_replicated_shards",
-                        "Led shards with fewer than five healthy replicas",
-                        world.shards().stream()
-                                .filter(shard -> shard.healthyNodeIds().size() < Membership.VOTER_COUNT)
-                                .count()),
+                        "This node's part of the shards with fewer than five healthy replicas",
+                        world.health().underReplicatedShardCount()),
                 createGauge("tick_max_seconds", "The longest recent tick", world.maxTickMicros() / 1e6),
                 createGauge(
                         "neighbour_skew_max_seconds",

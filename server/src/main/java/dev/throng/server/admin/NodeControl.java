@@ -1,11 +1,21 @@
 package dev.throng.server.admin;
 
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.UnavailableShard;
 import java.util.List;
 
 /** What the admin API does to its node. A method throws {@link ApiException} while the node cannot answer. */
 public interface NodeControl {
+    /**
+     * What a node knows of the parts of the cluster that cannot report for themselves.
+     *
+     * @param removedNodeIds the nodes that stopped after their decommission was complete
+     */
+    record GossipView(List<UnavailableShard> unavailableShards, List<Integer> removedNodeIds) {}
+
     NodeStatus getStatus();
+
+    GossipView getGossipView();
 
     /** Throws if one of the node's threads has stalled. */
     void checkHealth();
@@ -17,6 +27,8 @@ public interface NodeControl {
     List<NodeDescriptor> listAvailableNodes();
 
     void setDraining(boolean draining);
+
+    void setDecommissioning(boolean decommissioning);
 
     /** Returns whether the grant is committed, by this call or an earlier one. */
     boolean grantItem(long avatarId, long itemId);

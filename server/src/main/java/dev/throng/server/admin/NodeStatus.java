@@ -6,7 +6,8 @@ import java.util.Map;
 /**
  * The body of {@code GET /api/status}.
  *
- * @param drained whether the node is draining, holds no replica that the cluster needs, and has no session
+ * @param drained whether the node is draining, leads no shard and has no session. It may still hold replicas
+ * @param removable whether the node is drained and decommissioned, so that it and its disk may be deleted
  * @param cpuSeconds the CPU time of this run of the process
  * @param residentBytes the resident set size, or 0 where the operating system does not report it
  * @param counters the counters of replication, the gateway and the network
@@ -15,6 +16,7 @@ public record NodeStatus(
         WorldStatus world,
         int sessionCount,
         boolean drained,
+        boolean removable,
         double cpuSeconds,
         long residentBytes,
         double uptimeSeconds,

@@ -7,6 +7,7 @@ import dev.throng.gateway.token.JwtTokens;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.UnavailableShard;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.FreePorts;
 import dev.throng.server.Json;
@@ -47,12 +48,14 @@ class AdminApiTest {
         final List<String> calls = new CopyOnWriteArrayList<>();
         volatile List<NodeDescriptor> knownNodes = List.of();
         volatile boolean draining;
+        volatile GossipView view = new GossipView(List.of(), List.of());
+        volatile boolean serving = true;
 
         @Override
         public NodeStatus getStatus() {
             var world = new WorldStatus(
                     NODE,
-                    true,
+                    view.unavailableShards().isEmpty(),
                     draining,
                     12,
                     List.of(),
@@ -60,8 +63,25 @@ class AdminApiTest {
                     0,
                     0,
                     List.of(),
-                    List.of());
-            return new NodeStatus(world, 4, false, 1, 2, 3, false, Map.of("peerConnects", 5L));
+                    List.of(),
+                    new WorldStatus.Health(
+                            serving,
+                            view.unavailableShards().stream()
+                                    .map(UnavailableShard::shardId)
+                                    .toList(),
+                            0),
+                    null);
+            return new NodeStatus(world, 4, false, false, 1, 2, 3, false, Map.of("peerConnects", 5L));
+        }
+
+        @Override
+        public GossipView getGossipView() {
+            return view;
+        }
+
+        @Override
+        public void setDecommissioning(boolean decommissioning) {
+            calls.add("decommission");
         }
 
         @Override
@@ -129,7 +149,7 @@ class AdminApiTest {
     @Test
     void refusesEveryRouteButProbesWithoutAdminToken() throws Exception {
         for (String route : routes.keySet()) {
-            int expectedStatus = route.equals("GET /health") || route.equals("GET /ready") ? 200 : 401;
+            int expectedStatus = route.startsWith("GET /health") || route.equals("GET /ready") ? 200 : 401;
             for (String token :
                     List.of("", "0".repeat(64), credentials.readAdminToken().substring(1))) {
                 assertThat(send(route, token, "{}").statusCode()).as(route).isEqualTo(expectedStatus);
@@ -144,8 +164,10 @@ class AdminApiTest {
         String token = tokens.issueToken(identity, Duration.ofHours(1));
         control.knownNodes = List.of(new NodeDescriptor(1, 1, "domain", "", "", getAddress(), 3000));
         for (String route : routes.keySet()) {
-            int expectedStatus =
-                    List.of("GET /health", "GET /ready", "GET /api/map").contains(route) ? 200 : 401;
+            int expectedStatus = List.of("GET /health", "GET /health/cluster", "GET /ready", "GET /api/map")
+                            .contains(route)
+                    ? 200
+                    : 401;
             assertThat(send(route, token, "{}").statusCode()).as(route).isEqualTo(expectedStatus);
         }
         assertThat(send("GET /api/map", token, "").body())
@@ -166,6 +188,24 @@ class AdminApiTest {
         assertThat(sendAsAdmin("POST /api/drain", "").statusCode()).isEqualTo(200);
         assertThat(send("GET /ready", "", "").statusCode()).isEqualTo(503);
         assertThat(send("GET /health", "", "").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void unavailableShardIsReportedWithoutRemovingNodeFromLoadBalancer() throws Exception {
+        var shard = new UnavailableShard(129, false, 65, List.of(), 160, 2, List.of(2, 3, 4, 5, 6));
+        control.view = new NodeControl.GossipView(List.of(shard), List.of());
+
+        assertThat(send("GET /ready", "", "").statusCode()).isEqualTo(200);
+        assertThat(send("GET /health/cluster", "", "").statusCode()).isEqualTo(503);
+        assertThat(sendAsAdmin("GET /metrics", "").body())
+                .contains("throng_unavailable_shards 1.0", "throng_ready 0.0");
+        assertThat(Json.MAPPER
+                        .readValue(sendAsAdmin("GET /api/cluster", "").body(), AdminMessages.ClusterStatus.class)
+                        .unavailableShards())
+                .containsExactly(shard);
+
+        control.serving = false;
+        assertThat(send("GET /ready", "", "").statusCode()).isEqualTo(503);
     }
 
     @Test

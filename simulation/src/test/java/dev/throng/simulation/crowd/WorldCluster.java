@@ -115,6 +115,10 @@ final class WorldCluster {
             start(createDescriptor(nodeId));
         }
 
+        void setDecommissioning(boolean decommissioning) {
+            getThread().execute(() -> getWorld().getLifecycle().setDecommissioning(decommissioning));
+        }
+
         void setDraining(boolean draining) {
             getThread().execute(() -> getWorld().setDraining(draining));
         }
@@ -216,6 +220,14 @@ final class WorldCluster {
             nodes.add(node);
             loop.scheduleAfter(random.nextLong(200_000_000), () -> node.start(founder));
         }
+    }
+
+    /** Starts a node that is not a founder. */
+    Node addNode() {
+        var node = new Node(nodes.size() + 1);
+        nodes.add(node);
+        node.restart();
+        return node;
     }
 
     Node getNode(int nodeId) {

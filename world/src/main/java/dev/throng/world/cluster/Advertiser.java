@@ -2,12 +2,16 @@ package dev.throng.world.cluster;
 
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.NodeState;
 import dev.throng.world.region.NodeLoad;
 import dev.throng.world.region.RegionLeader;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.Leadership;
 import dev.throng.world.shard.NodeContext;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -18,6 +22,7 @@ public final class Advertiser {
     private static final int COVERAGE_INTERVAL_TICKS = 3;
     private static final int NODE_INTERVAL_TICKS = 5;
     private static final int SHARD_INTERVAL_TICKS = 30;
+    private static final int LEADERLESS_INTERVAL_TICKS = 10;
 
     /** With this, the whole cluster sends at most four insignificant advertisements of nodes a second. */
     private static final int REFRESH_TICKS_PER_NODE = 5;
@@ -32,7 +37,10 @@ public final class Advertiser {
     private final NodeContext context;
     private final Gossip gossip;
     private final NodeLoad nodeLoad;
-    private boolean draining;
+    private NodeState state = NodeState.ACTIVE;
+    /** When this node first noticed each shard that it no longer leads and that has no later leader. */
+    private Map<Integer, Long> leaderlessSinceNs = Map.of();
+
     private long tickCount;
     private long nodeAdvertisedTick;
 
@@ -43,18 +51,19 @@ public final class Advertiser {
     }
 
     public boolean isDraining() {
-        return draining;
+        return state != NodeState.ACTIVE;
     }
 
-    public void setDraining(boolean draining) {
-        this.draining = draining;
-        advertiseNode();
+    void setState(NodeState newState) {
+        if (state != newState) {
+            state = newState;
+            advertiseNode();
+        }
     }
 
     public void advertiseNode() {
         nodeAdvertisedTick = tickCount;
-        gossip.advertiseNode(
-                draining, nodeLoad.getLoad(), countSpares(), nodeLoad.countAvatars(), nodeLoad.getPeakLoad());
+        gossip.advertiseNode(state, nodeLoad.getLoad(), countSpares(), nodeLoad.countAvatars(), nodeLoad.getPeakLoad());
     }
 
     /** Advertises at once the regions whose part of the split tree has changed. */
@@ -72,6 +81,29 @@ public final class Advertiser {
             advertiseNode();
         }
         leaderships.forEach(this::advertiseIfDue);
+        if (tickCount % LEADERLESS_INTERVAL_TICKS == 0) {
+            advertiseLeaderlessShards(leaderships);
+        }
+    }
+
+    /** Peers take a shard with a live advertised leader for available, so a former leader must correct that. */
+    private void advertiseLeaderlessShards(Collection<Leadership> leaderships) {
+        Map<Integer, Long> sinceNsByShardId = new HashMap<>();
+        for (Advertisement.Shard shard : List.copyOf(context.getDirectory().getShards())) {
+            if (shard.leaderNodeId() == context.getNodeId()
+                    && shard.replication().committing()
+                    && leaderships.stream().noneMatch(leadership -> leadership.getShardId() == shard.shardId())) {
+                long sinceNs = leaderlessSinceNs.getOrDefault(shard.shardId(), context.nanoTime());
+                sinceNsByShardId.put(shard.shardId(), sinceNs);
+                if (context.nanoTime() - sinceNs >= Leadership.UNAVAILABLE_TIMEOUT_NS) {
+                    // This is the term's last advertisement, whatever an earlier run of this node has sent.
+                    gossip.advertiseShard(shard.withReplication(
+                            Long.MAX_VALUE,
+                            new Advertisement.Replication(shard.replication().memberNodeIds(), false)));
+                }
+            }
+        }
+        leaderlessSinceNs = sinceNsByShardId;
     }
 
     private boolean isNodeDue() {
@@ -95,6 +127,7 @@ public final class Advertiser {
         Advertisement.Shard known = context.getDirectory().findShard(leadership.getShardId());
         Advertisement.Shard shard = leadership.createAdvertisement();
         if (known == null
+                || !known.replication().equals(shard.replication())
                 || changesRouting(known, shard)
                 || (phase % SHARD_INTERVAL_TICKS == 0 && changesPlanning(known, shard))) {
             gossip.advertiseShard(shard);

@@ -3,6 +3,7 @@ package dev.throng.world.cluster;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.NodeState;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
@@ -66,6 +67,11 @@ public final class Gossip {
         return overlay.isConnected();
     }
 
+    /** Returns for how long this node has heard its peers without interruption, or 0 while it hears none. */
+    public long getConnectedDurationNs() {
+        return overlay.getConnectedDurationNs();
+    }
+
     public void onMessage(int senderNodeId, WorldMessage.ForGossip message) {
         switch (message) {
             case WorldMessage.ClockSample sample -> clocks.onSample(senderNodeId, sample);
@@ -116,9 +122,9 @@ public final class Gossip {
         return overlay.getNodeCount();
     }
 
-    void advertiseNode(boolean draining, int load, int spareCount, int avatarCount, int peakLoad) {
+    void advertiseNode(NodeState state, int load, int spareCount, int avatarCount, int peakLoad) {
         accept(new Advertisement.Node(
-                context.getNode(), ++nodeSequence, draining, load, spareCount, avatarCount, peakLoad));
+                context.getNode(), ++nodeSequence, state, load, spareCount, avatarCount, peakLoad));
     }
 
     private void onBatch(int senderNodeId, WorldMessage.GossipBatch batch) {
@@ -151,7 +157,7 @@ public final class Gossip {
         if (node.sequence() >= nodeSequence && (earlierRun || advertisement instanceof Advertisement.Suspicion)) {
             nodeSequence = node.sequence() + (earlierRun ? RESTART_SEQUENCE_MARGIN : 0);
             Advertisement.Node own = Objects.requireNonNull(directory.findNode(context.getNodeId()));
-            advertiseNode(own.draining(), own.load(), own.spareCount(), own.avatarCount(), own.peakLoad());
+            advertiseNode(own.state(), own.load(), own.spareCount(), own.avatarCount(), own.peakLoad());
             urgent = true;
         }
     }
@@ -176,8 +182,7 @@ public final class Gossip {
                 overlay.onMembershipChanged();
                 urgent = true;
             } else {
-                urgent |= known.draining() != node.draining()
-                        || !known.descriptor().equals(node.descriptor());
+                urgent |= known.state() != node.state() || !known.descriptor().equals(node.descriptor());
             }
         } else if (advertisement instanceof Advertisement.Shard shard) {
             Advertisement.Shard known = directory.findShard(shard.shardId());

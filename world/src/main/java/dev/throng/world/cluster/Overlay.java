@@ -30,6 +30,7 @@ final class Overlay {
     private List<Integer> deadNodeIds = List.of();
     private int nodeCount = 1;
     private long lastHeardNs;
+    private long connectedSinceNs;
     private long lastCheckNs;
 
     /** Liveness can change until then without a further advertisement. */
@@ -42,6 +43,7 @@ final class Overlay {
         this.directory = context.getDirectory();
         this.lastCheckNs = context.nanoTime();
         this.lastHeardNs = lastCheckNs;
+        this.connectedSinceNs = lastCheckNs;
         this.changingUntilNs = lastCheckNs;
     }
 
@@ -61,7 +63,14 @@ final class Overlay {
         return context.nanoTime() - lastHeardNs < SILENCE_TIMEOUT_NS + Directory.REFUTATION_TIMEOUT_NS;
     }
 
+    long getConnectedDurationNs() {
+        return isConnected() ? context.nanoTime() - connectedSinceNs : 0;
+    }
+
     void onHeard(int nodeId) {
+        if (!isConnected()) {
+            connectedSinceNs = context.nanoTime();
+        }
         lastHeardNs = context.nanoTime();
         heardNsByPeerId.replace(nodeId, lastHeardNs);
     }

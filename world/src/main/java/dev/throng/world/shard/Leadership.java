@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * whenever it has work, and an idle shard never.
  */
 public final class Leadership {
+    /** A shard is reported as unavailable after this long without a leader or a commit. A failover is shorter. */
+    public static final long UNAVAILABLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+
     private static final int HASH_INTERVAL_ENTRIES = 20;
     private static final long HOME_ENTRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -39,6 +42,7 @@ public final class Leadership {
     private boolean inFlight;
     private boolean tickDue = true;
     private long dueNs;
+    private long proposedNs;
     private long proposalDelayNs;
     private long stateTimeNs;
     private long entryCount;
@@ -88,7 +92,10 @@ public final class Leadership {
     }
 
     public Advertisement.Shard createAdvertisement() {
-        return leader.createAdvertisement(term, ++advertisementCount);
+        boolean committing = !inFlight || context.nanoTime() - proposedNs < UNAVAILABLE_TIMEOUT_NS;
+        return leader.createAdvertisement(term, ++advertisementCount)
+                .withReplication(
+                        advertisementCount, new Advertisement.Replication(replica.getMemberNodeIds(), committing));
     }
 
     public void onMessage(int senderNodeId, WorldMessage.ForShard message) {
@@ -165,6 +172,7 @@ public final class Leadership {
                         inputs)
                 .encode();
         inFlight = true;
+        proposedNs = nowNs;
         declinedEntry = replica.propose(entry) ? null : entry;
         proposalDelayNs = context.nanoTime() - dueNs;
     }

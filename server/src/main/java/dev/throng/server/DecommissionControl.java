@@ -1,0 +1,58 @@
+package dev.throng.server;
+
+import dev.throng.server.admin.ApiException;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Validates a decommission, and stores it so that it continues after a restart. */
+final class DecommissionControl {
+    private static final Logger LOG = LoggerFactory.getLogger(DecommissionControl.class);
+
+    private final DataDirectory data;
+    private final boolean zooKeeperMember;
+
+    DecommissionControl(DataDirectory data, boolean zooKeeperMember) {
+        this.data = data;
+        this.zooKeeperMember = zooKeeperMember;
+    }
+
+    /** Continues the decommission of an earlier run, if there is one. */
+    synchronized void resumeDecommission(Components components) {
+        if (data.isDecommissioning()) {
+            LOG.warn("Resuming the decommission; 'throng decommission --cancel' returns the node to service");
+            components.setDecommissioning(true);
+        }
+    }
+
+    /** It is idempotent. Cancelling also ends a drain. */
+    synchronized void setDecommissioning(Components components, boolean decommissioning) {
+        if (decommissioning && !data.isDecommissioning()) {
+            String reason = zooKeeperMember
+                    ? "it runs a member of the embedded ZooKeeper ensemble, whose members are fixed by --ensemble"
+                    : components.findDecommissionBlockedReason();
+            if (reason != null) {
+                throw new ApiException(
+                        ApiException.CONFLICT,
+                        "nodeId=%d cannot be decommissioned: %s".formatted(components.nodeId(), reason));
+            }
+        }
+        try {
+            data.writeDecommissioning(decommissioning);
+        } catch (IOException e) {
+            throw new ApiException(ApiException.UNAVAILABLE, "the decommission could not be stored: " + e);
+        }
+        LOG.info(decommissioning ? "Decommissioning" : "Decommission cancelled");
+        components.setDecommissioning(decommissioning);
+    }
+
+    synchronized void setDraining(Components components, boolean draining) {
+        if (!draining && data.isDecommissioning()) {
+            throw new ApiException(
+                    ApiException.CONFLICT,
+                    "nodeId=%d is being decommissioned; use 'throng decommission --cancel'"
+                            .formatted(components.nodeId()));
+        }
+        components.setDraining(draining);
+    }
+}

@@ -1,0 +1,106 @@
+package dev.throng.world.cluster;
+
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.Leaf;
+import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.node.UnavailableShard;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.world.shard.NodeContext;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** Derives from a node's directory which shards of the whole cluster cannot commit. */
+public final class ShardAvailability {
+    /** How long a node that has just joined waits for the whole world before it serves a part. It exceeds a recovery election. */
+    private static final long PARTIAL_SERVICE_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
+
+    private final NodeContext context;
+    private final Directory directory;
+    private final Gossip gossip;
+
+    public ShardAvailability(NodeContext context, Gossip gossip) {
+        this.context = context;
+        this.directory = context.getDirectory();
+        this.gossip = gossip;
+    }
+
+    /** Returns the shards in order of identifier. To a node that hears no peer, all are unavailable. */
+    public List<UnavailableShard> listUnavailableShards() {
+        Map<Integer, UnavailableShard> shards = new TreeMap<>();
+        for (Advertisement.Shard shard : directory.getShards()) {
+            if (!isAvailable(shard)) {
+                shards.put(
+                        shard.shardId(),
+                        new UnavailableShard(
+                                shard.shardId(),
+                                ShardIds.isHome(shard.shardId()),
+                                shard.parentId(),
+                                listBounds(shard, shard.shardId()),
+                                shard.avatarCount(),
+                                shard.leaderNodeId(),
+                                shard.replication().memberNodeIds()));
+            }
+        }
+        ClusterDefinition cluster = context.getCluster();
+        collectUnadvertisedShards(cluster.getRootRegionId(), 0, List.of(Rectangle.WORLD), shards);
+        for (int index = 0; index < cluster.getHomeCount(); index++) {
+            collectUnadvertisedShards(cluster.getHomeShardId(index), 0, List.of(), shards);
+        }
+        return List.copyOf(shards.values());
+    }
+
+    public WorldStatus.Health getHealth(List<WorldStatus.ShardStatus> ledShards) {
+        List<Integer> unavailableIds =
+                listUnavailableShards().stream().map(UnavailableShard::shardId).toList();
+        boolean serving = unavailableIds.isEmpty()
+                || (gossip.getConnectedDurationNs() >= PARTIAL_SERVICE_DELAY_NS
+                        && directory.getShards().stream().anyMatch(this::isAvailable));
+        int ledCount = (int) ledShards.stream()
+                .filter(shard -> shard.healthyNodeIds().size() < ReplicaPlacement.REPLICA_COUNT
+                        && !unavailableIds.contains(shard.shardId()))
+                .count();
+        // One node counts the unavailable shards, so that the sum over all nodes has each shard once.
+        return new WorldStatus.Health(
+                serving, unavailableIds, ledCount + (hasLowestLiveNodeId() ? unavailableIds.size() : 0));
+    }
+
+    private boolean isAvailable(Advertisement.Shard shard) {
+        return gossip.isConnected() && shard.replication().committing() && directory.isLive(shard.leaderNodeId());
+    }
+
+    private boolean hasLowestLiveNodeId() {
+        return !gossip.isConnected()
+                || directory.listNodes().stream()
+                        .mapToInt(node -> node.descriptor().nodeId())
+                        .noneMatch(nodeId -> nodeId < context.getNodeId() && directory.isLive(nodeId));
+    }
+
+    /** Descends the split tree to the regions that a parent names and that no leader has advertised. */
+    private void collectUnadvertisedShards(
+            int shardId, int parentId, List<Rectangle> area, Map<Integer, UnavailableShard> shards) {
+        Advertisement.Shard shard = directory.findShard(shardId);
+        if (shard == null) {
+            shards.put(
+                    shardId, new UnavailableShard(shardId, ShardIds.isHome(shardId), parentId, area, 0, 0, List.of()));
+        } else if (shard.parentId() == parentId) {
+            shard.leaves().stream()
+                    .map(Leaf::regionId)
+                    .filter(childId -> childId != shardId)
+                    .distinct()
+                    .forEach(
+                            childId -> collectUnadvertisedShards(childId, shardId, listBounds(shard, childId), shards));
+        }
+    }
+
+    private static List<Rectangle> listBounds(Advertisement.Shard shard, int regionId) {
+        return shard.leaves().stream()
+                .filter(leaf -> leaf.regionId() == regionId)
+                .map(Leaf::bounds)
+                .toList();
+    }
+}
