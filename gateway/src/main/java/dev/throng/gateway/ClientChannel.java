@@ -1,6 +1,6 @@
 package dev.throng.gateway;
 
-import dev.throng.gateway.SessionCounters.Counter;
+import dev.throng.gateway.metrics.Counter;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.Endpoint;
@@ -10,7 +10,6 @@ import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.Identity;
-import dev.throng.protocol.node.Advertisement;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -33,22 +32,22 @@ final class ClientChannel implements ClientConnection.Handler {
     /** An old standby must not start a new session on a token that has since expired. */
     private static final long LOGIN_WINDOW_NS = TimeUnit.SECONDS.toNanos(30);
 
-    private final GatewayContext context;
+    private final SessionContext context;
     private final TokenVerifier verifier;
     private final ClientConnection connection;
     private final long openedNs;
     private final TokenBucket messageBudget;
     private final TokenBucket byteBudget;
     private @Nullable Identity identity;
-    private @Nullable Session session;
+    private volatile @Nullable Session session;
 
     /** The running time of the latest message, or of the opening. */
     private long idleSinceNs;
 
     private int unreadAnswerBytes;
-    private boolean closed;
+    private volatile boolean closed;
 
-    ClientChannel(GatewayContext context, TokenVerifier verifier, ClientConnection connection) {
+    ClientChannel(SessionContext context, TokenVerifier verifier, ClientConnection connection) {
         this.context = context;
         this.verifier = verifier;
         this.connection = connection;
@@ -57,6 +56,11 @@ final class ClientChannel implements ClientConnection.Handler {
         idleSinceNs = context.runningClock().nanoTime();
         messageBudget = new TokenBucket(MESSAGES_PER_SECOND, BURST_MESSAGES, openedNs);
         byteBudget = new TokenBucket(BYTES_PER_SECOND, BURST_BYTES, openedNs);
+    }
+
+    /** Runs {@code task} on this connection's thread. Any thread may call this, {@link #getSession} and {@link #isClosed}. */
+    void execute(Runnable task) {
+        context.tasks().execute(task);
     }
 
     @Nullable
@@ -158,13 +162,13 @@ final class ClientChannel implements ClientConnection.Handler {
     }
 
     void checkTimeouts(long runningNs) {
-        int helloTimeoutMs = context.connections().getOptions().helloTimeoutMs();
+        int helloTimeoutMs = context.shared().options.helloTimeoutMs();
         if (identity == null && runningNs - idleSinceNs >= TimeUnit.MILLISECONDS.toNanos(helloTimeoutMs)) {
             closeTimedOut("no hello within helloTimeoutMs=" + helloTimeoutMs);
         } else if (runningNs - idleSinceNs >= IDLE_TIMEOUT_NS) {
             closeTimedOut("no message within idleTimeoutSeconds=" + TimeUnit.NANOSECONDS.toSeconds(IDLE_TIMEOUT_NS));
-        } else if (context.migrations().isDraining()
-                && (session == null || context.migrations().isDrainOverdue())) {
+        } else if (context.cluster().migrations().isDraining()
+                && (session == null || context.cluster().migrations().isDrainOverdue())) {
             close(CloseCode.UNAVAILABLE, "gateway is draining");
         }
     }
@@ -222,9 +226,14 @@ final class ClientChannel implements ClientConnection.Handler {
             }
             case ClientMessage.Prepare _ -> {
                 requireIdle();
-                context.migrations().admitMigration(this);
+                context.cluster()
+                        .tasks()
+                        .execute(() -> context.cluster().migrations().admitMigration(this));
             }
-            case ClientMessage.Ping _ -> context.probe().answerWhenConnected(this);
+            case ClientMessage.Ping _ ->
+                context.cluster()
+                        .tasks()
+                        .execute(() -> context.cluster().probe().answerWhenConnected(this));
             case ClientMessage.Pin pin -> {
                 if (charge(messageBudget, PIN_COST - 1, nowNs)) {
                     requireSession().setPinned(pin.avatarId(), pin.pinned());
@@ -235,11 +244,11 @@ final class ClientChannel implements ClientConnection.Handler {
     }
 
     private Session startSession(Identity claims, long sessionId) {
-        for (Session other : context.connections().findSessions(claims.avatarId())) {
+        context.shared().avatars.notifySessions(claims.avatarId(), other -> {
             if (other.getSessionId() == sessionId) {
                 other.getChannel().close(CloseCode.UNAVAILABLE, "session has moved to another connection");
             }
-        }
+        });
         var started = new Session(context, this, claims, sessionId);
         context.connections().addSession(started);
         session = started;
@@ -255,12 +264,11 @@ final class ClientChannel implements ClientConnection.Handler {
     }
 
     private void sendWelcome(Identity claims) {
-        Advertisement.Node self =
-                context.directory().findNode(context.environment().nodeId());
+        Endpoint self = context.cluster().nearbyNodes().getOwnEndpoint();
         if (self == null) {
             close(CloseCode.UNAVAILABLE, "gateway is starting");
         } else {
-            sendMessage(new GatewayMessage.Welcome(claims.avatarId(), Endpoint.of(self.descriptor())));
+            sendMessage(new GatewayMessage.Welcome(claims.avatarId(), self));
         }
     }
 

@@ -4,16 +4,14 @@ import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.Transport;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
-/** A gateway's requests to shard leaders and its messages to other gateways. */
+/** A gateway's requests to shard leaders and its messages to other gateways. It runs on the cluster thread. */
 final class ClusterLink {
     private final Transport transport;
     private final Directory directory;
-    private final Map<Integer, List<Long>> queuedLocates = new LinkedHashMap<>();
+    private final Set<Long> queuedLocateIds = new LinkedHashSet<>();
 
     ClusterLink(Transport transport, Directory directory) {
         this.transport = transport;
@@ -30,15 +28,11 @@ final class ClusterLink {
 
     /** Asks the avatar's home shard for its region, in one request per home shard at the next {@link #flush}. */
     void queueLocate(long avatarId) {
-        queuedLocates
-                .computeIfAbsent(directory.getCluster().findHomeShardId(avatarId), _ -> new ArrayList<>())
-                .add(avatarId);
+        queuedLocateIds.add(avatarId);
     }
 
     void flush() {
-        if (!queuedLocates.isEmpty()) {
-            queuedLocates.forEach((homeId, avatarIds) -> sendRequest(new GatewayRequest.Locate(homeId, avatarIds)));
-            queuedLocates.clear();
-        }
+        GatewayRequest.Locate.sendToHomes(queuedLocateIds, transport, directory);
+        queuedLocateIds.clear();
     }
 }

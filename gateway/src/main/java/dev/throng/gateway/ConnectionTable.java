@@ -1,84 +1,46 @@
 package dev.throng.gateway;
 
-import dev.throng.protocol.client.CloseCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.agrona.collections.Long2ObjectHashMap;
 
-/** A gateway's connections and sessions. Closed ones leave the lists at the next sweep, so any call may close one. */
+/** One session thread's connections and sessions. Closed ones leave the lists at the next sweep, so any call may close one. */
 final class ConnectionTable {
-    /** A client has one connection per gateway; the others are half-closed leftovers, or belong to a second login. */
-    private static final int MAX_CONNECTIONS_PER_AVATAR = 4;
-
-    private final GatewayOptions options;
+    private final SharedState shared;
     private final List<ClientChannel> channels = new ArrayList<>();
     private final List<Session> sessions = new ArrayList<>();
-    private final Long2ObjectHashMap<List<ClientChannel>> channelsByAvatar = new Long2ObjectHashMap<>();
-    private int connectionCount;
-    private int sessionCount;
 
-    ConnectionTable(GatewayOptions options) {
-        this.options = options;
+    ConnectionTable(SharedState shared) {
+        this.shared = shared;
     }
 
-    GatewayOptions getOptions() {
-        return options;
+    boolean hasSessions() {
+        return !sessions.isEmpty();
     }
 
-    int getConnectionCount() {
-        return connectionCount;
-    }
-
-    int getSessionCount() {
-        return sessionCount;
-    }
-
-    void addChannel(ClientChannel channel) {
+    /** Returns the gateway's number of connections, this one included. */
+    int addChannel(ClientChannel channel) {
         channels.add(channel);
-        connectionCount++;
+        return shared.connectionCount.incrementAndGet();
     }
 
     void onAuthenticated(long avatarId, ClientChannel channel) {
-        List<ClientChannel> siblings = channelsByAvatar.computeIfAbsent(avatarId, _ -> new ArrayList<>(1));
-        if (siblings.size() >= MAX_CONNECTIONS_PER_AVATAR) {
-            siblings.stream()
-                    .filter(sibling -> sibling.getSession() == null)
-                    .findFirst()
-                    .orElse(siblings.getFirst())
-                    .close(CloseCode.UNAVAILABLE, "avatar exceeds maxConnections=" + MAX_CONNECTIONS_PER_AVATAR);
-        }
-        siblings.add(channel);
+        shared.avatars.addChannel(avatarId, channel);
     }
 
     /** {@code avatarId} is 0 for a connection that never authenticated. */
     void onChannelClosed(long avatarId, ClientChannel channel) {
-        connectionCount--;
-        List<ClientChannel> siblings = channelsByAvatar.get(avatarId);
-        if (siblings != null && siblings.remove(channel) && siblings.isEmpty()) {
-            channelsByAvatar.remove(avatarId);
-        }
+        shared.connectionCount.decrementAndGet();
+        shared.avatars.removeChannel(avatarId, channel);
     }
 
     void addSession(Session session) {
         sessions.add(session);
-        sessionCount++;
+        shared.sessionCount.incrementAndGet();
     }
 
     void onSessionClosed() {
-        sessionCount--;
-    }
-
-    /** Returns a copy of the avatar's open sessions. */
-    List<Session> findSessions(long avatarId) {
-        List<Session> found = new ArrayList<>(1);
-        for (ClientChannel channel : channelsByAvatar.getOrDefault(avatarId, List.of())) {
-            Session session = channel.getSession();
-            if (session != null) {
-                found.add(session);
-            }
-        }
-        return found;
+        shared.sessionCount.decrementAndGet();
     }
 
     void sweepSessions(Consumer<Session> action) {

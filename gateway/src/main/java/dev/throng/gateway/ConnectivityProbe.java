@@ -41,7 +41,7 @@ final class ConnectivityProbe {
     void answerWhenConnected(ClientChannel channel) {
         long nowNs = clock.nanoTime();
         if (nowNs < connectedUntilNs || requiredReplyCount == 0) {
-            channel.offerMessage(PONG);
+            channel.execute(() -> channel.offerMessage(PONG));
             return;
         }
         if (waitingChannels.isEmpty()) {
@@ -56,7 +56,7 @@ final class ConnectivityProbe {
         repliedNodeIds.add(nodeId);
         if (repliedNodeIds.size() >= requiredReplyCount && !waitingChannels.isEmpty()) {
             connectedUntilNs = clock.nanoTime() + FRESHNESS_NS;
-            waitingChannels.forEach(channel -> channel.offerMessage(PONG));
+            waitingChannels.forEach(channel -> channel.execute(() -> channel.offerMessage(PONG)));
             waitingChannels.clear();
         }
     }

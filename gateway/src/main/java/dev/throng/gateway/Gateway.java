@@ -1,8 +1,7 @@
 package dev.throng.gateway;
 
-import dev.throng.gateway.SessionCounters.Counter;
-import dev.throng.gateway.view.Views;
-import dev.throng.protocol.client.CloseCode;
+import dev.throng.gateway.metrics.Counters;
+import dev.throng.gateway.mirror.Mirror;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Component;
@@ -10,47 +9,51 @@ import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.WorldNotice;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.agrona.collections.IntHashSet;
 
 /**
- * A node's client sessions and their views. An input takes the path {@link ClientChannel}, {@link Session},
- * {@link InputRelay}, {@link InputBatcher}; frames come back from {@link Views}. Call every method on one thread.
+ * The cluster thread of a gateway: it exchanges all messages with other servers, writes the {@link Mirror} and sends the inputs.
+ * Clients belong to {@link SessionWorker}s, which can each have a thread. Call every method on the cluster thread.
  */
 public final class Gateway implements Component {
-
-    private static final long SESSION_SWEEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long REFRESH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private final GatewayContext context;
-    private final TokenVerifier verifier;
+    private final NodeEnvironment environment;
+    private final Directory directory;
+    private final Counters counters = new Counters();
+    private final SharedState shared;
+    private final ClusterContext context;
     private final GroupRendezvous rendezvous;
-    private final IntHashSet shardIdsWithNewLeader = new IntHashSet();
-    private long sessionSweepDueNs = Long.MIN_VALUE;
+    private final List<SessionWorker> workers = new ArrayList<>();
+    private IntHashSet shardIdsWithNewLeader = new IntHashSet();
     private long refreshDueNs = Long.MIN_VALUE;
 
+    /** Session threads run {@code wake} to make the cluster thread call {@link #poll}. */
     public Gateway(
-            NodeEnvironment environment, ClusterDefinition cluster, TokenVerifier verifier, GatewayOptions options) {
-        this.verifier = verifier;
-        context = GatewayContext.create(environment, cluster, options);
+            NodeEnvironment environment,
+            ClusterDefinition cluster,
+            TokenVerifier verifier,
+            GatewayOptions options,
+            Runnable wake) {
+        this.environment = environment;
+        directory = new Directory(cluster, environment.clock());
+        shared = new SharedState(cluster, options, verifier);
+        context = ClusterContext.create(environment, directory, counters, wake);
         rendezvous = new GroupRendezvous(context.link());
     }
 
-    /** Takes a connection whose WebSocket handshake has completed. It may close it before it returns. */
-    public ClientConnection.Handler acceptConnection(ClientConnection connection) {
-        var channel = new ClientChannel(context, verifier, connection);
-        context.connections().addChannel(channel);
-        int maxConnectionCount = context.connections().getOptions().maxConnectionCount();
-        if (context.migrations().isDraining()) {
-            channel.close(CloseCode.UNAVAILABLE, "gateway is draining");
-        } else if (getConnectionCount() > maxConnectionCount) {
-            channel.close(CloseCode.UNAVAILABLE, "gateway has reached maxConnectionCount=" + maxConnectionCount);
-        }
-        context.counters().increment(channel.isClosed() ? Counter.CONNECTIONS_REFUSED : Counter.CONNECTIONS_ACCEPTED);
-        return channel;
+    /** Adds a worker, which one thread drives from then on. Other threads run {@code wake} to make that thread poll it. */
+    public SessionWorker addWorker(Runnable wake) {
+        var random = new SplittableRandom(environment.random().nextLong());
+        var worker = new SessionWorker(SessionContext.create(shared, context, environment.clock(), random, wake));
+        workers.add(worker);
+        return worker;
     }
 
     @Override
@@ -58,42 +61,38 @@ public final class Gateway implements Component {
         switch (service) {
             case WORLD_NOTICE -> onNotice(WorldNotice.CODEC.decode(message));
             case SESSION -> onPeerMessage(senderNodeId, PeerMessage.CODEC.decode(message));
-            case MIRROR -> context.views().onMessage(senderNodeId, service, message);
+            case MIRROR -> context.mirror().onStreamMessage(senderNodeId, message);
             default -> throw new IllegalArgumentException("service=%s is not for the gateway".formatted(service));
         }
     }
 
     @Override
     public long poll() {
-        // Inputs go first: building frames can take longer than the time that is left until the tick.
-        context.batcher().poll(context.nanoTime());
-        long dueNs = context.views().poll();
-        while (!context.deferredTasks().isEmpty()) {
-            context.deferredTasks().remove().run();
-        }
-        long nowNs = context.nanoTime();
-        long runningNs = context.runningClock().nanoTime();
+        long nowNs = environment.clock().nanoTime();
+        // Inputs go first, since they have a tick to meet.
+        long dueNs = context.batcher().poll(nowNs);
+        context.tasks().runTasks();
         if (!shardIdsWithNewLeader.isEmpty()) {
-            context.connections().sweepSessions(session -> session.onLeaderChange(shardIdsWithNewLeader));
+            workers.forEach(worker -> worker.notifyLeaderChange(shardIdsWithNewLeader));
             context.voice().renewPresence(shardIdsWithNewLeader::contains);
-            shardIdsWithNewLeader.clear();
+            shardIdsWithNewLeader = new IntHashSet();
         }
         if (nowNs >= refreshDueNs) {
-            refresh(nowNs, runningNs);
-        }
-        if (getSessionCount() > 0) {
-            if (nowNs >= sessionSweepDueNs) {
-                sessionSweepDueNs = nowNs + SESSION_SWEEP_INTERVAL_NS;
-                context.connections().sweepSessions(session -> session.checkTimeouts(nowNs, runningNs));
-            }
-            dueNs = Math.min(dueNs, sessionSweepDueNs);
+            refreshDueNs = nowNs + REFRESH_INTERVAL_NS;
+            context.nearbyNodes().refresh();
+            context.voice().refresh(nowNs);
+            rendezvous.expireEntries(nowNs);
         }
         context.link().flush();
         context.voice().flush();
-        dueNs = Math.min(dueNs, context.batcher().poll(nowNs));
+        dueNs = Math.min(dueNs, context.mirror().poll());
         dueNs = Math.min(dueNs, context.probe().poll(nowNs));
         dueNs = Math.min(dueNs, context.migrations().poll(nowNs));
         return Math.min(dueNs, refreshDueNs);
+    }
+
+    public Directory getDirectory() {
+        return directory;
     }
 
     /** While draining, the gateway refuses connections and moves its sessions away. It is done at 0 sessions. */
@@ -101,72 +100,61 @@ public final class Gateway implements Component {
         context.migrations().setDraining(draining);
     }
 
-    public Directory getDirectory() {
-        return context.directory();
-    }
-
     public int getSessionCount() {
-        return context.connections().getSessionCount();
+        return shared.sessionCount.get();
     }
 
     /** Returns the open client connections, standbys included. */
     public int getConnectionCount() {
-        return context.connections().getConnectionCount();
+        return shared.connectionCount.get();
     }
 
-    /** Returns the counters of the sessions and the views. */
+    /** Returns the counters, summed over all threads. */
     public Map<String, Long> getCounters() {
-        Map<String, Long> counters = new TreeMap<>(context.views().getCounters());
-        context.counters().export(counters);
-        return counters;
-    }
-
-    private void refresh(long nowNs, long runningNs) {
-        refreshDueNs = nowNs + REFRESH_INTERVAL_NS;
-        context.nearbyNodes().refresh();
-        context.connections().sweepChannels(channel -> channel.checkTimeouts(runningNs));
-        context.connections().sweepSessions(_ -> {});
-        context.voice().refresh(nowNs);
-        rendezvous.expireEntries(nowNs);
+        Map<String, Long> totals = new TreeMap<>();
+        counters.addToTotals(totals);
+        workers.forEach(worker -> worker.getCounters().addToTotals(totals));
+        return totals;
     }
 
     private void onNotice(WorldNotice notice) {
-        if (notice instanceof WorldNotice.Advertised advertised) {
-            advertised.advertisements().forEach(this::onAdvertisement);
-        }
-        context.views().onNotice(notice);
+        AvatarConnections avatars = shared.avatars;
         switch (notice) {
-            case WorldNotice.Advertised _ -> {}
-            case WorldNotice.TickPhase phase -> context.batcher().setTickTime(phase.tickTimeNs());
-            case WorldNotice.Located located ->
-                notifySessions(located.avatarId(), session -> session.onLocated(located));
-            case WorldNotice.LoginRefused refused -> notifySessions(refused.avatarId(), Session::onLoginRefused);
+            case WorldNotice.Advertised advertised ->
+                advertised.advertisements().forEach(this::onAdvertisement);
+            case WorldNotice.Located located -> {
+                context.mirror().onLocated(located);
+                avatars.notifySessions(located.avatarId(), session -> session.onLocated(located));
+            }
+            case WorldNotice.LoginRefused refused ->
+                avatars.notifySessions(refused.avatarId(), Session::onLoginRefused);
             case WorldNotice.LoginSuperseded superseded ->
-                notifySessions(superseded.avatarId(), session -> session.onLoginSuperseded(superseded.sessionId()));
+                avatars.notifySessions(
+                        superseded.avatarId(), session -> session.onLoginSuperseded(superseded.sessionId()));
             case WorldNotice.Offline offline ->
-                notifySessions(offline.avatarId(), session -> session.onOffline(offline.sessionId()));
+                avatars.notifySessions(offline.avatarId(), session -> session.onOffline(offline.sessionId()));
             case WorldNotice.Attached attached ->
-                notifySessions(attached.state().avatarId(), session -> session.onAttached(attached));
-            case WorldNotice.Fenced fenced -> notifySessions(fenced.avatarId(), session -> session.onFenced(fenced));
+                avatars.notifySessions(attached.state().avatarId(), session -> session.onAttached(attached));
+            case WorldNotice.Fenced fenced ->
+                avatars.notifySessions(fenced.avatarId(), session -> session.onFenced(fenced));
         }
-    }
-
-    private void notifySessions(long avatarId, Consumer<Session> action) {
-        context.connections().findSessions(avatarId).forEach(action);
     }
 
     private void onAdvertisement(Advertisement advertisement) {
-        Directory directory = context.directory();
         if (advertisement instanceof Advertisement.Shard shard) {
             Advertisement.Shard previous = directory.findShard(shard.shardId());
-            if (directory.update(shard) && (previous == null || previous.term() != shard.term())) {
-                shardIdsWithNewLeader.add(shard.shardId());
+            if (directory.update(shard)) {
+                context.mirror().onAdvertisement(shard);
+                if (previous == null || previous.term() != shard.term()) {
+                    shared.shardIds.add(shard.shardId());
+                    shardIdsWithNewLeader.add(shard.shardId());
+                }
             }
         } else if (advertisement instanceof Advertisement.Node node) {
             boolean known = directory.isLive(node.descriptor().nodeId());
             if (directory.update(node) && !known) {
                 // After a start, the first sessions should not wait a second for their standbys.
-                refreshDueNs = Math.min(refreshDueNs, context.nanoTime() + SESSION_SWEEP_INTERVAL_NS);
+                refreshDueNs = Math.min(refreshDueNs, environment.clock().nanoTime());
             }
         } else {
             directory.update(advertisement);
@@ -177,7 +165,9 @@ public final class Gateway implements Component {
         switch (message) {
             case PeerMessage.Echo _ -> context.link().sendToPeer(senderNodeId, new PeerMessage.EchoReply());
             case PeerMessage.EchoReply _ -> context.probe().onEchoReply(senderNodeId);
-            case PeerMessage.Presence presence -> rendezvous.onPresence(senderNodeId, presence, context.nanoTime());
+            case PeerMessage.Presence presence ->
+                rendezvous.onPresence(
+                        senderNodeId, presence, environment.clock().nanoTime());
             case PeerMessage.Placements placements -> placements.placements().forEach(context.voice()::onPlacement);
             case PeerMessage.GroupVoice voice -> context.voice().onPeerFrame(voice);
         }

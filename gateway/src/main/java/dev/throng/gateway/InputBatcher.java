@@ -1,86 +1,90 @@
 package dev.throng.gateway;
 
-import dev.throng.gateway.SessionCounters.Counter;
+import dev.throng.gateway.metrics.Counter;
+import dev.throng.gateway.metrics.Counters;
+import dev.throng.gateway.mirror.Mirror;
+import dev.throng.gateway.mirror.TickPhase;
 import dev.throng.protocol.codec.ByteWriter;
-import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.GatewayRequest;
-import java.util.ArrayDeque;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 
-/** Collects input records per region, and sends them at fixed times before each tick. */
+/** Sends the inputs of all session threads to each region in one batch, timed by that region's clock to arrive just before its tick. */
 final class InputBatcher {
-    /**
-     * The last flush gives an input its last chance for the tick. The one before it serves neighbours whose clocks lead by
-     * up to 5 ms, and the first saves most inputs if this thread is then late. Each flush wakes the receivers.
-     */
-    private static final long[] FLUSH_LEADS_NS = {16_000_000, 6_000_000, 1_500_000};
+    /** The batch leaves this long before the last possible moment, which covers the jitter of both threads and of the network. */
+    private static final long[] LEADS_NS = Arrays.stream(
+                    System.getProperty("leads", "20000,2000").split(","))
+            .mapToLong(lead -> Long.parseLong(lead) * 1000)
+            .toArray();
+
+    /** Regions whose times differ by less than this share one wake-up. */
+    private static final long COALESCING_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final int MAX_BATCH_BYTES = 256 << 10;
 
-    private final Clock clock;
+    private final Mirror mirror;
     private final ClusterLink link;
-    private final SessionCounters counters;
-    private final Int2ObjectHashMap<ByteWriter> batches = new Int2ObjectHashMap<>();
-    private final ArrayDeque<ByteWriter> idleWriters = new ArrayDeque<>();
-    private long tickTimeNs;
-    private long flushDueNs = Long.MAX_VALUE;
+    private final Counters counters;
+    private final List<InputBuffer> buffers = new CopyOnWriteArrayList<>();
+    private final Map<Integer, ByteWriter> batchesByRegionId = new LinkedHashMap<>();
 
-    InputBatcher(Clock clock, ClusterLink link, SessionCounters counters) {
-        this.clock = clock;
+    /** Every batch that was due up to this time has left. */
+    private long sentUntilNs;
+
+    private long dueNs;
+
+    InputBatcher(Mirror mirror, ClusterLink link, Counters counters, long nowNs) {
+        this.mirror = mirror;
         this.link = link;
         this.counters = counters;
+        sentUntilNs = nowNs;
+        dueNs = nowNs;
     }
 
-    void setTickTime(long tickTimeNs) {
-        this.tickTimeNs = tickTimeNs;
+    /** Any thread may call it. */
+    InputBuffer createBuffer() {
+        var buffer = new InputBuffer();
+        buffers.add(buffer);
+        return buffer;
     }
 
-    /** Returns the buffer to which the caller appends one record for the region. */
-    ByteWriter getBatch(int regionId) {
-        ByteWriter batch = batches.get(regionId);
-        if (batch == null) {
-            batch = idleWriters.isEmpty() ? new ByteWriter(1024) : idleWriters.pop();
-            batches.put(regionId, batch);
-            flushDueNs = Math.min(flushDueNs, findNextFlushTime(clock.nanoTime()));
-        } else if (batch.size() >= MAX_BATCH_BYTES) {
-            sendBatch(regionId, batch);
-        }
-        return batch;
+    void addRecords(int regionId, ByteWriter records) {
+        ByteWriter batch = batchesByRegionId.computeIfAbsent(regionId, _ -> new ByteWriter(records.size()));
+        batch.writeRaw(records.array(), 0, records.size());
     }
 
-    /** Makes the next {@link #poll} flush, because a batch holds inputs that are already late. */
-    void expediteFlush() {
-        flushDueNs = Long.MIN_VALUE;
-    }
-
+    /** Sends the batches that are due, and returns when to call again. */
     long poll(long nowNs) {
-        if (nowNs >= flushDueNs) {
-            batches.forEachInt((regionId, batch) -> {
-                sendBatch(regionId, batch);
-                idleWriters.push(batch);
-            });
-            // The driver may sleep until the returned time without reading, so a busy gateway always reports its next
-            // flush.
-            flushDueNs = batches.isEmpty() ? Long.MAX_VALUE : findNextFlushTime(nowNs + 1);
-            batches.clear();
+        if (nowNs >= dueNs) {
+            long horizonNs = nowNs + COALESCING_NS;
+            buffers.forEach(buffer -> buffer.moveRecordsTo(this));
+            batchesByRegionId.entrySet().removeIf(batch -> trySendBatch(batch.getKey(), batch.getValue(), horizonNs));
+            sentUntilNs = horizonNs;
+            dueNs = findNextDueNs(0);
+            mirror.getRegions().forEach(region -> dueNs = Math.min(dueNs, findNextDueNs(region.regionId)));
         }
-        return flushDueNs;
+        return dueNs;
     }
 
-    private void sendBatch(int regionId, ByteWriter batch) {
+    private boolean trySendBatch(int regionId, ByteWriter batch, long horizonNs) {
+        if (findNextDueNs(regionId) > horizonNs && batch.size() < MAX_BATCH_BYTES) {
+            return false;
+        }
         link.sendRequest(new GatewayRequest.Inputs(regionId, batch.toByteArray()));
         counters.increment(Counter.INPUT_BATCHES);
-        batch.clear();
+        return true;
     }
 
-    private long findNextFlushTime(long nowNs) {
-        long untilTickNs = Math.floorMod(tickTimeNs - nowNs, Limits.TICK_NS);
-        for (long leadNs : FLUSH_LEADS_NS) {
-            if (leadNs <= untilTickNs) {
-                return nowNs + untilTickNs - leadNs;
-            }
+    private long findNextDueNs(int regionId) {
+        long tickTimeNs = mirror.findTickTimeNs(regionId);
+        long nextNs = Long.MAX_VALUE;
+        for (long leadNs : LEADS_NS) {
+            nextNs = Math.min(nextNs, TickPhase.findNextTimeNs(tickTimeNs - leadNs, sentUntilNs));
         }
-        return nowNs + untilTickNs + Limits.TICK_NS - FLUSH_LEADS_NS[0];
+        return nextNs;
     }
 }

@@ -1,13 +1,12 @@
 package dev.throng.gateway;
 
-import dev.throng.gateway.SessionCounters.Counter;
+import dev.throng.gateway.metrics.Counter;
 import dev.throng.protocol.client.InputQueue;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.node.InputRecords;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
@@ -19,12 +18,12 @@ final class InputRelay {
     /** The most inputs in flight. It bounds what a client that outruns its input budget can cost a region. */
     private static final int WINDOW_SIZE = 64;
 
-    /** An acknowledgement takes at most a tick and a commit. */
-    private static final long MIN_RESEND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(110);
+    /** A region that has been heard this long after an input left should have applied it. */
+    private static final long MIN_RESEND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(75);
 
     private static final long MAX_RESEND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
-    private final GatewayContext context;
+    private final SessionContext context;
     private final long avatarId;
     private final ToIntFunction<Action> hintFinder;
     private final InputQueue queue = new InputQueue();
@@ -36,7 +35,7 @@ final class InputRelay {
     private long progressNs;
     private long resendDueNs;
 
-    InputRelay(GatewayContext context, long avatarId, ToIntFunction<Action> hintFinder) {
+    InputRelay(SessionContext context, long avatarId, ToIntFunction<Action> hintFinder) {
         this.context = context;
         this.avatarId = avatarId;
         this.hintFinder = hintFinder;
@@ -75,7 +74,6 @@ final class InputRelay {
         regionId = attached.regionId();
         acknowledge(attached.state().lastInputSequence());
         relayInputs();
-        context.batcher().expediteFlush();
     }
 
     void onInputMessage(ByteReader reader) {
@@ -112,19 +110,17 @@ final class InputRelay {
                     break;
                 }
             }
-            context.batcher().expediteFlush();
+
             context.counters().increment(reason);
         }
     }
 
-    void checkTimeout(long nowNs) {
-        if (nowNs >= resendDueNs) {
-            resendInputs(Counter.STALL_RESENDS);
-        }
-        relayInputs();
+    /** Returns whether an input in flight should have been acknowledged by {@code timeNs}. */
+    boolean isResendDue(long timeNs) {
+        return timeNs >= resendDueNs && hasInputsInFlight();
     }
 
-    private void relayInputs() {
+    void relayInputs() {
         long endSequence = Math.min(queue.getLastSequence(), queue.getAcknowledgedSequence() + WINDOW_SIZE);
         while (regionId != 0 && relayedSequence < Math.min(endSequence, logoutSequence)) {
             if (!hasInputsInFlight()) {
@@ -148,7 +144,7 @@ final class InputRelay {
         if (hint == HINT_NOT_READY) {
             return false;
         }
-        InputRecords.write(context.batcher().getBatch(regionId), avatarId, sessionEpoch, sequence, input, hint);
+        context.inputs().addRecord(regionId, avatarId, sessionEpoch, sequence, input, hint);
         return true;
     }
 

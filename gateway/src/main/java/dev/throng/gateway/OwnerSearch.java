@@ -32,7 +32,7 @@ final class OwnerSearch {
 
     private static final int MAX_ARRIVAL_RETRY_COUNT = 8;
 
-    private final GatewayContext context;
+    private final SessionContext context;
     private final Identity identity;
     private final long sessionId;
     private final @Nullable Login login;
@@ -46,13 +46,13 @@ final class OwnerSearch {
     private long retryDueNs;
 
     /** {@code login} is null for a resume. {@code regionHint} may be any number, since it can come from a client. */
-    OwnerSearch(GatewayContext context, Identity identity, long sessionId, @Nullable Login login, int regionHint) {
+    OwnerSearch(SessionContext context, Identity identity, long sessionId, @Nullable Login login, int regionHint) {
         this.context = context;
         this.identity = identity;
         this.sessionId = sessionId;
         this.login = login;
-        homeId = context.directory().getCluster().findHomeShardId(identity.avatarId());
-        regionId = isRegion(regionHint) && context.directory().findShard(regionHint) != null ? regionHint : 0;
+        homeId = context.shared().cluster.findHomeShardId(identity.avatarId());
+        regionId = isRegion(regionHint) && context.shared().shardIds.contains(regionHint) ? regionHint : 0;
     }
 
     /** Returns the region that probably owns the avatar, or 0. */
@@ -63,22 +63,16 @@ final class OwnerSearch {
     void sendRequest() {
         retryDueNs = context.nanoTime() + RETRY_INTERVAL_NS;
         if (regionId != 0) {
-            context.link()
-                    .sendRequest(new GatewayRequest.Attach(
-                            regionId, identity.avatarId(), sessionId, login == null, replacedSessionEpoch));
+            context.sendRequest(new GatewayRequest.Attach(
+                    regionId, identity.avatarId(), sessionId, login == null, replacedSessionEpoch));
         } else if (login != null) {
             long ageMs = TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - login.startNs);
-            context.link()
-                    .sendRequest(new GatewayRequest.Login(
-                            homeId, identity, sessionId, login.spawn, ageMs, login.preferSavedPosition));
+            context.sendRequest(new GatewayRequest.Login(
+                    homeId, identity, sessionId, login.spawn, ageMs, login.preferSavedPosition));
             retryDueNs = context.nanoTime() + LOGIN_RETRY_INTERVAL_NS;
         } else {
-            context.link().queueLocate(identity.avatarId());
+            context.locateAvatar(identity.avatarId());
         }
-    }
-
-    void postponeRequest(long delayNs) {
-        retryDueNs = context.nanoTime() + delayNs;
     }
 
     /** Returns whether {@code located} names a better region, to which the caller should now send a request. */
@@ -124,7 +118,7 @@ final class OwnerSearch {
         if (nowNs >= retryDueNs) {
             sendRequest();
             if (regionId != 0) {
-                context.link().queueLocate(identity.avatarId());
+                context.locateAvatar(identity.avatarId());
             }
         }
     }
@@ -134,7 +128,7 @@ final class OwnerSearch {
             regionId = 0;
             ownershipEpoch = -1;
         } else {
-            context.link().sendRequest(new GatewayRequest.Attach(homeId, identity.avatarId(), sessionId, true, 0));
+            context.sendRequest(new GatewayRequest.Attach(homeId, identity.avatarId(), sessionId, true, 0));
         }
     }
 

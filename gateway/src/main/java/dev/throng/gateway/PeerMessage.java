@@ -3,6 +3,7 @@ package dev.throng.gateway;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.node.Service;
 import java.util.List;
 
 /** A message between gateways, sent as {@link Service#SESSION}. */

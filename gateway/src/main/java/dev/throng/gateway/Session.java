@@ -1,7 +1,8 @@
 package dev.throng.gateway;
 
-import dev.throng.gateway.SessionCounters.Counter;
-import dev.throng.gateway.view.Views;
+import dev.throng.gateway.metrics.Counter;
+import dev.throng.gateway.view.ClientView;
+import dev.throng.gateway.view.ViewOwner;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.GatewayMessage;
@@ -24,7 +25,7 @@ import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** A session's stay on one connection, from {@code Login} or {@code Resume} until {@code Release} or the close. */
-final class Session implements Views.Owner {
+final class Session implements ViewOwner {
     private enum State {
         /** Awaits the owner's answer to a login; then STREAMING. */
         LOGGING_IN,
@@ -38,9 +39,6 @@ final class Session implements Views.Owner {
 
     private static final long PENDING_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    /** How long a login waits for its client to follow a redirect, before it attaches here. */
-    private static final long LOGIN_REDIRECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
-
     private static final long ATTACH_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
 
     /** A stall longer than a failover suggests that inputs go to the wrong region, or that the session has ended. */
@@ -52,7 +50,7 @@ final class Session implements Views.Owner {
     /** After a restart of the whole cluster, a region is unknown until it has a leader. Later, an unknown one does not exist. */
     private static final long DIRECTORY_FILL_NS = TimeUnit.SECONDS.toNanos(30);
 
-    private final GatewayContext context;
+    private final SessionContext context;
     private final ClientChannel channel;
     private final Identity identity;
     private final long sessionId;
@@ -64,11 +62,11 @@ final class Session implements Views.Owner {
     private final Set<Long> pinnedIds = new LinkedHashSet<>();
     private State state = State.LOGGING_IN;
     private @Nullable OwnerSearch search;
-    private Views.@Nullable View view;
+    private @Nullable ClientView view;
     private int sessionEpoch;
     private long minVersion;
     private byte[] cursor = {};
-    private boolean mayRedirectLogin;
+
     private boolean pendingSent;
 
     /**
@@ -77,7 +75,7 @@ final class Session implements Views.Owner {
      */
     private GatewayMessage.@Nullable Attached unsentAttached;
 
-    Session(GatewayContext context, ClientChannel channel, Identity identity, long sessionId) {
+    Session(SessionContext context, ClientChannel channel, Identity identity, long sessionId) {
         this.context = context;
         this.channel = channel;
         this.identity = identity;
@@ -106,12 +104,12 @@ final class Session implements Views.Owner {
     }
 
     void login(ClientMessage.Login login) {
-        mayRedirectLogin = login.regionId() == 0;
+
         var attempt = new OwnerSearch.Login(
                 login.spawn(), startNs - TimeUnit.MILLISECONDS.toNanos(login.ageMs()), login.preferSavedPosition());
         search = new OwnerSearch(context, identity, sessionId, attempt, login.regionId());
         // After a pause, the release of an abandoned login is in the same batch, and the login must have no effect.
-        context.deferredTasks().add(() -> {
+        context.tasks().execute(() -> {
             if (search != null) {
                 search.sendRequest();
             }
@@ -149,18 +147,8 @@ final class Session implements Views.Owner {
     }
 
     void onLocated(WorldNotice.Located located) {
-        OwnerSearch current = search;
-        if (current == null) {
-            return;
-        }
-        if (current.onLocated(located)) {
-            boolean redirected = mayRedirectLogin && placement.redirectLogin(current.getRegionId());
-            mayRedirectLogin = false;
-            if (redirected) {
-                current.postponeRequest(LOGIN_REDIRECT_TIMEOUT_NS);
-            } else {
-                current.sendRequest();
-            }
+        if (search != null && search.onLocated(located)) {
+            search.sendRequest();
         }
     }
 
@@ -233,13 +221,14 @@ final class Session implements Views.Owner {
             search.checkTimeout(nowNs);
         }
         if (isAttached()) {
-            relay.checkTimeout(nowNs);
+            if (relay.isResendDue(nowNs)) {
+                recoverInputs(nowNs);
+            }
+            relay.relayInputs();
             if (unsentAttached == null) {
                 placement.update(relay.getRegionId(), view, nowNs);
             }
-            if (search == null && relay.getStallNs(nowNs) >= SEARCH_STALL_NS) {
-                startSearch(relay.getRegionId());
-            }
+
         } else if (runningNs - startRunningNs >= ATTACH_TIMEOUT_NS) {
             channel.closeTimedOut("the avatar's owner has not answered");
             return;
@@ -285,7 +274,7 @@ final class Session implements Views.Owner {
             search = null;
         }
         if (ShardIds.isHome(regionId)) {
-            context.deferredTasks().add(this::closeOffline);
+            context.tasks().execute(this::closeOffline);
         } else {
             relay.onVersion(lastInputSequence, regionId);
         }
@@ -299,11 +288,6 @@ final class Session implements Views.Owner {
     }
 
     @Override
-    public void onTeleported() {
-        placement.expediteRedirect();
-    }
-
-    @Override
     public void onResetRequired() {
         if (state == State.STREAMING) {
             state = State.RESET_REQUIRED;
@@ -313,6 +297,17 @@ final class Session implements Views.Owner {
             context.counters().increment(Counter.RESETS);
             sendAttached();
             channel.sendMessage(new GatewayMessage.ResetRequired());
+        }
+    }
+
+    /** Acts only on what the region has shown. Its silence, or a late thread here, would otherwise cause more work for both. */
+    private void recoverInputs(long nowNs) {
+        long confirmedNs = view == null ? nowNs : view.confirmOwnVersion();
+        if (relay.isResendDue(confirmedNs)) {
+            relay.resendInputs(Counter.STALL_RESENDS);
+            if (search == null && relay.getStallNs(confirmedNs) >= SEARCH_STALL_NS) {
+                startSearch(relay.getRegionId());
+            }
         }
     }
 
@@ -334,7 +329,7 @@ final class Session implements Views.Owner {
         voice.start(attached.state().roster().groupId(), resumed);
         relay.start(attached);
         try {
-            Views.View opened = context.views().openView(attached, cursor, this);
+            ClientView opened = context.views().openView(attached, cursor, this);
             if (state == State.STREAMING) {
                 view = opened;
                 pinnedIds.forEach(avatarId -> opened.setPinned(avatarId, true));
@@ -387,7 +382,7 @@ final class Session implements Views.Owner {
         if (regionId != 0 || ShardIds.isHome(creatorId)) {
             return regionId;
         }
-        if (context.directory().findShard(creatorId) != null) {
+        if (context.shared().shardIds.contains(creatorId)) {
             return creatorId;
         }
         return context.runningClock().nanoTime() - context.startNs() < DIRECTORY_FILL_NS

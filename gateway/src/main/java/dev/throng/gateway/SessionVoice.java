@@ -1,11 +1,12 @@
 package dev.throng.gateway;
 
-import dev.throng.gateway.SessionCounters.Counter;
+import dev.throng.gateway.metrics.Counter;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.GatewayMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One session as a speaker and listener in its group. */
@@ -14,7 +15,7 @@ final class SessionVoice {
     private static final int BURST_FRAMES = 30;
     private static final int MAX_EARLY_FRAME_COUNT = 4;
 
-    private final GatewayContext context;
+    private final SessionContext context;
     private final ClientChannel channel;
     private final long avatarId;
     private final TokenBucket budget;
@@ -24,7 +25,7 @@ final class SessionVoice {
 
     private long groupId;
 
-    SessionVoice(GatewayContext context, ClientChannel channel, long avatarId) {
+    SessionVoice(SessionContext context, ClientChannel channel, long avatarId) {
         this.context = context;
         this.channel = channel;
         this.avatarId = avatarId;
@@ -35,9 +36,9 @@ final class SessionVoice {
         setGroup(initialGroupId);
         if (groupId != 0) {
             if (resumed) {
-                context.voice().replayRecentFrames(groupId, this);
+                callRelay(relay -> relay.replayRecentFrames(initialGroupId, this));
             }
-            Objects.requireNonNull(earlyFrames).forEach(frame -> context.voice().publishFrame(groupId, frame));
+            Objects.requireNonNull(earlyFrames).forEach(this::publishFrame);
         }
         earlyFrames = null;
     }
@@ -48,11 +49,12 @@ final class SessionVoice {
             return;
         }
         if (groupId != 0) {
-            context.voice().removeMember(groupId, this);
+            long oldGroupId = groupId;
+            callRelay(relay -> relay.removeMember(oldGroupId, this));
         }
         groupId = newGroupId;
         if (groupId != 0) {
-            context.voice().addMember(groupId, this);
+            callRelay(relay -> relay.addMember(newGroupId, this));
         }
     }
 
@@ -70,13 +72,27 @@ final class SessionVoice {
             }
             earlyFrames.add(frame);
         } else if (groupId != 0) {
-            context.voice().publishFrame(groupId, frame);
+            publishFrame(frame);
         }
     }
 
-    void deliverFrame(long speakerId, byte[] message) {
-        if (speakerId != avatarId && !channel.offerWithNextFrame(message)) {
-            context.counters().increment(Counter.VOICE_FRAMES_DROPPED);
+    /** Any thread may call it. The frame leaves with the next view frame, unless the session has left the group by then. */
+    void deliverFrame(long frameGroupId, long speakerId, byte[] message) {
+        if (speakerId != avatarId) {
+            context.tasks().executeLazily(() -> {
+                if (groupId == frameGroupId && !channel.offerWithNextFrame(message)) {
+                    context.counters().increment(Counter.VOICE_FRAMES_DROPPED);
+                }
+            });
         }
+    }
+
+    private void publishFrame(GatewayMessage.Voice frame) {
+        long frameGroupId = groupId;
+        callRelay(relay -> relay.publishFrame(frameGroupId, frame));
+    }
+
+    private void callRelay(Consumer<VoiceRelay> call) {
+        context.cluster().tasks().execute(() -> call.accept(context.cluster().voice()));
     }
 }

@@ -60,7 +60,7 @@ final class VoiceRelay {
     void replayRecentFrames(long groupId, SessionVoice member) {
         Group group = getGroup(groupId);
         group.dropOldFrames(environment.clock().nanoTime());
-        group.recentFrames.forEach(frame -> member.deliverFrame(frame.voice.speakerId(), frame.message));
+        group.recentFrames.forEach(frame -> member.deliverFrame(groupId, frame.voice.speakerId(), frame.message));
     }
 
     /** Relays the frame of a session on this gateway. */
@@ -69,11 +69,11 @@ final class VoiceRelay {
         group.peerExpiriesNs
                 .keySet()
                 .forEach(nodeId -> link.sendToPeer(nodeId, new PeerMessage.GroupVoice(groupId, voice)));
-        deliverFrame(group, voice, true);
+        deliverFrame(groupId, voice, true);
     }
 
     void onPeerFrame(PeerMessage.GroupVoice message) {
-        deliverFrame(getGroup(message.groupId()), message.voice(), false);
+        deliverFrame(message.groupId(), message.voice(), false);
     }
 
     /** Adds peers. They are removed only by expiry, because a new rendezvous starts with a partial list. */
@@ -119,7 +119,8 @@ final class VoiceRelay {
         }
     }
 
-    private void deliverFrame(Group group, GatewayMessage.Voice voice, boolean local) {
+    private void deliverFrame(long groupId, GatewayMessage.Voice voice, boolean local) {
+        Group group = getGroup(groupId);
         var frame = new Frame(
                 voice,
                 GatewayMessage.CODEC.encode(voice),
@@ -127,7 +128,7 @@ final class VoiceRelay {
                 environment.clock().nanoTime());
         group.dropOldFrames(frame.receivedNs);
         group.recentFrames.add(frame);
-        group.members.forEach(member -> member.deliverFrame(voice.speakerId(), frame.message));
+        group.members.forEach(member -> member.deliverFrame(groupId, voice.speakerId(), frame.message));
     }
 
     private void queuePresence(long groupId) {

@@ -58,6 +58,7 @@ final class FakeCluster implements ClientLoop, Connector {
 
     final class Node {
         final int nodeId;
+        final EmbeddedGateway embedded;
         final Gateway gateway;
         final StreamPublisher publisher;
         final List<Runnable> pausedTasks = new ArrayList<>();
@@ -71,7 +72,8 @@ final class FakeCluster implements ClientLoop, Connector {
                     FakeCluster.this,
                     random.split(),
                     (target, service, bytes) -> send(nodeId, target, service, bytes));
-            gateway = new Gateway(environment, definition, FakeCluster::verifyToken, options);
+            embedded = new EmbeddedGateway(environment, definition, FakeCluster::verifyToken, options);
+            gateway = embedded.getGateway();
             publisher = new StreamPublisher(environment);
         }
 
@@ -80,7 +82,7 @@ final class FakeCluster implements ClientLoop, Connector {
                 pausedTasks.add(task);
             } else if (health != Health.KILLED) {
                 task.run();
-                long dueNs = Math.max(nowNs + 1, Math.min(gateway.poll(), publisher.poll()));
+                long dueNs = Math.max(nowNs + 1, Math.min(embedded.poll(), publisher.poll()));
                 if (dueNs < pollDueNs || pollDueNs <= nowNs) {
                     pollDueNs = dueNs;
                     schedule(dueNs, () -> {

@@ -26,7 +26,7 @@ final class FakeSocket implements Connector.Connection {
         }
         runOnGateway(() -> {
             runOnClient(listener::onOpen);
-            handler = cluster.getNode(nodeId).gateway.acceptConnection(new GatewayEnd());
+            handler = cluster.getNode(nodeId).embedded.acceptConnection(new GatewayEnd());
         });
     }
 

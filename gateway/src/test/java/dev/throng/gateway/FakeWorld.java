@@ -175,7 +175,7 @@ final class FakeWorld {
         departures.forEach(this::startHandoff);
         boolean advertise = tickCount++ % 5 == 0 || elected;
         for (FakeCluster.Node node : cluster.nodes) {
-            sendLocalNotice(node, new WorldNotice.TickPhase(cluster.nanoTime()));
+            node.publisher.onTick(cluster.nanoTime());
             if (advertise && node.health == FakeCluster.Health.UP) {
                 sendLocalNotice(node, new WorldNotice.Advertised(listAdvertisements()));
             }
@@ -260,7 +260,7 @@ final class FakeWorld {
                     gatewayId,
                     new WorldNotice.Attached(
                             region.shardId,
-                            region.frameNumber,
+                            avatar.ownerNodeId,
                             avatar.sessionId,
                             avatar.sessionEpoch,
                             avatar.getState()));

@@ -63,9 +63,10 @@ final class Player implements ClientListener {
         client = cluster.login(new LoginOptions(addresses, () -> token, new Position(x, FakeWorld.Y, 0)), this);
     }
 
+    /** Logs in on node 1, which leads the western region. */
     static List<Player> loginMany(FakeCluster cluster, int count, int x) {
         List<Player> players = LongStream.rangeClosed(1, count)
-                .mapToObj(avatarId -> new Player(cluster, avatarId, 0, x))
+                .mapToObj(avatarId -> new Player(cluster, avatarId, avatarId + ":0", x, List.of("1")))
                 .toList();
         cluster.runFor(2000);
         players.forEach(player -> player.maxInputDelayMs = 0);

@@ -25,7 +25,7 @@ class SessionFailoverTest {
 
             cluster.getNode(1).setHealth(fault);
             cluster.getNode(3 + (int) seed).setHealth(fault);
-            // The redirect to the new leader's gateway follows within 6 s.
+
             cluster.runFor(8000);
 
             for (Player player : players) {
@@ -33,9 +33,7 @@ class SessionFailoverTest {
                         .as("maxInputDelayMs for seed=%d", seed)
                         .isLessThanOrEqualTo(300);
                 assertThat(player.resetCount).isZero();
-                assertThat(player.gatewayIds)
-                        .hasSizeBetween(2, 3)
-                        .endsWith(cluster.world.getLeaderId(FakeWorld.WEST_ID));
+                assertThat(player.gatewayIds).hasSize(2);
             }
             Player.assertConverged(cluster, players);
         }

@@ -22,10 +22,10 @@ class SessionLifecycleTest {
     private final FakeCluster cluster = new FakeCluster(1);
 
     @Test
-    void loginOpensItsOnlyViewOnTheRegionsLeader() {
+    void loginStaysOnItsGatewayWhicheverNodeLeadsTheRegion() {
         List<Player> players = Player.loginMany(cluster, 20, EAST_X);
 
-        assertThat(players).allSatisfy(player -> assertThat(player.gatewayIds).containsExactly(2));
+        assertThat(players).allSatisfy(player -> assertThat(player.gatewayIds).containsExactly(1));
         assertThat(cluster.sumCounter("logins")).isEqualTo(20);
         assertThat(cluster.sumCounter("resumes")).isZero();
         Player.assertConverged(cluster, players);

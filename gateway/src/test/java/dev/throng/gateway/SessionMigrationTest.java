@@ -16,7 +16,7 @@ class SessionMigrationTest {
     private final FakeCluster cluster = new FakeCluster(2);
 
     @Test
-    void sessionFollowsAWalkLazilyWithoutDelayingInputs() {
+    void sessionStaysThroughAHandoffWithoutDelayingInputs() {
         List<Player> players = Player.loginMany(cluster, 30, WEST_X);
         players.forEach(player -> player.dx = 20);
         cluster.runFor(3100);
@@ -25,7 +25,7 @@ class SessionMigrationTest {
         cluster.runFor(3500);
 
         assertThat(players).allSatisfy(player -> {
-            assertThat(player.gatewayIds).containsExactly(1, 2);
+            assertThat(player.gatewayIds).containsExactly(1);
             assertThat(player.maxInputDelayMs).isLessThan(100);
             assertThat(player.resetCount).isZero();
         });
@@ -34,7 +34,7 @@ class SessionMigrationTest {
     }
 
     @Test
-    void swayingOverTheBorderMovesNoSession() {
+    void oscillatingOverTheBorderMovesNoSession() {
         List<Player> players = Player.loginMany(cluster, 10, WEST_X);
         for (int swing = 0; swing < 10; swing++) {
             int dx = swing % 2 == 0 ? 20 : -20;
@@ -49,15 +49,12 @@ class SessionMigrationTest {
     }
 
     @Test
-    void massTeleportMigratesPromptlyAtABoundedRate() {
+    void massTeleportMovesNoSession() {
         List<Player> players = Player.loginMany(cluster, 200, WEST_X);
         players.forEach(player -> player.queuedActions.add(new Action.Teleport(FAR_EAST, false)));
-        cluster.runFor(200);
-        assertThat(cluster.getNode(2).gateway.getSessionCount()).isBetween(25, 125);
+        cluster.runFor(700);
 
-        cluster.runFor(500);
-
-        assertThat(cluster.getNode(2).gateway.getSessionCount()).isEqualTo(200);
+        assertThat(cluster.getNode(1).gateway.getSessionCount()).isEqualTo(200);
         assertThat(players)
                 .allSatisfy(player -> assertThat(player.pendingResultSequences).hasSize(1));
         Player.assertConverged(cluster, players);
@@ -87,9 +84,11 @@ class SessionMigrationTest {
         cluster.runFor(2000);
         members.forEach(member -> member.speaking = true);
         for (int round = 0; round < 40; round++) {
-            Position destination = cluster.random.nextBoolean() ? FAR_EAST : new Position(WEST_X, FakeWorld.Y, 0);
-            members.get(cluster.random.nextInt(6)).queuedActions.add(new Action.Teleport(destination, false));
+            FakeCluster.Node drained = cluster.getNode(
+                    members.get(cluster.random.nextInt(6)).gatewayIds.getLast());
+            drained.execute(() -> drained.gateway.setDraining(true));
             cluster.runFor(cluster.random.nextInt(600));
+            drained.execute(() -> drained.gateway.setDraining(false));
         }
         members.forEach(member -> member.speaking = false);
         cluster.runFor(100);

@@ -1,6 +1,6 @@
 package dev.throng.server;
 
-import dev.throng.gateway.Gateway;
+import dev.throng.gateway.EmbeddedGateway;
 import dev.throng.gateway.GatewayOptions;
 import dev.throng.gateway.stream.StreamPublisher;
 import dev.throng.gateway.token.JwtTokens;
@@ -158,11 +158,11 @@ final class Node {
                 DataDirectory.getReplicaDirectory(options.getDataDirectory()), worldLoop::requestCycle);
         var gatewayOptions = new GatewayOptions(options.maxConnectionCount, options.helloTimeoutMs);
         // The gateway starts first, so that it exists when the world sends its first notice.
-        Gateway gateway = network.getGatewayTransport()
+        EmbeddedGateway gateway = network.getGatewayTransport()
                 .startComponent(
-                        () -> new Gateway(
+                        () -> new EmbeddedGateway(
                                 createEnvironment(network.getGatewayTransport()), definition, tokens, gatewayOptions),
-                        created -> new DirectoryTopology(created.getDirectory(), clock));
+                        created -> new DirectoryTopology(created.getGateway().getDirectory(), clock));
         NodeEnvironment environment = createEnvironment(network.getWorldTransport());
         WorldNode world = network.getWorldTransport()
                 .startComponent(
@@ -185,7 +185,9 @@ final class Node {
                         options.maxConnectionCount + SPARE_SOCKET_COUNT,
                         gateway::acceptConnection)
                 .bind(sockets, getBindAddress(options.clientPort));
-        var running = new Components(descriptor.nodeId(), worldLoop, world, gatewayLoop, gateway, addresses, network);
+
+        var running = new Components(
+                descriptor.nodeId(), worldLoop, world, gatewayLoop, gateway.getGateway(), addresses, network);
         decommission.resumeDecommission(running);
         worldLoop.scheduleRepeating(running::copyGossipedAddresses, ADDRESS_REFRESH_INTERVAL);
         coordination.registry().setMember(running);

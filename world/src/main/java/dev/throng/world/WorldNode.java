@@ -10,7 +10,6 @@ import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.RegionStreams;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.ShardIds;
-import dev.throng.protocol.node.WorldNotice;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.Replica;
 import dev.throng.replication.ShardHost;
@@ -120,6 +119,7 @@ public final class WorldNode implements Component {
         boolean tickDue = tickNs - lastTickNs > Limits.TICK_NS / 2;
         if (tickDue) {
             leaderships.values().forEach(leadership -> leadership.onTick(tickNs));
+            streams.onTick(tickNs);
             lastTickNs = tickNs;
         } else if (gossip.takeLeaderChanged()) {
             leaderships.values().forEach(Leadership::flushChannels);
@@ -135,7 +135,7 @@ public final class WorldNode implements Component {
             hostDeadlineNs = host.poll();
         }
         if (tickDue) {
-            context.sendToGateway(context.getNodeId(), new WorldNotice.TickPhase(tickNs));
+
             partitioner.onTick(leaderships.values(), advertiser.isDraining());
             lifecycle.updateState();
             advertiser.onTick(leaderships.values());

@@ -1,91 +1,99 @@
 package dev.throng.gateway.stream;
 
-import dev.throng.protocol.codec.ByteWriter;
-import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.RegionStreams;
-import dev.throng.protocol.node.RunningClock;
-import dev.throng.protocol.node.Service;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The stream of one region replica: it retains every frame, and serves gateways while the replica leads. */
 final class RegionStream implements RegionStreams.Stream {
-
     /** The reported age of the latest frame before this replica has published one. */
     private static final long INITIAL_FRAME_AGE_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A resume may follow an absence of 5 s. */
+    private static final int EXPORTED_FRAME_COUNT = 130;
+
+    /** A gateway that lacks more frames gets a keyframe, and fetches only the frames that its views need. */
+    private static final int MAX_CATCH_UP_FRAME_COUNT = 40;
+
+    private static final int MAX_REPLY_FRAME_BYTES = 512 << 10;
+    private static final byte[] NO_KEYFRAME = {};
+
+    private record Subscriber(long attemptId, long renewedNs) {}
+
     private final int regionId;
     private final Collection<? extends PublishedEntity> entities;
-    private final NodeEnvironment environment;
-
-    /** Times leases and retention. The ages that gateways are told come from the node's own clock. */
-    private final RunningClock runningClock;
-
-    private final Consumer<RegionStream> onClose;
-    private final DensityReporter density;
+    private final StreamPublisher publisher;
     private final FrameLog log = new FrameLog();
-    private final EncodedFrame frame = new EncodedFrame();
-    private final ByteWriter writer = new ByteWriter();
-    private final Map<Integer, Subscriber> subscribers = new LinkedHashMap<>();
-    private boolean leader;
-    private long frameTimeNs;
+    private final Map<Integer, Subscriber> subscribersByNodeId = new LinkedHashMap<>();
+    private FrameEncoder encoder = new FrameEncoder();
 
-    RegionStream(
-            int regionId,
-            Collection<? extends PublishedEntity> entities,
-            NodeEnvironment environment,
-            RunningClock runningClock,
-            Consumer<RegionStream> onClose) {
+    /** The keyframe of the latest frame, which the gateways that subscribe within one tick share. */
+    private byte[] keyframe = NO_KEYFRAME;
+
+    private boolean leader;
+    private long frameNumber;
+    private long publishTimeNs;
+
+    RegionStream(int regionId, Collection<? extends PublishedEntity> entities, StreamPublisher publisher) {
         this.regionId = regionId;
         this.entities = entities;
-        this.environment = environment;
-        this.runningClock = runningClock;
-        this.onClose = onClose;
-        this.density = new DensityReporter(regionId, entities);
-        this.frameTimeNs = environment.clock().nanoTime() - INITIAL_FRAME_AGE_NS;
+        this.publisher = publisher;
+        publishTimeNs = publisher.nanoTime() - INITIAL_FRAME_AGE_NS;
     }
 
     @Override
-    public void publishFrame(long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
-        frameTimeNs = environment.clock().nanoTime();
-        long runningNs = runningClock.nanoTime();
-        frame.encode(changedEntities, ownerNodeId);
-        density.onFrame(frameNumber, frame.handedOff, leader, runningNs);
-        for (Subscriber subscriber : subscribers.values()) {
-            writer.clear();
-            subscriber.filterFrame(frame, changedEntities, ownerNodeId, writer);
-            sendUpdate(subscriber, true, List.of(), frameTimeNs);
+    public void publishFrame(long newFrameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
+        frameNumber = newFrameNumber;
+        publishTimeNs = publisher.nanoTime();
+        keyframe = NO_KEYFRAME;
+        byte[] frame = encoder.encodeFrame(frameNumber, changedEntities, publisher.buffers);
+        log.appendFrame(new RegionFrame(regionId, encoder.getLayoutId(), frame), publisher.runningClock.nanoTime());
+        if (!subscribersByNodeId.isEmpty()) {
+            byte[] message =
+                    StreamReply.CODEC.encode(new StreamReply.Tick(regionId, encoder.getLayoutId(), getTiming(), frame));
+            subscribersByNodeId.keySet().forEach(nodeId -> publisher.sendMessage(nodeId, message));
         }
-        log.appendFrame(frame.records.toByteArray(), frame.departureOffsets, runningNs);
     }
 
     @Override
     public void setLeader(boolean isLeader) {
         leader = isLeader;
         if (!isLeader) {
-            subscribers.clear();
+            subscribersByNodeId.clear();
         }
     }
 
     @Override
     public List<byte[]> exportFrames() {
-        return log.exportFrames();
+        List<byte[]> chunks = new ArrayList<>(List.of(encoder.exportLayout(entities)));
+        chunks.addAll(log.listEncodedFrames(frameNumber - EXPORTED_FRAME_COUNT + 1, frameNumber));
+        return chunks;
     }
 
     @Override
-    public void importFrames(List<byte[]> frames) {
-        subscribers.clear();
-        log.importFrames(frames, runningClock.nanoTime());
+    public void importFrames(long snapshotFrameNumber, List<byte[]> chunks) {
+        frameNumber = snapshotFrameNumber;
+        keyframe = NO_KEYFRAME;
+        subscribersByNodeId.clear();
+        log.clear();
+        encoder = chunks.isEmpty()
+                ? FrameEncoder.createLayout(frameNumber, entities)
+                : FrameEncoder.importLayout(chunks.getFirst(), entities);
+        long runningNs = publisher.runningClock.nanoTime();
+        chunks.stream()
+                .skip(1)
+                .forEach(frame -> log.appendFrame(new RegionFrame(regionId, encoder.getLayoutId(), frame), runningNs));
     }
 
     @Override
     public void close() {
-        onClose.accept(this);
+        publisher.removeStream(regionId, this);
     }
 
     void onRequest(int nodeId, StreamRequest request) {
@@ -94,45 +102,66 @@ final class RegionStream implements RegionStreams.Stream {
         }
         switch (request) {
             case StreamRequest.Subscribe subscribe -> onSubscribe(nodeId, subscribe);
-            case StreamRequest.Unsubscribe _ -> subscribers.remove(nodeId);
-            case StreamRequest.Replay replay -> send(nodeId, log.replayVersions(replay, entities));
-            case StreamRequest.Summarize _ -> environment.transport().send(nodeId, Service.MIRROR, density.getReply());
+            case StreamRequest.Unsubscribe _ -> subscribersByNodeId.remove(nodeId);
+            case StreamRequest.Fetch fetch ->
+                sendReply(
+                        nodeId,
+                        new StreamReply.History(
+                                regionId,
+                                encoder.getLayoutId(),
+                                frameNumber - log.size() + 1,
+                                log.listNewestFrames(
+                                        fetch.firstFrameNumber(), fetch.lastFrameNumber(), MAX_REPLY_FRAME_BYTES)));
         }
     }
 
     void expireState(long runningNs) {
-        subscribers.values().removeIf(subscriber -> subscriber.isExpired(runningNs));
-        log.expireFrames(runningNs);
-        density.expireHandoffs(runningNs);
+        long leaseNs = TimeUnit.MILLISECONDS.toNanos(StreamRequest.LEASE_MS);
+        subscribersByNodeId.values().removeIf(subscriber -> runningNs - subscriber.renewedNs > leaseNs);
+        if (entities.isEmpty()) {
+            log.expireFrames(runningNs);
+        }
     }
 
     private void onSubscribe(int nodeId, StreamRequest.Subscribe request) {
-        Subscriber subscriber = subscribers.get(nodeId);
-        if (subscriber == null || subscriber.subscriptionId != request.subscriptionId()) {
-            subscriber = new Subscriber(nodeId, request.subscriptionId());
-            subscribers.put(nodeId, subscriber);
+        Subscriber previous =
+                subscribersByNodeId.put(nodeId, new Subscriber(request.attemptId(), publisher.runningClock.nanoTime()));
+        List<byte[]> frames =
+                previous != null && previous.attemptId == request.attemptId() ? List.of() : findMissingFrames(request);
+        if (frames == null && keyframe.length == 0) {
+            keyframe = Keyframe.encode(frameNumber, log.listFrames(0, frameNumber), entities, encoder);
         }
-        writer.clear();
-        subscriber.applyRequest(request, entities, log, runningClock.nanoTime(), writer);
-        sendUpdate(subscriber, false, request.releasedIds(), environment.clock().nanoTime());
-    }
-
-    private void sendUpdate(Subscriber subscriber, boolean tick, List<Long> releasedIds, long nowNs) {
-        send(
-                subscriber.nodeId,
-                new StreamReply.Update(
+        sendReply(
+                nodeId,
+                new StreamReply.Subscribed(
                         regionId,
-                        subscriber.subscriptionId,
-                        subscriber.nextSequence++,
-                        subscriber.requestTimeMs,
-                        TimeUnit.NANOSECONDS.toMillis(nowNs),
-                        TimeUnit.NANOSECONDS.toMillis(nowNs - frameTimeNs),
-                        tick,
-                        releasedIds,
-                        writer.toByteArray()));
+                        encoder.getLayoutId(),
+                        request.attemptId(),
+                        request.requestTimeNs(),
+                        publisher.nanoTime(),
+                        getTiming(),
+                        frameNumber,
+                        frames == null ? keyframe : NO_KEYFRAME,
+                        frames == null ? List.of() : frames));
     }
 
-    private void send(int nodeId, StreamReply reply) {
-        environment.transport().send(nodeId, Service.MIRROR, StreamReply.CODEC.encode(reply));
+    /** Returns the frames that the gateway lacks, or null if it needs a keyframe. */
+    private @Nullable List<byte[]> findMissingFrames(StreamRequest.Subscribe request) {
+        long missingCount = frameNumber - request.frameNumber();
+        if (request.frameNumber() < 0
+                || request.layoutId() != encoder.getLayoutId()
+                || missingCount > MAX_CATCH_UP_FRAME_COUNT) {
+            return null;
+        }
+        List<byte[]> frames = log.listNewestFrames(request.frameNumber() + 1, frameNumber, MAX_REPLY_FRAME_BYTES);
+        return frames.size() >= missingCount ? frames : null;
+    }
+
+    private StreamReply.Timing getTiming() {
+        return new StreamReply.Timing(publisher.getTickTimeNs(), publishTimeNs);
+    }
+
+    private void sendReply(int nodeId, StreamReply reply) {
+        publisher.sendMessage(nodeId, StreamReply.CODEC.encode(reply));
     }
 }

@@ -9,28 +9,39 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Publishes the frames of a node's region replicas to the gateways that subscribe to them. */
 public final class StreamPublisher implements RegionStreams {
     private static final long EXPIRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** Times leases and retention. The times that gateways are told come from the node's own clock. */
+    final RunningClock runningClock;
+
+    final FrameEncoder.Buffers buffers = new FrameEncoder.Buffers();
+
     private final NodeEnvironment environment;
-    private final RunningClock runningClock;
     private final Map<Integer, RegionStream> streams = new LinkedHashMap<>();
     private long nextExpiryNs;
+    private long tickTimeNs;
 
     public StreamPublisher(NodeEnvironment environment) {
         this.environment = environment;
-        this.runningClock = new RunningClock(environment.clock());
-        this.nextExpiryNs = environment.clock().nanoTime();
+        runningClock = new RunningClock(environment.clock());
+        nextExpiryNs = nanoTime();
+        tickTimeNs = nanoTime();
     }
 
     @Override
     public Stream openStream(int regionId, Collection<? extends PublishedEntity> entities) {
-        var stream = new RegionStream(
-                regionId, entities, environment, runningClock, closed -> streams.remove(regionId, closed));
+        var stream = new RegionStream(regionId, entities, this);
         streams.put(regionId, stream);
         return stream;
+    }
+
+    @Override
+    public void onTick(long newTickTimeNs) {
+        tickTimeNs = newTickTimeNs;
     }
 
     @Override
@@ -44,12 +55,28 @@ public final class StreamPublisher implements RegionStreams {
 
     @Override
     public long poll() {
-        long nowNs = environment.clock().nanoTime();
+        long nowNs = nanoTime();
         if (nowNs - nextExpiryNs >= 0) {
             long runningNs = runningClock.nanoTime();
             streams.values().forEach(stream -> stream.expireState(runningNs));
             nextExpiryNs = nowNs + EXPIRY_INTERVAL_NS;
         }
         return nextExpiryNs;
+    }
+
+    long nanoTime() {
+        return environment.clock().nanoTime();
+    }
+
+    long getTickTimeNs() {
+        return tickTimeNs;
+    }
+
+    void sendMessage(int gatewayId, byte[] message) {
+        environment.transport().send(gatewayId, Service.MIRROR, message);
+    }
+
+    void removeStream(int regionId, RegionStream stream) {
+        streams.remove(regionId, stream);
     }
 }

@@ -1,6 +1,13 @@
 package dev.throng.gateway.view;
 
-import dev.throng.gateway.stream.EntityRecord;
+import dev.throng.gateway.metrics.Counter;
+import dev.throng.gateway.mirror.EntityRows;
+import dev.throng.gateway.mirror.EntitySnapshot;
+import dev.throng.gateway.mirror.EntityStatus;
+import dev.throng.gateway.mirror.EntityTable;
+import dev.throng.gateway.mirror.SpatialIndex;
+import dev.throng.gateway.stream.PackedPosition;
+import dev.throng.gateway.stream.StreamRequest;
 import dev.throng.protocol.client.ViewCursor;
 import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.ByteWriter;
@@ -8,141 +15,176 @@ import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.List;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One session's view. It decides what is due in each frame, and reports the own avatar to the session. */
-final class ClientView implements Views.View {
+public final class ClientView {
     /** Frames come a tick apart, so a task that is due within half a tick runs in the current frame. */
     static final long HALF_TICK_MS = Limits.TICK_MS / 2;
 
-    /** When a resume normally ends. The client shows entities without updates until then, which must fit their 500 ms. */
-    private static final long RESUME_DURATION_MS = 250;
+    /** How long a frame waits for the other regions of its tick. A later region gets a frame of its own. */
+    private static final long REGION_DEADLINE_MS = 15;
 
-    /** The promised second, less the wait for counts after a teleport or a migration. */
+    /** A region that has missed a whole tick is not waited for. */
+    private static final long MAX_AWAITED_AGE_MS = Limits.TICK_MS + HALF_TICK_MS;
+
+    /** The promised second, less the wait for the regions around a new position. */
     private static final long SUMMARY_INTERVAL_MS = 800;
 
-    private static final long GATHER_INTERVAL_MS = 200;
+    private static final long SUMMARY_TIMEOUT_MS = 200;
+
+    /** How often the view renews what it needs from the mirror, and asks to gather its group. */
+    private static final long DEMAND_INTERVAL_MS = 200;
+
+    /** The retained frames do not reach further back, and the view's handles must not be held for ever. */
+    private static final long MAX_UNWRITABLE_NS = StreamRequest.RETAINED_FRAME_COUNT * Limits.TICK_NS;
 
     private final ViewContext context;
     private final ByteWriter writer;
-    private final Views.Owner owner;
-    private final WorldNotice.Attached attached;
+    private final ViewOwner owner;
+    private final long avatarId;
     private final long attachedVersion;
-    private final MirrorEntity own;
+    private final EntitySnapshot own = new EntitySnapshot();
     private final Interests interests;
     private final ViewLists lists;
     private final FirstTierSender firstTier;
+    private final FirstTierMarks marks;
     private final SecondTierSchedule secondTier;
     private final TierSelection selection;
     private final int schedulerIndex;
     private final long openedMs;
     private final boolean resumed;
 
+    /** The state in which the own avatar has yet to enter a new view. */
+    private WorldNotice.@Nullable Attached unsentOwnState;
+
+    private int ownHandle = EntityTable.NO_HANDLE;
+    private int ownRegionId;
+    private long position;
+    private long reportedVersion;
+    private long writableNs;
+    private long epoch;
     private boolean started;
     private boolean resuming;
     private boolean resumeSelected;
-    private boolean logoutReported;
     private boolean closed;
-
     private long nextSummaryMs;
-    private long nextGatherMs;
+    private long nextDemandMs;
 
     /** Opens the view. {@code cursor} is empty, or starts with the own avatar. */
     ClientView(
             ViewContext context,
             WorldNotice.Attached attached,
             List<ViewCursor.Entry> cursor,
-            Views.Owner owner,
+            ViewOwner owner,
             long nowMs) {
         this.context = context;
-        this.writer = context.writer();
         this.owner = owner;
-        this.attached = attached;
-        this.attachedVersion = attached.state().version();
-        this.openedMs = nowMs;
-        this.resumed = !cursor.isEmpty();
-        this.resuming = resumed;
-        Mirror mirror = context.mirror();
+        writer = context.writer;
         AvatarState state = attached.state();
-        own = mirror.getOrCreateEntity(state.avatarId());
-        own.getOrCreateHistory();
-        interests = new Interests(mirror, state);
+        avatarId = state.avatarId();
+        attachedVersion = state.version();
+        ownRegionId = attached.regionId();
+        reportedVersion = attachedVersion - 1;
+        openedMs = nowMs;
+        resumed = !cursor.isEmpty();
+        resuming = resumed;
+        unsentOwnState = resumed ? null : attached;
+        writableNs = context.runningClock.getLatestNs();
+        epoch = context.mirror.getEpoch();
+        interests = new Interests(context, state);
         lists = new ViewLists(context);
-        firstTier = new FirstTierSender(context, lists, interests, nowMs);
-        for (ViewCursor.Entry entry : cursor) {
-            MirrorEntity entity = mirror.getOrCreateEntity(entry.entityId());
-            mirror.suggestRegion(entity, entry.regionId(), entry.version());
-            lists.addFirstTierEntry(entity, entry.version(), entry.stale());
-        }
-        mirror.suggestRegion(own, attached.regionId(), state.version());
-        interests.applyChanges();
+        firstTier = new FirstTierSender(context, lists.first, interests, nowMs);
+        marks = new FirstTierMarks(writer, lists.first, this, nowMs);
         selection = new TierSelection(context, lists, interests);
-        startArea(state.position().x(), state.position().y(), resumed || isLedLocally(attached.regionId()), nowMs);
         secondTier = new SecondTierSchedule(nowMs);
-        schedulerIndex = context.scheduler().addView(this, nowMs);
-        own.ownViews = Stream.concat(own.ownViews.stream(), Stream.of(this)).toList();
-    }
-
-    @Override
-    public void setPinned(long avatarId, boolean pinned) {
-        interests.setPinned(avatarId, pinned);
-    }
-
-    @Override
-    public boolean isNearGroupMember(int x, int y, int distance) {
-        return interests.isNearGroupMember(x, y, distance);
-    }
-
-    @Override
-    public void prepareMigration() {
-        long nowMs = context.nowMs().getAsLong();
-        // After a teleport the second tier is replaced anyway.
-        if (!selection.isMigrationExpected(nowMs)) {
-            secondTier.prepareMigration(nowMs);
-            sendFrame(nowMs);
+        for (ViewCursor.Entry entry : cursor) {
+            int flags = FirstTierList.UNVERIFIED | (entry.stale() ? FirstTierList.MARKED : 0);
+            int regionId = entry.entityId() == avatarId ? ownRegionId : entry.regionId();
+            lists.first.addEntry(
+                    entry.entityId(),
+                    EntityTable.NO_HANDLE,
+                    entry.version(),
+                    context.regions.getRegion(regionId),
+                    flags);
         }
+        position = PackedPosition.pack(state.position().x(), state.position().y(), 0);
+        startArea(nowMs);
+        schedulerIndex = context.scheduler.addView(this, nowMs);
+        context.counters.increment(Counter.VIEWS);
     }
 
-    @Override
+    /** A pin holds while its avatar is within 500 m. */
+    public void setPinned(long pinnedId, boolean pinned) {
+        interests.setPinned(pinnedId, pinned);
+    }
+
+    /** Returns whether another online member of the group stands within {@code distance} of the point. */
+    public boolean isNearGroupMember(int x, int y, int distance) {
+        return interests.members.isOtherMemberWithin(PackedPosition.pack(x, y, 0), distance);
+    }
+
+    /**
+     * Reports the own avatar if it has changed, and returns the gateway's clock time up to which its region has been heard. Only
+     * before that time does a missing acknowledgement show that an input was lost.
+     */
+    public long confirmOwnVersion() {
+        readOwnAvatar();
+        return context.mirror.toNs(context.regions.getRegion(ownRegionId).confirmedMs);
+    }
+
+    /** Sends the whole second tier at once, and then at a higher rate, since a new gateway needs time to take it over. */
+    public void prepareMigration() {
+        long nowMs = context.mirror.getNowMs();
+        secondTier.prepareMigration(nowMs);
+        context.regions.refresh(nowMs);
+        sendFrame(nowMs);
+    }
+
     public void close() {
         if (!closed) {
             closed = true;
-            own.ownViews = own.ownViews.stream().filter(view -> view != this).toList();
-            lists.releaseEntries();
-            interests.releaseEntities();
-            context.scheduler().removeView(schedulerIndex);
+            lists.close();
+            marks.close();
+            context.scheduler.removeView(schedulerIndex);
+            context.counters.add(Counter.VIEWS, -1);
         }
     }
 
-    TierSelection getSelection() {
-        return selection;
+    long getEpoch() {
+        return epoch;
     }
 
-    /** Receives each record that becomes the own avatar's latest version. */
-    void onOwnRecord(EntityRecord record) {
-        reportOwnVersion();
-        if (!closed && record.version > attachedVersion && record.hasTeleport()) {
-            owner.onTeleported();
+    /** The view is due once no region of its first tier is still expected to deliver the same tick. */
+    void onRegionAdvanced(ObservedRegion advanced, long nowMs) {
+        long dueMs = nowMs;
+        for (ObservedRegion region : marks.getRegions()) {
+            long ageMs = advanced.tickMs - region.tickMs;
+            if (ageMs > HALF_TICK_MS && ageMs < MAX_AWAITED_AGE_MS) {
+                dueMs = nowMs + REGION_DEADLINE_MS;
+            }
         }
-    }
-
-    private void reportOwnVersion() {
-        if (!closed && hasCurrentOwnState() && !own.source.gone) {
-            owner.onOwnVersion(own.head.lastInputSequence, own.shardId);
+        context.scheduler.advanceDueTime(schedulerIndex, dueMs);
+        // After a departure the inputs must reach the target before its next tick, which cannot wait for the frame.
+        if (advanced.regionId == ownRegionId
+                && !EntityRows.isLive(EntityRows.getHead(context.table.getRows(), ownHandle))) {
+            readOwnAvatar();
         }
     }
 
     /** Reads the objects that the next frame starts from, and returns a sum of the values. */
     long prefetchObjects() {
-        return own.head.version
+        EntryList nextList = lists.getList(secondTier.getNextListIndex());
+        return own.base.version()
                 + (interests.isChanged() ? 1 : 0)
-                + firstTier.getNeededMask()
-                + nextGatherMs
+                + (firstTier.isResetRequired() ? 1 : 0)
+                + marks.getRegions().length
+                + nextDemandMs
                 + selection.getArrivedMs()
-                + lists.first.slots.length
+                + lists.first.handles.length
                 + lists.first.sentVersions.length
-                + lists.getList(secondTier.getNextListIndex()).slots.length
-                + lists.getList(secondTier.getNextListIndex()).sentVersions.length;
+                + nextList.handles.length
+                + nextList.sentVersions.length;
     }
 
     /** Reads the lists that the next frame scans, and returns a sum of the values. */
@@ -162,112 +204,165 @@ final class ClientView implements Views.View {
         if (closed) {
             return 0;
         }
-        if (nowMs + HALF_TICK_MS >= nextGatherMs) {
-            nextGatherMs = nowMs + GATHER_INTERVAL_MS;
-            interests.listGatherRequests().forEach(context.resolver()::sendToLeader);
+        readOwnAvatar();
+        if (nowMs + HALF_TICK_MS >= nextDemandMs) {
+            nextDemandMs = nowMs + DEMAND_INTERVAL_MS;
+            renewDemand();
         }
         if (!owner.isWritable()) {
-            context.counters().unwritableFrames++;
+            onUnwritable();
             return 0;
         }
-        boolean wasStarted = started;
-        int rosterChangeCount = interests.getRosterChangeCount();
-        writeFrame(nowMs);
-        if (firstTier.isResetRequired()) {
-            context.counters().resets++;
-            close();
-            owner.onResetRequired();
+        writableNs = context.runningClock.getLatestNs();
+        if (unsentOwnState != null && !isOwnAvatarMirrored()) {
+            context.scheduler.awaitRepair(schedulerIndex);
             return 0;
         }
-        if (lists.first.size == 0) {
+        if (!writeFrame(nowMs)) {
+            reset();
             return 0;
         }
-        started = true;
         int frameBytes = writer.size();
-        context.counters().frames++;
-        context.counters().frameBytes += frameBytes;
+        context.counters.increment(Counter.VIEW_FRAMES);
+        context.counters.add(Counter.VIEW_FRAME_BYTES, frameBytes);
         owner.sendFrame(writer.array(), 0, frameBytes);
-        if (!wasStarted) {
-            // The mirror may have had a later version than the attachment before this view was opened.
-            reportOwnVersion();
-        }
-        if (!closed && interests.getRosterChangeCount() != rosterChangeCount) {
-            owner.onRosterChange(interests.getRoster());
-        }
-        if (!closed && !logoutReported && isLogoutSent()) {
-            logoutReported = true;
-            owner.onOwnVersion(own.head.lastInputSequence, own.shardId);
+        if (!closed) {
+            onFrameSent(nowMs);
         }
         return frameBytes;
     }
 
-    private void writeFrame(long nowMs) {
+    private void onUnwritable() {
+        context.counters.increment(Counter.VIEW_UNWRITABLE_FRAMES);
+        if (context.runningClock.getLatestNs() - writableNs > MAX_UNWRITABLE_NS) {
+            reset();
+        }
+    }
+
+    private void onFrameSent(long nowMs) {
+        if (firstTier.isTruncated()) {
+            context.scheduler.advanceDueTime(schedulerIndex, nowMs + 1);
+        }
+        if (firstTier.hasFlaggedEntry()) {
+            context.scheduler.awaitRepair(schedulerIndex);
+        }
+        if (interests.takeRosterChanged()) {
+            owner.onRosterChange(interests.getRoster());
+        }
+        if (own.status == EntityStatus.GONE
+                && own.version > reportedVersion
+                && lists.first.sentVersions[0] == (int) own.version) {
+            reportOwnVersion();
+        }
+    }
+
+    private void readOwnAvatar() {
+        ownHandle = context.table.readEntity(avatarId, ownHandle, own);
+        if (own.isInWorld() && own.version > reportedVersion) {
+            position = own.position;
+            ownRegionId = own.getNextShardId();
+            reportOwnVersion();
+        }
+    }
+
+    private void reportOwnVersion() {
+        reportedVersion = own.version;
+        owner.onOwnVersion(own.lastInputSequence, own.getNextShardId());
+    }
+
+    private boolean isOwnAvatarMirrored() {
+        return own.status != EntityStatus.UNKNOWN && own.version >= attachedVersion;
+    }
+
+    private void renewDemand() {
+        context.demand.addViewer(position);
+        context.demand.addRegion(ownRegionId);
+        for (ObservedRegion region : marks.getRegions()) {
+            context.demand.addRegion(region.regionId);
+        }
+        interests.searchAbsentAvatars();
+        if (marks.getRegions().length > 1 || !owner.isWritable()) {
+            interests.members.requestGathering();
+        }
+    }
+
+    private void reset() {
+        context.counters.increment(Counter.VIEW_RESETS);
+        close();
+        owner.onResetRequired();
+    }
+
+    /** Returns false if the client needs a reset. */
+    private boolean writeFrame(long nowMs) {
+        // Both are read before the first tier resolves its entries, which then has every handle that they know.
+        long frameEpoch = context.mirror.getEpoch();
+        boolean covered = (resuming || isSummaryDue(nowMs) || selection.isTeleport(position))
+                && context.mirror.isCovered(position);
+        SpatialIndex index = context.mirror.getIndex();
         writer.clear();
         writer.writeByte(ViewFormat.MESSAGE_TYPE);
         int ageOffset = writer.size();
         writer.writeByte(ViewFormat.UNKNOWN_AGE);
         writer.writeVarint(nowMs - openedMs);
         if (!started) {
-            writer.writeByte(ViewFormat.START);
-            writer.writeByte(ViewFormat.VERSION);
-            writer.writeByte(resumed ? 1 : 0);
+            writeStart();
         }
-        if (lists.first.size == 0 && !firstTier.enterOwnAvatar(own, attached, nowMs)) {
-            context.scheduler().setNeededMask(schedulerIndex, own.source.regionBit | SendScheduler.REPAIR_BIT);
-            return;
+        firstTier.writeUpdate(own, nowMs);
+        if (firstTier.isResetRequired()) {
+            return false;
         }
-        firstTier.writeUpdate(nowMs);
+        lists.hasUnresolvedEntry = firstTier.hasUnresolvedEntry();
+        if (firstTier.hasFlaggedEntry()) {
+            lists.removeEndedEntries(interests);
+        }
         secondTier.writeDueLists(lists, nowMs);
-        if (hasCurrentOwnState()) {
-            if (selection.isTeleport(own.head.x, own.head.y)) {
-                startArea(own.head.x, own.head.y, isLedLocally(own.shardId), nowMs);
+        if (isOwnAvatarMirrored()) {
+            if (selection.isTeleport(position)) {
+                startArea(nowMs);
             }
-            boolean endsResume = resuming && !resumeSelected && isResumeOver(nowMs);
-            if (endsResume || (selection.isDue(own.head.x, own.head.y, nowMs) && !firstTier.isInResumeGrace(nowMs))) {
-                selection.selectEntities(own.head.x, own.head.y, nowMs);
-                resumeSelected |= endsResume;
-            }
-            lists.writeWaitingEntries(nowMs);
-            if (resuming && resumeSelected && !lists.hasWaitingEntries()) {
-                resuming = false;
-                writer.writeByte(ViewFormat.END_RESUME);
-            }
-            if (nowMs + HALF_TICK_MS >= nextSummaryMs && context.crowd().hasCounts(selection.getArrivedMs(), nowMs)) {
+            writeTierChanges(index, covered, frameEpoch, nowMs);
+            if (isSummaryDue(nowMs) && (covered || nowMs - selection.getArrivedMs() >= SUMMARY_TIMEOUT_MS)) {
                 nextSummaryMs = nowMs + SUMMARY_INTERVAL_MS;
-                context.crowd().writeSummary(writer, own.head.x, own.head.y, nowMs);
+                context.summaries.writeSummary(writer, index, position);
             }
         }
-        int ageMs = firstTier.writeMarks(nowMs);
+        int ageMs = marks.writeMarks(firstTier.hasFlaggedEntry(), nowMs);
         writer.array()[ageOffset] = (byte) ageMs;
-        context.scheduler().setNeededMask(schedulerIndex, firstTier.getNeededMask());
+        return true;
     }
 
-    private boolean isResumeOver(long nowMs) {
-        return nowMs - openedMs >= TierSelection.FILL_DURATION_MS
-                || (nowMs - openedMs >= RESUME_DURATION_MS
-                        && !lists.hasWaitingEntries()
-                        && context.planner().areSubscriptionsOpen());
+    private void writeStart() {
+        started = true;
+        writer.writeByte(ViewFormat.START);
+        writer.writeByte(ViewFormat.VERSION);
+        writer.writeByte(resumed ? 1 : 0);
+        if (unsentOwnState != null) {
+            lists.enterOwnAvatar(unsentOwnState, ownHandle, own.base.performer());
+            unsentOwnState = null;
+        }
     }
 
-    private void startArea(int x, int y, boolean immediately, long nowMs) {
-        selection.startArea(x, y, immediately, nowMs);
+    private void writeTierChanges(SpatialIndex index, boolean covered, long frameEpoch, long nowMs) {
+        boolean endsResume =
+                resuming && !resumeSelected && (covered || nowMs - openedMs >= TierSelection.FILL_DURATION_MS);
+        if ((endsResume || selection.isDue(index, nowMs)) && !marks.isInResumeGrace(nowMs)) {
+            selection.selectEntities(index, ownHandle, position, nowMs);
+            epoch = frameEpoch;
+            resumeSelected |= endsResume;
+        }
+        lists.writeWaitingEntries();
+        if (resuming && resumeSelected && !lists.hasWaitingEntries()) {
+            resuming = false;
+            writer.writeByte(ViewFormat.END_RESUME);
+        }
+    }
+
+    private boolean isSummaryDue(long nowMs) {
+        return nowMs + HALF_TICK_MS >= nextSummaryMs;
+    }
+
+    private void startArea(long nowMs) {
+        selection.startArea(position, nowMs);
         nextSummaryMs = nowMs;
-    }
-
-    private boolean hasCurrentOwnState() {
-        return own.head.version >= attachedVersion;
-    }
-
-    private boolean isLogoutSent() {
-        return own.source.gone
-                && own.shardId != 0
-                && hasCurrentOwnState()
-                && lists.first.size > 0
-                && lists.first.sentVersions[0] == (int) own.head.version;
-    }
-
-    private boolean isLedLocally(int regionId) {
-        return context.directory().findLeaderNodeId(regionId)
-                == context.environment().nodeId();
     }
 }

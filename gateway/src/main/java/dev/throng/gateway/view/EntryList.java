@@ -2,7 +2,7 @@ package dev.throng.gateway.view;
 
 import java.util.Arrays;
 
-/** One of a client's lists: each entity's mirror slot, and the low 32 bits of the version that the client has. */
+/** One of a client's lists: each entity's handle, and the low 32 bits of the version that the client has. */
 sealed class EntryList permits FirstTierList {
     private static final int INITIAL_CAPACITY = 16;
 
@@ -12,21 +12,21 @@ sealed class EntryList permits FirstTierList {
     private static final int ENTRIES_PER_CACHE_LINE = 16;
 
     int size;
-    int[] slots = new int[INITIAL_CAPACITY];
+    int[] handles = new int[INITIAL_CAPACITY];
     int[] sentVersions = new int[INITIAL_CAPACITY];
 
-    void addEntry(int slot, int versionBits) {
-        if (size == slots.length) {
+    void addEntry(int handle, int versionBits) {
+        if (size == handles.length) {
             grow(Math.max(CROWD_CAPACITY, size + size / 2));
         }
-        slots[size] = slot;
+        handles[size] = handle;
         sentVersions[size++] = versionBits;
     }
 
     /** Removes an entry as the client does: the last one takes its index. */
     void removeEntry(int index) {
         size--;
-        slots[index] = slots[size];
+        handles[index] = handles[size];
         sentVersions[index] = sentVersions[size];
     }
 
@@ -34,13 +34,13 @@ sealed class EntryList permits FirstTierList {
     int prefetchEntries() {
         int checksum = 0;
         for (int index = 0; index < size; index += ENTRIES_PER_CACHE_LINE) {
-            checksum += slots[index] + sentVersions[index];
+            checksum += handles[index] + sentVersions[index];
         }
         return checksum;
     }
 
     void grow(int capacity) {
-        slots = Arrays.copyOf(slots, capacity);
+        handles = Arrays.copyOf(handles, capacity);
         sentVersions = Arrays.copyOf(sentVersions, capacity);
     }
 }

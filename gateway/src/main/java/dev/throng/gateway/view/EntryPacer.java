@@ -1,11 +1,11 @@
 package dev.throng.gateway.view;
 
 /**
- * Shares a gateway's capacity for second-tier entries among the views that are filling, so that a mass resume or arrival
- * does not overrun the tick. 2,400 views fill within 700 ms.
+ * Shares a session thread's capacity for second-tier entries among the views that are filling, so that a mass resume or arrival
+ * does not overrun the tick. 600 views fill within 700 ms.
  */
 final class EntryPacer {
-    private static final int ENTRIES_PER_TICK = 200_000;
+    private static final int ENTRIES_PER_TICK = 50_000;
 
     /** One view by itself fills in two frames. */
     private static final int MAX_ENTRIES_PER_FRAME = 550;

@@ -1,58 +1,92 @@
 package dev.throng.gateway.view;
 
+import dev.throng.gateway.mirror.Mirror;
 import java.util.Arrays;
 
-/** The first tier's list, which also has each entry's staleness. */
+/** A client's first tier, with what the gateway needs to continue and to mark each entry. */
 final class FirstTierList extends EntryList {
-    /** When the client's version of each entity was last known to be the latest. */
-    long[] freshTimesMs = new long[slots.length];
+    /** The client has the gateway's stale mark. */
+    static final int MARKED = 1;
 
-    boolean[] marks = new boolean[slots.length];
+    /** The entry comes from a cursor, and the client has yet to prove entitled to it. */
+    static final int UNVERIFIED = 2;
 
-    int markCount;
+    /** In the current frame, the entry may lack versions. */
+    static final int BEHIND = 4;
 
-    /** A lower bound of every entry's time that is not yet stored in {@link #freshTimesMs}. */
-    private long commonFreshMs = Source.NEVER_MS;
+    /** In the current frame, the entry has had its last version. */
+    static final int ENDED = 8;
 
-    void setCommonFreshMs(long freshMs) {
-        commonFreshMs = Math.max(commonFreshMs, freshMs);
-    }
+    long[] entityIds = new long[handles.length];
 
-    /** Brings {@link #freshTimesMs} up to date. */
-    void applyCommonFreshMs() {
-        if (commonFreshMs != Source.NEVER_MS) {
-            for (int index = 0; index < size; index++) {
-                freshTimesMs[index] = Math.max(freshTimesMs[index], commonFreshMs);
-            }
-            commonFreshMs = Source.NEVER_MS;
-        }
-    }
+    /** The region from which each entry's next version comes. */
+    ObservedRegion[] regions = new ObservedRegion[handles.length];
 
-    void setMark(int index, boolean stale) {
-        markCount += Boolean.compare(stale, marks[index]);
-        marks[index] = stale;
-    }
+    /** For each entry, a time as of which it was current. {@link #applyCommonFreshMs} brings them up to date. */
+    long[] freshTimesMs = new long[handles.length];
 
-    @Override
-    void addEntry(int slot, int versionBits) {
+    /** Whether {@link #regions} has changed since {@link FirstTierMarks} last read it. */
+    boolean regionsChanged;
+
+    private byte[] flags = new byte[handles.length];
+    private long commonFreshMs = Mirror.NEVER_MS;
+
+    void addEntry(long entityId, int handle, long version, ObservedRegion region, int entryFlags) {
         applyCommonFreshMs();
-        super.addEntry(slot, versionBits);
-        freshTimesMs[size - 1] = Source.NEVER_MS;
-        marks[size - 1] = false;
+        int index = size;
+        addEntry(handle, (int) version);
+        entityIds[index] = entityId;
+        regions[index] = region;
+        freshTimesMs[index] = Mirror.NEVER_MS;
+        flags[index] = (byte) entryFlags;
+        regionsChanged = true;
     }
 
     @Override
     void removeEntry(int index) {
-        setMark(index, false);
         super.removeEntry(index);
+        entityIds[index] = entityIds[size];
+        regions[index] = regions[size];
         freshTimesMs[index] = freshTimesMs[size];
-        marks[index] = marks[size];
+        flags[index] = flags[size];
+        regionsChanged = true;
+    }
+
+    boolean containsEntity(long entityId) {
+        for (int index = 0; index < size; index++) {
+            if (entityIds[index] == entityId) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean hasFlag(int index, int flag) {
+        return (flags[index] & flag) != 0;
+    }
+
+    void setFlag(int index, int flag, boolean value) {
+        flags[index] = (byte) (value ? flags[index] | flag : flags[index] & ~flag);
+    }
+
+    /** Notes that every entry was current at {@code freshMs}, without touching them. */
+    void setCommonFreshMs(long freshMs) {
+        commonFreshMs = freshMs;
+    }
+
+    void applyCommonFreshMs() {
+        if (commonFreshMs != Mirror.NEVER_MS) {
+            Arrays.fill(freshTimesMs, 0, size, commonFreshMs);
+            commonFreshMs = Mirror.NEVER_MS;
+        }
     }
 
     @Override
     void grow(int capacity) {
         super.grow(capacity);
+        entityIds = Arrays.copyOf(entityIds, capacity);
+        regions = Arrays.copyOf(regions, capacity);
         freshTimesMs = Arrays.copyOf(freshTimesMs, capacity);
-        marks = Arrays.copyOf(marks, capacity);
+        flags = Arrays.copyOf(flags, capacity);
     }
 }

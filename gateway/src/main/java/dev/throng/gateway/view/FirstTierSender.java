@@ -1,60 +1,51 @@
 package dev.throng.gateway.view;
 
-import dev.throng.gateway.stream.EntityRecord;
+import dev.throng.gateway.mirror.EntityRows;
+import dev.throng.gateway.mirror.EntitySnapshot;
+import dev.throng.gateway.mirror.EntityStatus;
+import dev.throng.gateway.mirror.EntityTable;
+import dev.throng.gateway.mirror.HistoryReader;
 import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.ByteWriter;
-import dev.throng.protocol.game.AvatarState;
-import dev.throng.protocol.node.WorldNotice;
-import java.util.function.LongSupplier;
-import org.agrona.collections.IntArrayList;
-import org.jspecify.annotations.Nullable;
+import dev.throng.protocol.node.ShardIds;
 
-/** Sends one client every version of its first tier in order, and marks the entries for which it cannot. */
+/**
+ * Sends one client every version of its first tier in order. The usual entry is one load from the mirror's rows, and any other
+ * comes from the retained frames. It flags the entries that it could not bring up to date, for {@link FirstTierMarks}.
+ */
 final class FirstTierSender {
+    /** A client that catches up gets the remaining versions in further frames once a frame has this size, so a slow link shows progress. */
+    private static final int MAX_FRAME_BYTES = 4 << 10;
 
-    /** After a resume, entries are not marked for this long while the mirror finds them; the client's timer runs on. */
-    private static final long RESUME_GRACE_MS = 150;
-    /** Regions retain 200 ticks, so older versions cannot be replayed. */
-    private static final int MAX_VERSION_GAP = 190;
+    /** An entity has left before the retained frames if its region's leader still lacks it this long after the view missed it. */
+    private static final long ABSENCE_CONFIRMATION_MS = 900;
 
-    private static final long REPLAY_TIMEOUT_MS = 3_000;
-    /** A client that catches up gets the remaining versions in later frames once a frame has this size. */
-    private static final int MAX_FRAME_BYTES = 256 << 10;
+    private static final long[] NO_POSITIONS = {};
 
-    private final Mirror mirror;
-    private final SlotTable table;
-    private final EntityResolver resolver;
+    private final ViewContext context;
     private final ByteWriter writer;
-    private final ViewLists lists;
+    private final EntitySnapshot entity;
     private final FirstTierList list;
     private final Interests interests;
-    private final LongSupplier runningMs;
-    private final long openedMs;
 
-    /** Entries that cannot continue because their entity logged out and in again, in ascending order. */
-    private final IntArrayList discontinuedIndexes = new IntArrayList();
-    /** The missing version that has been awaited longest, with its entity and the running time of its first request. */
-    private @Nullable MirrorEntity awaitedEntity;
+    /** Where the own avatar has been since the cursor's version, once that is known. */
+    private long[] ownPositions = NO_POSITIONS;
 
-    private long awaitedVersion;
-    private long awaitedSinceMs;
-    private boolean awaitedInFrame;
-    /** Whether the last update brought every entry to the mirror's version. */
-    private boolean allCurrent;
+    /** When an entity last went missing from the mirror. */
+    private long missedMs;
 
+    private boolean hasUnresolvedEntry;
+    private boolean hasFlaggedEntry;
+    private boolean truncated;
     private boolean resetRequired;
-    private long neededMask;
 
-    FirstTierSender(ViewContext context, ViewLists lists, Interests interests, long nowMs) {
-        this.mirror = context.mirror();
-        this.table = mirror.table;
-        this.resolver = context.resolver();
-        this.writer = context.writer();
-        this.lists = lists;
-        this.list = lists.first;
+    FirstTierSender(ViewContext context, FirstTierList list, Interests interests, long nowMs) {
+        this.context = context;
+        this.list = list;
         this.interests = interests;
-        this.runningMs = context.runningMs();
-        this.openedMs = nowMs;
+        writer = context.writer;
+        entity = context.snapshot;
+        missedMs = nowMs;
     }
 
     /** Returns whether a version that the client needs can no longer be obtained. */
@@ -62,206 +53,147 @@ final class FirstTierSender {
         return resetRequired;
     }
 
-    /** Returns the {@link SendScheduler} mask as of the last {@link #writeMarks}. */
-    long getNeededMask() {
-        return neededMask;
+    /** Returns whether the last update left an entry without a handle. */
+    boolean hasUnresolvedEntry() {
+        return hasUnresolvedEntry;
     }
 
-    /** Enters the own avatar in {@code state}, and returns false if the mirror does not yet know its owner. */
-    boolean enterOwnAvatar(MirrorEntity own, WorldNotice.Attached attached, long nowMs) {
-        AvatarState state = attached.state();
-        long gap = own.head.version - state.version();
-        resetRequired = gap > MAX_VERSION_GAP;
-        if (gap < 0 || resetRequired) {
+    /** Returns whether the last update flagged an entry as behind or ended. */
+    boolean hasFlaggedEntry() {
+        return hasFlaggedEntry;
+    }
+
+    /** Returns whether the last update left out versions only for lack of room. */
+    boolean isTruncated() {
+        return truncated;
+    }
+
+    void writeUpdate(EntitySnapshot own, long nowMs) {
+        writer.writePacked(ViewFormat.UPDATE | ViewFormat.FIRST_TIER_LIST << 8, 2);
+        hasUnresolvedEntry = false;
+        hasFlaggedEntry = false;
+        truncated = false;
+        if (!tryWriteOwnStep(own)) {
+            writeEntry(0, nowMs);
+        }
+        for (int index = 0;
+                (index = EntryEncoding.writeSteps(writer, context.table.getRows(), list, index + 1)) < list.size; ) {
+            writeEntry(index, nowMs);
+        }
+    }
+
+    /** The own avatar's versions have an extra field. */
+    private boolean tryWriteOwnStep(EntitySnapshot own) {
+        long head = EntityRows.getHead(context.table.getRows(), list.handles[0]);
+        int version = EntityRows.getVersionBits(head);
+        if (!EntityRows.hasEntry(head) || version != (int) own.version || version - list.sentVersions[0] != 1) {
             return false;
         }
-        var record = new EntityRecord();
-        record.ownerNodeId = own.getOrCreateHistory().findOwnerNodeId(state.version());
-        if (record.ownerNodeId == 0) {
-            resetRequired |= !awaitVersion(own, state.version(), nowMs);
-            return false;
-        }
-        record.id = state.avatarId();
-        record.version = state.version();
-        record.regionId = attached.regionId();
-        record.x = state.position().x();
-        record.y = state.position().y();
-        record.z = state.position().z();
-        record.heading = state.heading();
-        record.groupId = state.roster().groupId();
-        record.performer = own.head.performer;
-        record.customState = state.customState();
-        lists.enterOwnAvatar(own, record);
-        writer.writeVarint(state.lastInputSequence());
+        list.sentVersions[0] = version;
+        EntryEncoding.writeEntry(writer, (int) head);
+        writer.writeVarint(own.lastInputSequence);
         return true;
     }
 
-    void writeUpdate(long nowMs) {
-        writer.writeByte(ViewFormat.UPDATE);
-        writer.writeByte(ViewFormat.FIRST_TIER_LIST);
-        awaitedInFrame = false;
-        allCurrent = true;
-        long ownEncoding = table.encodings[2 * list.slots[0]];
-        int index = 0;
-        if (SlotTable.getVersionBits(ownEncoding) - list.sentVersions[0] == 1
-                && (int) ownEncoding != EntryEncoding.NO_STEP) {
-            list.sentVersions[0]++;
-            EntryEncoding.writeStep(writer, (int) ownEncoding);
-            writer.writeVarint(mirror.getEntity(list.slots[0]).head.lastInputSequence);
-            index = EntryEncoding.writeSteps(writer, table.encodings, list, 1);
+    private void writeEntry(int index, long nowMs) {
+        int startSize = writer.size();
+        int handle = context.table.readEntity(list.entityIds[index], list.handles[index], entity);
+        if (entity.status == EntityStatus.UNKNOWN) {
+            awaitEntity(index, nowMs);
+        } else {
+            setRegion(index, entity.getNextShardId());
+            continueEntry(index, handle, nowMs);
         }
-        for (; index < list.size; index = EntryEncoding.writeSteps(writer, table.encodings, list, index + 1)) {
-            // The own avatar's versions have an extra field.
-            if (index == 0 || !EntryEncoding.tryWriteRun(writer, table, list, index)) {
-                writeVersions(index, nowMs);
-                allCurrent &= isCurrent(index);
-            }
-        }
-        if (!awaitedInFrame) {
-            awaitedEntity = null;
-        }
-        while (!allCurrent && !discontinuedIndexes.isEmpty()) {
-            removeEntry(discontinuedIndexes.removeAt(discontinuedIndexes.size() - 1));
-        }
-    }
-
-    /** Removes an entry whose entity has left the world, and may have returned. */
-    private void removeEntry(int index) {
-        interests.onLeftWorld(mirror.getEntity(list.slots[index]));
-        lists.leaveList(ViewFormat.FIRST_TIER_LIST, index);
-    }
-
-    /** Writes an entry from the entity's history, as far as that has no gap. */
-    private void writeVersions(int index, long nowMs) {
-        MirrorEntity entity = mirror.getEntity(list.slots[index]);
-        int gap = entity.hasState() ? (int) entity.head.version - list.sentVersions[index] : 0;
-        resetRequired |= gap > MAX_VERSION_GAP || resolver.isExpiredObject(entity);
-        if (gap <= 0 || resetRequired || writer.size() > MAX_FRAME_BYTES) {
+        hasUnresolvedEntry |= list.handles[index] == EntityTable.NO_HANDLE;
+        if (writer.size() == startSize) {
             writer.writeByte(ViewFormat.UNCHANGED);
-            return;
         }
-        VersionHistory history = entity.getOrCreateHistory();
-        long firstVersion = entity.head.version - gap + 1;
-        int count = 0;
-        int byteCount = writer.size();
-        for (; count < gap && byteCount <= MAX_FRAME_BYTES && history.hasVersion(firstVersion + count); count++) {
-            byteCount += history.getEventBytes(firstVersion + count);
+    }
+
+    private void awaitEntity(int index, long nowMs) {
+        if (list.handles[index] != EntityTable.NO_HANDLE) {
+            list.handles[index] = EntityTable.NO_HANDLE;
+            missedMs = nowMs;
         }
-        if (count == 0) {
-            writer.writeByte(ViewFormat.UNCHANGED);
-        } else if (count > 1) {
-            writer.writeByte(ViewFormat.RUN);
-            writer.writeVarint(count);
-        }
-        for (long version = firstVersion; version < firstVersion + count; version++) {
-            history.writeVersion(writer, version, interests, index == 0);
-            if (index == 0) {
-                writer.writeVarint(history.getLastInputSequence(version, entity.head));
+        ObservedRegion region = list.regions[index];
+        context.demand.addRegion(region.regionId);
+        resetRequired |= region.confirmedMs > missedMs + ABSENCE_CONFIRMATION_MS;
+        flagEntry(index, FirstTierList.BEHIND);
+    }
+
+    private void continueEntry(int index, int handle, long nowMs) {
+        // A client that comes from another gateway can be ahead of this mirror.
+        int gap = (int) entity.version - list.sentVersions[index];
+        switch (gap <= 0 ? HistoryReader.Result.COMPLETE : context.history.findVersions(entity, gap)) {
+            case COMPLETE -> {
+                if (!list.hasFlag(index, FirstTierList.UNVERIFIED) || verifyEntry(index, gap, nowMs)) {
+                    list.handles[index] = handle;
+                    writeVersions(index, gap);
+                }
             }
-        }
-        list.sentVersions[index] += count;
-        if (count < gap && byteCount <= MAX_FRAME_BYTES && !awaitVersion(entity, firstVersion + count, nowMs)) {
-            resetRequired |= index == 0;
-            if (index != 0) {
-                discontinuedIndexes.addInt(index);
+            case PENDING -> {
+                list.handles[index] = list.hasFlag(index, FirstTierList.UNVERIFIED) ? EntityTable.NO_HANDLE : handle;
+                setRegion(index, context.history.getAwaitedRegionId());
+                flagEntry(index, FirstTierList.BEHIND);
+            }
+            case EXPIRED -> resetRequired = true;
+            case DISCONTINUED -> {
+                resetRequired |= index == 0;
+                flagEntry(index, FirstTierList.ENDED);
             }
         }
     }
 
-    /** Asks for a missing version, and returns false if no region can have it. */
-    private boolean awaitVersion(MirrorEntity entity, long version, long nowMs) {
-        resetRequired |= version <= entity.expiredVersion;
-        if (awaitedEntity == null) {
-            awaitedEntity = entity;
-            awaitedVersion = version;
-            awaitedSinceMs = runningMs.getAsLong();
+    /** A cursor is the client's claim, so it could name anyone. An entry to which the client is not entitled ends without a version. */
+    private boolean verifyEntry(int index, int gap, long nowMs) {
+        long[] positions = VersionWriter.listPositions(context.history, gap, entity.position);
+        if (index == 0) {
+            ownPositions = positions;
         }
-        if (awaitedEntity == entity && awaitedVersion == version) {
-            awaitedInFrame = true;
-            resetRequired |= runningMs.getAsLong() - awaitedSinceMs > REPLAY_TIMEOUT_MS;
+        if (interests.isEntitled(entity.base, ownPositions, positions, nowMs)) {
+            list.setFlag(index, FirstTierList.UNVERIFIED, false);
+            return true;
         }
-        return resolver.requestVersions(entity, version, nowMs);
-    }
-
-    /**
-     * Returns whether the age of an unmarked entry is still unknown after a resume. The client then times the first
-     * tier from its previous gateway's last frame, so no entity may enter it or lose its mark.
-     */
-    boolean isInResumeGrace(long nowMs) {
-        if (nowMs - openedMs >= RESUME_GRACE_MS) {
-            return false;
-        }
-        list.applyCommonFreshMs();
-        for (int index = 0; index < list.size; index++) {
-            int slot = list.slots[index];
-            boolean known = isCurrent(index) && table.sources[slot].freshMs != Source.NEVER_MS;
-            if (!known && !list.marks[index] && list.freshTimesMs[index] == Source.NEVER_MS) {
-                return true;
-            }
-        }
+        boolean undecided = ownPositions.length == 0 || interests.isTradePartner(entity.base.id());
+        flagEntry(index, undecided ? FirstTierList.BEHIND : FirstTierList.ENDED);
         return false;
     }
 
-    private boolean isCurrent(int index) {
-        return table.getVersionBits(list.slots[index]) - list.sentVersions[index] <= 0;
+    private void writeVersions(int index, int gap) {
+        int count = gap <= 1
+                ? Math.max(0, gap)
+                : truncated ? 0 : VersionWriter.countFitting(context.history, gap, MAX_FRAME_BYTES - writer.size());
+        if (count > 1) {
+            writer.writeByte(ViewFormat.RUN);
+            writer.writeVarint(count);
+        }
+        for (int age = gap - 1; age >= gap - count; age--) {
+            VersionWriter.writeVersion(writer, context.history, age, entity.version - age, interests, index == 0);
+        }
+        list.sentVersions[index] += count;
+        if (count < gap) {
+            truncated = true;
+            flagEntry(index, FirstTierList.BEHIND);
+        } else if (entity.status == EntityStatus.GONE && gap >= 0 && index > 0) {
+            flagEntry(index, FirstTierList.ENDED);
+        }
     }
 
-    /** Removes the entities that have left the world, updates the stale marks, and returns the frame's age. */
-    int writeMarks(long nowMs) {
-        if (allCurrent && list.markCount == 0) {
-            // The usual case needs no per-entry state: the oldest source bounds every entry.
-            long mask = 0;
-            long oldestFreshMs = nowMs;
-            boolean allActive = true;
-            Source[] sources = table.sources;
-            int[] slots = list.slots;
-            Source previous = null;
-            for (int index = 0, size = list.size; index < size; index++) {
-                Source source = sources[slots[index]];
-                if (source != previous) {
-                    previous = source;
-                    mask |= source.regionBit;
-                    oldestFreshMs = Math.min(oldestFreshMs, source.freshMs);
-                    allActive &= source.active;
-                }
-            }
-            if (allActive && nowMs - oldestFreshMs < Source.STALENESS_TIMEOUT_MS) {
-                list.setCommonFreshMs(oldestFreshMs);
-                neededMask = mask;
-                return (int) (nowMs - oldestFreshMs);
-            }
+    /** The region of an older version than the client's says nothing about its next one, and neither does a home shard. */
+    private void setRegion(int index, int regionId) {
+        if (list.regions[index].regionId != regionId
+                && !ShardIds.isHome(regionId)
+                && (int) entity.version - list.sentVersions[index] >= 0) {
+            list.regions[index] = context.regions.getRegion(regionId);
+            list.regionsChanged = true;
         }
-        return writeMarksByEntry(nowMs);
+        if (entity.status != EntityStatus.LIVE) {
+            context.demand.addRegion(list.regions[index].regionId);
+        }
     }
 
-    private int writeMarksByEntry(long nowMs) {
-        list.applyCommonFreshMs();
-        boolean resumeGrace = isInResumeGrace(nowMs);
-        long mask = 0;
-        long oldestFreshMs = nowMs;
-        for (int index = list.size - 1; index >= 0; index--) {
-            int slot = list.slots[index];
-            Source source = table.sources[slot];
-            boolean current = isCurrent(index);
-            if (source.gone && current && index != 0) {
-                removeEntry(index);
-                continue;
-            }
-            long freshMs = current ? Math.max(list.freshTimesMs[index], source.freshMs) : list.freshTimesMs[index];
-            list.freshTimesMs[index] = freshMs;
-            mask |= source.regionBit | (current && source.regionBit != 0 ? 0 : SendScheduler.REPAIR_BIT);
-            boolean stale = nowMs - freshMs >= Source.STALENESS_TIMEOUT_MS;
-            if (resumeGrace) {
-                stale = list.marks[index] || (stale && freshMs != Source.NEVER_MS);
-            }
-            if (stale != list.marks[index]) {
-                list.setMark(index, stale);
-                writer.writeByte(stale ? ViewFormat.MARK_STALE : ViewFormat.MARK_FRESH);
-                writer.writeVarint(index);
-            }
-            oldestFreshMs = stale ? oldestFreshMs : Math.min(oldestFreshMs, freshMs);
-        }
-        neededMask = mask;
-        return (int) Math.min(nowMs - oldestFreshMs, ViewFormat.UNKNOWN_AGE);
+    private void flagEntry(int index, int flag) {
+        list.setFlag(index, flag, true);
+        hasFlaggedEntry = true;
     }
 }

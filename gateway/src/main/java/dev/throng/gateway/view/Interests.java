@@ -1,117 +1,97 @@
 package dev.throng.gateway.view;
 
+import dev.throng.gateway.mirror.EntityTable;
+import dev.throng.gateway.mirror.Mirror;
+import dev.throng.gateway.mirror.SpatialIndex;
+import dev.throng.gateway.stream.EntityState;
+import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
-import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
-import dev.throng.protocol.node.GatewayRequest;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongHashSet;
 
-/** The entities that one view needs wherever they are: its avatar, group, trade partners, pins and performers. */
-final class Interests implements VersionHistory.Reader {
+/** The avatars that one view has in its first tier whatever their rank: its group, trade partners, pins and performers. */
+final class Interests {
+    /** The promised 500 m and 1 km, and the distance that two avatars cover between selections. */
+    private static final int PIN_RANGE = 52_500;
 
-    private final Mirror mirror;
+    private static final int PERFORMER_RANGE = 105_000;
+
+    /** What two avatars can add to their distance during an absence of 5 s. */
+    private static final int RESUME_MARGIN = 25_000;
+
+    /** An offer opens before its receiver's region has checked the reach. One that is open after this long has passed that check. */
+    private static final long OFFER_VALIDATION_MS = 600;
+
+    private record OpenTrade(Trade trade, long partnerId, long validatedMs) {}
+
+    final GroupMembers members;
+
+    private final ViewContext context;
     private final long avatarId;
+
     /** The version as of which the initial roster and trades are current. */
     private final long attachedVersion;
 
-    private final List<Trade> openTrades;
-    private final Set<Long> pinnedIds = new LinkedHashSet<>();
-    private List<Long> performerIds = List.of();
+    private final List<OpenTrade> openTrades = new ArrayList<>(0);
+    private final Set<Long> pinnedIds = new LinkedHashSet<>(0);
+
+    /** The members and trade partners that were not in the world at the latest selection, or have left it since. */
+    private final LongHashSet absentIds = new LongHashSet();
+
     private Roster roster;
-    private int rosterChangeCount;
-    private List<MirrorEntity> entities = List.of();
-    /** The group's members in order of identifier. */
-    private List<MirrorEntity> members = List.of();
-
-    /** Those of {@link #entities} that could not enter the first tier, or have left it, since they were not in the world. */
-    private final List<MirrorEntity> absentEntities = new ArrayList<>();
-
+    private boolean rosterChanged;
     private boolean changed = true;
 
-    Interests(Mirror mirror, AvatarState state) {
-        this.mirror = mirror;
-        this.avatarId = state.avatarId();
-        this.attachedVersion = state.version();
-        this.roster = state.roster();
-        this.openTrades = new ArrayList<>(state.openTrades());
-    }
-
-    @Override
-    public long getGroupId() {
-        return roster.groupId();
-    }
-
-    @Override
-    public void onOwnEvent(long version, EntityEvent event) {
-        if (version <= attachedVersion) {
-            return;
-        }
-        switch (event) {
-            case EntityEvent.GroupChanged groupChanged -> {
-                roster = groupChanged.roster();
-                rosterChangeCount++;
-                changed = true;
-            }
-            case EntityEvent.TradeOpened opened -> changed |= openTrades.add(opened.trade());
-            case EntityEvent.TradeClosed closed ->
-                changed |= openTrades.removeIf(trade ->
-                        trade.offererId() == closed.offererId() && trade.offerSequence() == closed.offerSequence());
-            default -> {}
-        }
-    }
-
-    int getRosterChangeCount() {
-        return rosterChangeCount;
+    Interests(ViewContext context, AvatarState state) {
+        this.context = context;
+        avatarId = state.avatarId();
+        attachedVersion = state.version();
+        roster = state.roster();
+        members = new GroupMembers(context, avatarId, roster);
+        state.openTrades().forEach(this::addTrade);
     }
 
     Roster getRoster() {
         return roster;
     }
 
-    List<MirrorEntity> getEntities() {
-        return entities;
+    boolean takeRosterChanged() {
+        boolean wasChanged = rosterChanged;
+        rosterChanged = false;
+        return wasChanged;
     }
 
+    /** Returns whether a selection is due. */
     boolean isChanged() {
         return changed;
     }
 
-    /** Notes which entities a selection has just had to omit. */
-    void onSelected() {
-        absentEntities.clear();
-        for (MirrorEntity entity : entities) {
-            if (!entity.isVisible()) {
-                absentEntities.add(entity);
+    void onOwnEvent(long version, EntityEvent event) {
+        if (version <= attachedVersion) {
+            return;
+        }
+        switch (event) {
+            case EntityEvent.GroupChanged groupChanged -> {
+                roster = groupChanged.roster();
+                members.setRoster(roster);
+                rosterChanged = true;
+                changed = true;
             }
+            case EntityEvent.TradeOpened opened -> addTrade(opened.trade());
+            case EntityEvent.TradeClosed closed ->
+                openTrades.removeIf(open -> open.trade.offererId() == closed.offererId()
+                        && open.trade.offerSequence() == closed.offerSequence());
+            default -> {}
         }
-    }
-
-    void onLeftWorld(MirrorEntity entity) {
-        if (entity.interestCount > 0 && entities.contains(entity)) {
-            absentEntities.add(entity);
-        }
-    }
-
-    /** Returns whether an entity that the view lacks can now enter it. */
-    boolean hasAppearedEntity() {
-        for (int index = 0; index < absentEntities.size(); index++) {
-            if (absentEntities.get(index).isVisible()) {
-                return true;
-            }
-        }
-        return false;
     }
 
     void setPinned(long pinnedId, boolean pinned) {
@@ -122,79 +102,92 @@ final class Interests implements VersionHistory.Reader {
         }
     }
 
-    void setPerformerIds(List<Long> newPerformerIds) {
-        if (!performerIds.equals(newPerformerIds)) {
-            performerIds = newPerformerIds;
-            changed = true;
-        }
+    boolean isTradePartner(long entityId) {
+        return openTrades.stream().anyMatch(open -> open.partnerId == entityId);
     }
 
-    /** Makes {@link #getEntities} reflect the changes, which starts the search for entities that are not mirrored. */
-    void applyChanges() {
-        if (!changed) {
-            return;
+    void onEntryEnded(long entityId) {
+        changed |= members.contains(entityId) || isTradePartner(entityId);
+    }
+
+    /** Returns whether the client can have had the entity in its first tier, given where both have been since. */
+    boolean isEntitled(EntityState entity, long[] ownPositions, long[] entityPositions, long nowMs) {
+        int range = (entity.performer() ? PERFORMER_RANGE : PIN_RANGE) + RESUME_MARGIN;
+        for (long ownPosition : ownPositions) {
+            for (long entityPosition : entityPositions) {
+                if (PackedPosition.isWithin(ownPosition, entityPosition, range)) {
+                    return true;
+                }
+            }
         }
+        return members.contains(entity.id())
+                || openTrades.stream().anyMatch(open -> open.partnerId == entity.id() && nowMs >= open.validatedMs);
+    }
+
+    /** Returns the handles of the avatars that the first tier needs now, the own one among them. */
+    IntArrayList listRequiredHandles(SpatialIndex index, int ownHandle, long ownPosition, long nowMs) {
+        boolean firstRequest = changed;
         changed = false;
-        var entityIds = new LinkedHashSet<>(List.of(avatarId));
-        entityIds.addAll(roster.memberIds());
-        openTrades.forEach(
-                trade -> entityIds.add(trade.offererId() == avatarId ? trade.receiverId() : trade.offererId()));
-        entityIds.addAll(pinnedIds);
-        entityIds.addAll(performerIds);
-        List<MirrorEntity> added = entityIds.stream()
-                .map(entityId -> mirror.getOrCreateEntity(entityId))
-                .toList();
-        added.forEach(mirror::addInterest);
-        releaseEntities();
-        entities = added;
-        members = roster.memberIds().stream()
-                .sorted()
-                .map(memberId -> mirror.getOrCreateEntity(memberId))
-                .toList();
-    }
-
-    void releaseEntities() {
-        entities.forEach(mirror::removeInterest);
-        entities = List.of();
-        members = List.of();
-    }
-
-    /**
-     * Returns one request for each other region with a member that stands with the group's anchor. It speaks for all the
-     * members, since a disconnected one has no view.
-     */
-    Collection<GatewayRequest.Gather> listGatherRequests() {
-        MirrorEntity anchor = findGroupAnchor();
-        if (anchor == null || !anchor.isTracked()) {
-            return List.of();
+        absentIds.clear();
+        var handles = new IntArrayList();
+        handles.addInt(ownHandle);
+        for (int memberIndex = 0; memberIndex < members.size(); memberIndex++) {
+            addIfInWorld(handles, members.getId(memberIndex), members.readMember(memberIndex), firstRequest);
         }
-        Map<Integer, GatewayRequest.Gather> requestsByRegionId = new TreeMap<>();
-        for (MirrorEntity member : members) {
-            if (member.shardId != anchor.shardId
-                    && member.isTracked()
-                    && Position.isWithin(
-                            anchor.head.x - member.head.x, anchor.head.y - member.head.y, Limits.GROUP_RADIUS)) {
-                requestsByRegionId.putIfAbsent(
-                        member.shardId, new GatewayRequest.Gather(member.shardId, member.getId(), anchor.shardId));
+        for (OpenTrade open : openTrades) {
+            if (nowMs >= open.validatedMs) {
+                addIfInWorld(handles, open.partnerId, readAvatar(open.partnerId), firstRequest);
+            } else {
+                changed |= !addIfInPinRange(handles, open.partnerId, ownPosition);
             }
         }
-        return requestsByRegionId.values();
-    }
-
-    /** Returns the online member with the lowest identifier, or null. */
-    private @Nullable MirrorEntity findGroupAnchor() {
-        for (MirrorEntity member : members) {
-            if (member.isVisible()) {
-                return member;
+        pinnedIds.forEach(pinnedId -> addIfInPinRange(handles, pinnedId, ownPosition));
+        for (int handle : index.performerHandles) {
+            if (PackedPosition.isWithin(index.findPosition(handle), ownPosition, PERFORMER_RANGE)) {
+                handles.addInt(handle);
             }
         }
-        return null;
+        return handles;
     }
 
-    boolean isNearGroupMember(int x, int y, int distance) {
-        return members.stream()
-                .anyMatch(member -> member.getId() != avatarId
-                        && member.isVisible()
-                        && Position.isWithin(member.head.x - x, member.head.y - y, distance));
+    /** Asks where the absent avatars are, and makes a selection due once one has appeared. */
+    void searchAbsentAvatars() {
+        if (!absentIds.isEmpty()) {
+            absentIds.forEachLong(absentId -> {
+                readAvatar(absentId);
+                changed |= context.snapshot.isInWorld();
+                context.demand.addAbsentAvatar(absentId, false);
+            });
+        }
+    }
+
+    private void addTrade(Trade trade) {
+        openTrades.add(
+                trade.offererId() == avatarId
+                        ? new OpenTrade(trade, trade.receiverId(), context.mirror.getNowMs() + OFFER_VALIDATION_MS)
+                        : new OpenTrade(trade, trade.offererId(), Mirror.NEVER_MS));
+        changed = true;
+    }
+
+    private int readAvatar(long entityId) {
+        return context.table.readEntity(entityId, EntityTable.NO_HANDLE, context.snapshot);
+    }
+
+    /** The context's snapshot holds the avatar. */
+    private void addIfInWorld(IntArrayList handles, long entityId, int handle, boolean firstRequest) {
+        if (context.snapshot.isInWorld()) {
+            handles.addInt(handle);
+            context.demand.addRegion(context.snapshot.getNextShardId());
+        } else {
+            absentIds.add(entityId);
+            context.demand.addAbsentAvatar(entityId, firstRequest);
+        }
+    }
+
+    private boolean addIfInPinRange(IntArrayList handles, long entityId, long ownPosition) {
+        int handle = readAvatar(entityId);
+        return context.snapshot.isInWorld()
+                && PackedPosition.isWithin(context.snapshot.position, ownPosition, PIN_RANGE)
+                && handles.addInt(handle);
     }
 }

@@ -1,5 +1,7 @@
 package dev.throng.gateway.view;
 
+import dev.throng.gateway.mirror.PointRows;
+import dev.throng.gateway.mirror.SpatialIndex;
 import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 
@@ -32,12 +34,10 @@ final class NearestSelector {
     private static final int BUCKET_BITS = 9;
     private static final long NO_KEY = Long.MAX_VALUE;
 
-    private final Mirror mirror;
-    private final SpatialIndex index;
     private final int[] histogram = new int[1 << BUCKET_BITS];
 
     /** The distance key of each candidate that has not been taken, and otherwise {@link #NO_KEY}. */
-    private long[] keysBySlot = new long[0];
+    private long[] keysByHandle = new long[0];
 
     private long[] keys = new long[0];
     private long[] otherKeys = new long[0];
@@ -56,11 +56,6 @@ final class NearestSelector {
     private long enterSecond;
     private long keepSecond;
 
-    NearestSelector(Mirror mirror, SpatialIndex index) {
-        this.mirror = mirror;
-        this.index = index;
-    }
-
     /**
      * Assigns bands around the point. The caller takes those of the entities that it has, and then must call {@link
      * #drainEntering}.
@@ -68,13 +63,13 @@ final class NearestSelector {
      * @param previousRadius the viewer's last result, which bounds the search
      * @return the radius that contains the second tier
      */
-    int rankEntities(int x, int y, int previousRadius) {
-        if (keys.length <= mirror.getSlotCount()) {
-            int capacity = 2 * mirror.getSlotCount() + 1;
+    int rankEntities(SpatialIndex index, int handleCount, int x, int y, int previousRadius) {
+        if (keys.length <= handleCount) {
+            int capacity = handleCount + 1;
             keys = new long[capacity];
             otherKeys = new long[capacity];
-            keysBySlot = new long[capacity];
-            Arrays.fill(keysBySlot, NO_KEY);
+            keysByHandle = new long[capacity];
+            Arrays.fill(keysByHandle, NO_KEY);
         }
         int radius = Math.min(MAX_RADIUS, previousRadius + previousRadius / 32 + 1);
         keyCount = index.avatars.collectWithin(x, y, radius, keys);
@@ -88,19 +83,19 @@ final class NearestSelector {
         // Where the radius is the limit, keepFirst exceeds the second tier's threshold.
         enterSecond = Math.max(keepFirst, findThreshold(ENTER_SECOND_RANK, ENTER_RADIUS));
         keepSecond = findThreshold(KEEP_SECOND_RANK, MAX_RADIUS);
-        rankObjects(x, y);
+        rankObjects(index, x, y);
         return getRadius(keepSecond);
     }
 
     /** Puts an entity in the first tier whatever its rank. The caller must take its band. */
-    void requireFirstTier(int slot) {
-        keysBySlot[slot] = 0;
+    void requireFirstTier(int handle) {
+        keysByHandle[handle] = 0;
     }
 
     /** Returns the entity's band, and {@link Band#NONE} from then on. */
-    Band takeBand(int slot) {
-        long key = keysBySlot[slot];
-        keysBySlot[slot] = NO_KEY;
+    Band takeBand(int handle) {
+        long key = keysByHandle[handle];
+        keysByHandle[handle] = NO_KEY;
         if (key <= keepFirst) {
             return key <= enterFirst ? Band.ENTER_FIRST : Band.KEEP_FIRST;
         }
@@ -110,47 +105,47 @@ final class NearestSelector {
     /**
      * Takes the bands of the entities that stay in the second tier, from {@code fromIndex} downward.
      *
-     * @return the index in {@code slots} of the first one that does not, or -1
+     * @return the index in {@code handles} of the first one that does not, or -1
      */
-    int skipSecondTier(int[] slots, int fromIndex) {
-        long[] slotKeys = keysBySlot;
+    int skipSecondTier(int[] handles, int fromIndex) {
+        long[] handleKeys = keysByHandle;
         long minKey = enterFirst + 1;
         long maxKey = keepSecond;
-        int slotIndex = fromIndex;
-        for (; slotIndex >= 0; slotIndex--) {
-            int slot = slots[slotIndex];
-            long key = slotKeys[slot];
+        int handleIndex = fromIndex;
+        for (; handleIndex >= 0; handleIndex--) {
+            int handle = handles[handleIndex];
+            long key = handleKeys[handle];
             if (((key - minKey) | (maxKey - key)) < 0) {
                 break;
             }
-            slotKeys[slot] = NO_KEY;
+            handleKeys[handle] = NO_KEY;
         }
-        return slotIndex;
+        return handleIndex;
     }
 
-    /** Takes all remaining bands, and adds the slots that enter each tier to its list. */
-    void drainEntering(IntArrayList firstTierSlots, IntArrayList secondTierSlots) {
-        long[] slotKeys = keysBySlot;
+    /** Takes all remaining bands, and adds the handles that enter each tier to its list. */
+    void drainEntering(IntArrayList firstTierHandles, IntArrayList secondTierHandles) {
+        long[] handleKeys = keysByHandle;
         long[] candidates = keys;
         long maxKey = enterSecond;
         for (int keyIndex = 0, count = keyCount; keyIndex < count; keyIndex++) {
-            int slot = PointRows.getSlot(candidates[keyIndex]);
-            long key = slotKeys[slot];
-            slotKeys[slot] = NO_KEY;
+            int handle = PointRows.getHandle(candidates[keyIndex]);
+            long key = handleKeys[handle];
+            handleKeys[handle] = NO_KEY;
             if (key <= maxKey) {
-                (key <= enterFirst ? firstTierSlots : secondTierSlots).addInt(slot);
+                (key <= enterFirst ? firstTierHandles : secondTierHandles).addInt(handle);
             }
         }
         for (int objectIndex = 0; objectIndex < objectCount; objectIndex++) {
-            int slot = PointRows.getSlot(otherKeys[objectIndex]);
-            if (takeBand(slot) == Band.ENTER_FIRST) {
-                firstTierSlots.addInt(slot);
+            int handle = PointRows.getHandle(otherKeys[objectIndex]);
+            if (takeBand(handle) == Band.ENTER_FIRST) {
+                firstTierHandles.addInt(handle);
             }
         }
     }
 
     /** An object has no second tier, so its key is moved into one of the first tier's bands. */
-    private void rankObjects(int x, int y) {
+    private void rankObjects(SpatialIndex index, int x, int y) {
         objectCount = index.objects.collectWithin(x, y, getRadius(keepFirst), otherKeys);
         if (objectCount > MAX_OBJECT_COUNT) {
             Arrays.sort(otherKeys, 0, objectCount);
@@ -158,23 +153,23 @@ final class NearestSelector {
         }
         for (int objectIndex = 0; objectIndex < objectCount; objectIndex++) {
             long key = otherKeys[objectIndex];
-            boolean enters = key >> PointRows.SLOT_BITS <= enterFirst >> PointRows.SLOT_BITS;
-            keysBySlot[PointRows.getSlot(key)] = enters ? enterFirst : keepFirst;
+            boolean enters = key >> PointRows.HANDLE_BITS <= enterFirst >> PointRows.HANDLE_BITS;
+            keysByHandle[PointRows.getHandle(key)] = enters ? enterFirst : keepFirst;
         }
     }
 
-    /** Stores each key by its slot, and counts it in the histogram. */
+    /** Stores each key by its handle, and counts it in the histogram. */
     private void distributeKeys(long maxKey) {
         bucket = 0;
         rankBeforeBucket = 0;
         bucketShift = Long.SIZE - Long.numberOfLeadingZeros(maxKey) - BUCKET_BITS;
         int[] counts = histogram;
-        long[] slotKeys = keysBySlot;
+        long[] handleKeys = keysByHandle;
         long[] candidates = keys;
         Arrays.fill(counts, 0);
         for (int keyIndex = 0, count = keyCount, shift = bucketShift; keyIndex < count; keyIndex++) {
             long key = candidates[keyIndex];
-            slotKeys[PointRows.getSlot(key)] = key;
+            handleKeys[PointRows.getHandle(key)] = key;
             counts[(int) (key >> shift)]++;
         }
     }
@@ -201,10 +196,10 @@ final class NearestSelector {
     }
 
     private static long getMaxKey(int radius) {
-        return (((long) radius * radius + 1) << PointRows.SLOT_BITS) - 1;
+        return (((long) radius * radius + 1) << PointRows.HANDLE_BITS) - 1;
     }
 
     private static int getRadius(long key) {
-        return (int) Math.ceil(Math.sqrt((double) (key >> PointRows.SLOT_BITS)));
+        return (int) Math.ceil(Math.sqrt((double) (key >> PointRows.HANDLE_BITS)));
     }
 }

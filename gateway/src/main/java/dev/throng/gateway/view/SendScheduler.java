@@ -3,103 +3,59 @@ package dev.throng.gateway.view;
 import dev.throng.protocol.game.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
-import org.agrona.collections.Int2IntHashMap;
+import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when each view sends. A view is due when every live region of its first tier has delivered a frame since
- * its last send, shortly after the first one has, or for a heartbeat. So it follows its regions' phase without a
- * timer, and a stalled region costs one deadline before it stops counting as live. Regions are bits of a mask; past
- * 63 they share bits, which can only cause an early frame.
+ * Sends the frames that are due, a slice at a time and each view in turn. A frame carries everything that its client lacks, so a
+ * late thread sends fewer frames and never builds a backlog.
  */
 final class SendScheduler {
-    /** In a view's mask: it waits for an answer from the {@link EntityResolver}. */
-    static final long REPAIR_BIT = 1L << 63;
-
-    private static final int REGION_BIT_COUNT = 63;
-    private static final long REGION_DEADLINE_MS = 15;
     /** Collects the answers of several regions into one frame. A resumed client's acknowledgements wait this long. */
     private static final long REPAIR_DELAY_MS = 2;
 
-    private static final long LIVENESS_TIMEOUT_MS = 90;
     private static final long HEARTBEAT_INTERVAL_MS = 70;
+
     /** One call sends about 1.5 ms worth of frames, so that the event loop keeps reading inputs. */
-    private static final int MAX_SLICE_FRAMES = 96;
+    private static final int MAX_SLICE_FRAMES = 64;
 
     private static final int MAX_SLICE_BYTES = 256 << 10;
     private static final int BATCH_SIZE = 16;
 
     /**
-     * A new view's frames cost ten times as much, so in a wave of them they are sent, for this long, only when no other is due. A mass resume
-     * then does not delay the gateway's other clients.
+     * A new view's frames cost ten times as much, so in a burst of them they are sent, for this long, only when no other is due. A
+     * mass resume then does not delay the thread's other clients.
      */
     private static final long OPENING_DURATION_MS = 500;
 
-    /** This many new views in {@link #OPENING_DURATION_MS} are no wave: two whole groups take their turn like any view. */
+    /** This many new views in {@link #OPENING_DURATION_MS} are no burst: two whole groups take their turn like any view. */
     private static final int MAX_PROMPT_VIEW_COUNT = 2 * Limits.MAX_GROUP_SIZE;
 
-    private final Int2IntHashMap bitIndexesByRegionId = new Int2IntHashMap(-1);
-    private final int[] regionCountsByBit = new int[REGION_BIT_COUNT];
-    private final long[] frameTimesByBit = new long[REGION_BIT_COUNT];
     private final IntArrayList freeIndexes = new IntArrayList();
     private final List<ClientView> batch = new ArrayList<>();
-
+    private final BitSet repairIndexes = new BitSet();
     private @Nullable ClientView[] views = new ClientView[0];
-    private long[] neededMasks = new long[0];
-    private long[] arrivedMasks = new long[0];
     private long[] dueTimesMs = new long[0];
     private long[] establishedTimesMs = new long[0];
     private int indexCount;
-
     private long windowEndMs;
     private int windowViewCount;
 
     /** When the newest view becomes established. */
     private long allEstablishedMs;
-    /** Where the next slice starts, so that an overloaded gateway serves every view in turn. */
+
+    /** Where the next slice starts, so that an overloaded thread serves every view in turn. */
     private int cursor;
 
     private int openingCursor;
-
     private long nextDueMs = Long.MAX_VALUE;
-    private boolean repaired;
 
     @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
     private long prefetchChecksum;
-
-    SendScheduler() {
-        Arrays.fill(frameTimesByBit, Source.NEVER_MS);
-    }
-
-    long getRegionBit(int regionId) {
-        int bitIndex = bitIndexesByRegionId.get(regionId);
-        if (bitIndex < 0) {
-            bitIndex = 0;
-            for (int candidate = 1; candidate < REGION_BIT_COUNT; candidate++) {
-                bitIndex = regionCountsByBit[candidate] < regionCountsByBit[bitIndex] ? candidate : bitIndex;
-            }
-            regionCountsByBit[bitIndex]++;
-            bitIndexesByRegionId.put(regionId, bitIndex);
-        }
-        return 1L << bitIndex;
-    }
-
-    /** Returns the region's bit, or 0 if it has no subscription. */
-    long findRegionBit(int regionId) {
-        return bitIndexesByRegionId.containsKey(regionId) ? getRegionBit(regionId) : 0;
-    }
-
-    void releaseRegionBit(int regionId) {
-        regionCountsByBit[bitIndexesByRegionId.remove(regionId)]--;
-    }
-
-    int getViewCount() {
-        return indexCount - freeIndexes.size();
-    }
 
     /** Adds a view that is due at once, and returns its index. */
     int addView(ClientView view, long nowMs) {
@@ -107,8 +63,6 @@ final class SendScheduler {
         if (index == views.length) {
             int capacity = Math.max(16, index * 2);
             views = Arrays.copyOf(views, capacity);
-            neededMasks = Arrays.copyOf(neededMasks, capacity);
-            arrivedMasks = Arrays.copyOf(arrivedMasks, capacity);
             dueTimesMs = Arrays.copyOf(dueTimesMs, capacity);
             establishedTimesMs = Arrays.copyOf(establishedTimesMs, capacity);
         }
@@ -126,54 +80,32 @@ final class SendScheduler {
 
     void removeView(int index) {
         views[index] = null;
-        neededMasks[index] = 0;
+        repairIndexes.clear(index);
         dueTimesMs[index] = Long.MAX_VALUE;
         freeIndexes.addInt(index);
     }
 
-    void forEachView(Consumer<ClientView> visitor) {
-        for (int index = 0; index < indexCount; index++) {
-            ClientView view = views[index];
-            if (view != null) {
-                visitor.accept(view);
-            }
-        }
+    Stream<ClientView> streamViews() {
+        return Arrays.stream(views).filter(Objects::nonNull);
     }
 
-    void setNeededMask(int index, long mask) {
-        neededMasks[index] = mask;
+    void advanceDueTime(int index, long dueMs) {
+        dueTimesMs[index] = Math.min(dueTimesMs[index], dueMs);
+        nextDueMs = Math.min(nextDueMs, dueMs);
     }
 
-    void onRegionFrame(long regionBit, long nowMs) {
-        frameTimesByBit[Long.numberOfTrailingZeros(regionBit)] = nowMs;
-        long liveMask = 0;
-        for (int bitIndex = 0; bitIndex < REGION_BIT_COUNT; bitIndex++) {
-            liveMask |= nowMs - frameTimesByBit[bitIndex] <= LIVENESS_TIMEOUT_MS ? 1L << bitIndex : 0;
-        }
-        for (int index = 0; index < indexCount; index++) {
-            if ((neededMasks[index] & regionBit) != 0) {
-                arrivedMasks[index] |= regionBit;
-                boolean complete = (neededMasks[index] & liveMask & ~arrivedMasks[index]) == 0;
-                advanceDueTime(index, complete ? nowMs : nowMs + REGION_DEADLINE_MS);
-            }
-        }
+    /** Makes the view due after the mirror's next keyframe or fetch. */
+    void awaitRepair(int index) {
+        repairIndexes.set(index);
     }
 
-    /** Notes that the mirror received something that a view may be waiting for. */
-    void onRepair() {
-        repaired = true;
+    void onRepair(long nowMs) {
+        repairIndexes.stream().forEach(index -> advanceDueTime(index, nowMs + REPAIR_DELAY_MS));
+        repairIndexes.clear();
     }
 
     /** Sends one slice of the frames that are due, and returns when to call again. */
     long poll(long nowMs) {
-        if (repaired) {
-            repaired = false;
-            for (int index = 0; index < indexCount; index++) {
-                if ((neededMasks[index] & REPAIR_BIT) != 0) {
-                    advanceDueTime(index, nowMs + REPAIR_DELAY_MS);
-                }
-            }
-        }
         if (nowMs >= nextDueMs) {
             nextDueMs = Long.MAX_VALUE;
             sendSlice(nowMs);
@@ -217,7 +149,7 @@ final class SendScheduler {
     }
 
     private void addToBatch(int index, long nowMs) {
-        arrivedMasks[index] = 0;
+        repairIndexes.clear(index);
         dueTimesMs[index] = nowMs + HEARTBEAT_INTERVAL_MS;
         batch.add(Objects.requireNonNull(views[index]));
     }
@@ -236,10 +168,5 @@ final class SendScheduler {
         }
         batch.clear();
         return byteCount;
-    }
-
-    private void advanceDueTime(int index, long dueMs) {
-        dueTimesMs[index] = Math.min(dueTimesMs[index], dueMs);
-        nextDueMs = Math.min(nextDueMs, dueMs);
     }
 }

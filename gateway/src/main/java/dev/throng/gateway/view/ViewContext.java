@@ -1,28 +1,46 @@
 package dev.throng.gateway.view;
 
+import dev.throng.gateway.metrics.Counters;
+import dev.throng.gateway.mirror.DemandCollector;
+import dev.throng.gateway.mirror.EntitySnapshot;
+import dev.throng.gateway.mirror.EntityTable;
+import dev.throng.gateway.mirror.HistoryReader;
+import dev.throng.gateway.mirror.Mirror;
 import dev.throng.protocol.codec.ByteWriter;
-import dev.throng.protocol.node.Directory;
-import dev.throng.protocol.node.NodeEnvironment;
-import java.util.function.LongSupplier;
+import dev.throng.protocol.node.RunningClock;
+import java.util.random.RandomGenerator;
 
-/**
- * What all views of a gateway share.
- *
- * @param runningMs the time without stalls, for the timeouts of waits for a region
- * @param writer the frame under construction; views send one at a time
- */
-record ViewContext(
-        NodeEnvironment environment,
-        LongSupplier nowMs,
-        LongSupplier runningMs,
-        Directory directory,
-        Mirror mirror,
-        EntityResolver resolver,
-        SpatialIndex index,
-        NearestSelector selector,
-        SendScheduler scheduler,
-        EntryPacer pacer,
-        AreaPlanner planner,
-        CrowdDensity crowd,
-        ViewCounters counters,
-        ByteWriter writer) {}
+/** What the views of one session thread share. The writer and the snapshot are scratch memory. */
+final class ViewContext {
+    final Mirror mirror;
+    final EntityTable table;
+    final DemandCollector demand;
+    final HistoryReader history;
+    final SendScheduler scheduler;
+    final ObservedRegions regions;
+    final RandomGenerator random;
+    final RunningClock runningClock;
+    final Counters counters;
+    final NearestSelector selector = new NearestSelector();
+    final EntryPacer pacer = new EntryPacer();
+    final CrowdSummaries summaries = new CrowdSummaries();
+    final ByteWriter writer = new ByteWriter();
+    final EntitySnapshot snapshot = new EntitySnapshot();
+
+    ViewContext(
+            Mirror mirror,
+            DemandCollector demand,
+            RandomGenerator random,
+            RunningClock runningClock,
+            Counters counters) {
+        this.mirror = mirror;
+        this.demand = demand;
+        this.random = random;
+        this.runningClock = runningClock;
+        this.counters = counters;
+        table = mirror.table;
+        history = new HistoryReader(mirror, demand);
+        scheduler = new SendScheduler();
+        regions = new ObservedRegions(mirror);
+    }
+}

@@ -1,41 +1,45 @@
 package dev.throng.gateway.view;
 
-import dev.throng.gateway.stream.EntityRecord;
-import dev.throng.gateway.view.NearestSelector.Band;
+import dev.throng.gateway.mirror.EntitySnapshot;
+import dev.throng.gateway.mirror.SpatialIndex;
+import dev.throng.gateway.stream.EntityState;
+import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.node.WorldNotice;
 import java.util.Arrays;
-import java.util.List;
 import org.agrona.collections.IntArrayList;
 
 /** The gateway's copy of a client's lists. Each change also writes the command that makes it at the client. */
 final class ViewLists {
     private static final int FIRST = ViewFormat.FIRST_TIER_LIST;
-    private static final int[] NO_SLOTS = {};
+    private static final int[] NO_HANDLES = {};
 
     final FirstTierList first = new FirstTierList();
 
     private final EntryList[] lists = new EntryList[1 + SecondTierSchedule.LIST_COUNT];
-    private final Mirror mirror;
-    private final SlotTable table;
-    private final SpatialIndex spatialIndex;
-    private final EntryPacer pacer;
+    private final ViewContext context;
     private final ByteWriter writer;
+    private final EntitySnapshot entity;
 
-    /** The entities that are selected for the second tier and wait for the {@link EntryPacer}. Each is retained. */
-    private int[] waitingSlots = NO_SLOTS;
+    /** Whether a first-tier entry has no handle, so that only its identifier shows that a selected entity is already listed. */
+    boolean hasUnresolvedEntry;
 
+    /** The entities that are selected for the second tier and wait for the {@link EntryPacer}. */
+    private int[] waitingHandles = NO_HANDLES;
+
+    private boolean waitingMayBeListed;
     private int waitingCount;
     private int secondTierCount;
     private int enterListIndex;
     private boolean hasStaleCandidate;
 
     ViewLists(ViewContext context) {
-        mirror = context.mirror();
-        table = mirror.table;
-        spatialIndex = context.index();
-        pacer = context.pacer();
-        writer = context.writer();
+        this.context = context;
+        writer = context.writer;
+        entity = context.snapshot;
         Arrays.setAll(lists, listIndex -> listIndex == FIRST ? first : new EntryList());
     }
 
@@ -47,157 +51,95 @@ final class ViewLists {
         return waitingCount > 0;
     }
 
-    /** Adds a first-tier entry that the client already has. */
-    void addFirstTierEntry(MirrorEntity entity, long version, boolean markedStale) {
-        mirror.retainSlot(entity.slot);
-        entity.getOrCreateHistory();
-        first.addEntry(entity.slot, (int) version);
-        first.setMark(first.size - 1, markedStale);
+    /** Enters the own avatar at the version of {@code attached}. */
+    void enterOwnAvatar(WorldNotice.Attached attached, int handle, boolean performer) {
+        AvatarState state = attached.state();
+        Position position = state.position();
+        entity.base = new EntityState(
+                attached.regionId(),
+                0,
+                0,
+                state.avatarId(),
+                state.version(),
+                attached.ownerNodeId(),
+                position.x(),
+                position.y(),
+                position.z(),
+                state.heading(),
+                state.lastInputSequence(),
+                state.roster().groupId(),
+                performer,
+                0,
+                EntityState.NO_TARGET,
+                state.customState());
+        entity.version = state.version();
+        entity.position = PackedPosition.pack(position.x(), position.y(), position.z());
+        entity.heading = state.heading();
+        addFirstTierEntry(handle);
+        writeEnter(FIRST);
+        writer.writeVarint(state.lastInputSequence());
     }
 
-    void enterOwnAvatar(MirrorEntity entity, EntityRecord state) {
-        addFirstTierEntry(entity, state.version, false);
-        writeCommand(ViewFormat.ENTER, FIRST, state.id);
-        EntryEncoding.writeSnapshot(writer, state);
-    }
-
-    void leaveList(int listIndex, int index) {
-        mirror.releaseSlot(lists[listIndex].slots[index]);
-        removeEntry(listIndex, index);
-        writeCommand(ViewFormat.LEAVE, listIndex, index);
-    }
-
-    /** Drops every reference into the mirror, without commands. */
-    void releaseEntries() {
-        releaseWaitingEntries();
-        for (EntryList list : lists) {
-            for (; list.size > 0; list.size--) {
-                mirror.releaseSlot(list.slots[list.size - 1]);
+    /** Removes the first-tier entries that have ended. */
+    void removeEndedEntries(Interests interests) {
+        for (int index = first.size - 1; index > 0; index--) {
+            if (first.hasFlag(index, FirstTierList.ENDED)) {
+                interests.onEntryEnded(first.entityIds[index]);
+                leaveList(FIRST, index);
             }
         }
     }
 
     /**
-     * Makes the lists match the selector's bands, which it takes. New second-tier entities wait for {@link
-     * #writeWaitingEntries}. An entity enters the first tier only while it is current, so that it is never shown stale
-     * without a mark.
+     * Makes the lists match the selector's bands, which it takes. New second-tier entities wait for {@link #writeWaitingEntries}. An
+     * entity enters the first tier only while it is current, so that it is never shown stale without a mark.
      *
-     * @param required the entities that are in the first tier whatever their rank
+     * @param requiredHandles the entities that are in the first tier whatever their rank
      * @return false if a stale entity must enter the first tier later
      */
-    boolean applySelection(NearestSelector selector, List<MirrorEntity> required, long nowMs) {
+    boolean applySelection(SpatialIndex spatialIndex, IntArrayList requiredHandles, long nowMs) {
+        NearestSelector selector = context.selector;
         hasStaleCandidate = false;
-        required.forEach(entity -> selector.requireFirstTier(entity.slot));
+        requiredHandles.forEachInt(selector::requireFirstTier);
         int firstTierSize = first.size;
         for (int listIndex = FIRST + 1; listIndex < lists.length; listIndex++) {
-            reviseSecondTier(selector, listIndex, nowMs);
+            reviseSecondTier(listIndex, nowMs);
         }
         for (int index = firstTierSize - 1; index >= 0; index--) {
-            Band band = selector.takeBand(first.slots[index]);
-            if (band != Band.ENTER_FIRST && band != Band.KEEP_FIRST) {
-                removeFromFirstTier(index, band != Band.NONE);
+            NearestSelector.Band band = selector.takeBand(first.handles[index]);
+            if (band != NearestSelector.Band.ENTER_FIRST && band != NearestSelector.Band.KEEP_FIRST) {
+                removeFromFirstTier(spatialIndex, index, band != NearestSelector.Band.NONE);
             }
         }
-        var firstTierSlots = new IntArrayList();
-        var secondTierSlots = new IntArrayList();
-        for (MirrorEntity entity : required) {
-            if (selector.takeBand(entity.slot) != Band.NONE) {
-                firstTierSlots.addInt(entity.slot);
+        var firstTierHandles = new IntArrayList();
+        var secondTierHandles = new IntArrayList();
+        requiredHandles.forEachInt(handle -> {
+            if (selector.takeBand(handle) != NearestSelector.Band.NONE) {
+                firstTierHandles.addInt(handle);
             }
-        }
-        selector.drainEntering(firstTierSlots, secondTierSlots);
-        firstTierSlots.forEachInt(slot -> enterFirstTier(mirror.getEntity(slot), nowMs));
-        setWaitingEntries(secondTierSlots);
+        });
+        selector.drainEntering(firstTierHandles, secondTierHandles);
+        firstTierHandles.forEachInt(handle -> enterFirstTier(handle, nowMs));
+        setWaitingEntries(secondTierHandles.toIntArray());
         return !hasStaleCandidate;
     }
 
-    /** Enters as many of the selected second-tier entities as the gateway's load allows. */
-    void writeWaitingEntries(long nowMs) {
+    /** Enters as many of the selected second-tier entities as the thread's load allows. */
+    void writeWaitingEntries() {
         if (waitingCount == 0) {
             return;
         }
-        int endIndex = Math.max(0, waitingCount - pacer.getEntriesPerFrame());
+        int endIndex = Math.max(0, waitingCount - context.pacer.getEntriesPerFrame());
+        context.table.prefetchEntities(waitingHandles, endIndex, waitingCount, entity);
         while (waitingCount > endIndex) {
-            int slot = waitingSlots[--waitingCount];
-            Source source = table.sources[slot];
-            if (source.active || (!source.gone && !source.isStale(nowMs))) {
-                writeEnter(addSecondTierEntry(slot, table.getVersionBits(slot)), slot);
-            } else {
-                mirror.releaseSlot(slot);
+            int handle = waitingHandles[--waitingCount];
+            if (readEntrant(handle, waitingMayBeListed)) {
+                writeEnter(addSecondTierEntry(handle, (int) entity.version));
             }
         }
         if (waitingCount == 0) {
-            waitingSlots = NO_SLOTS;
-            pacer.onFillingChange(false);
-        }
-    }
-
-    private void setWaitingEntries(IntArrayList slots) {
-        releaseWaitingEntries();
-        if (!slots.isEmpty()) {
-            waitingSlots = slots.toIntArray();
-            waitingCount = waitingSlots.length;
-            for (int slot : waitingSlots) {
-                mirror.retainSlot(slot);
-            }
-            pacer.onFillingChange(true);
-        }
-    }
-
-    private void releaseWaitingEntries() {
-        if (waitingCount > 0) {
-            pacer.onFillingChange(false);
-        }
-        while (waitingCount > 0) {
-            mirror.releaseSlot(waitingSlots[--waitingCount]);
-        }
-        waitingSlots = NO_SLOTS;
-    }
-
-    private void reviseSecondTier(NearestSelector selector, int listIndex, long nowMs) {
-        EntryList list = lists[listIndex];
-        for (int index = list.size; (index = selector.skipSecondTier(list.slots, index - 1)) >= 0; ) {
-            int slot = list.slots[index];
-            Source source = table.sources[slot];
-            if (selector.takeBand(slot) == Band.NONE || source.gone) {
-                leaveList(listIndex, index);
-            } else if (source.isStale(nowMs)) {
-                hasStaleCandidate = true;
-            } else {
-                MirrorEntity entity = mirror.getEntity(slot);
-                addFirstTierEntry(entity, entity.head.version, false);
-                mirror.releaseSlot(slot);
-                removeEntry(listIndex, index);
-                writeCommand(ViewFormat.PROMOTE, listIndex, index);
-                EntryEncoding.writeSnapshot(writer, entity.head);
-            }
-        }
-    }
-
-    private void removeFromFirstTier(int index, boolean demotes) {
-        int slot = first.slots[index];
-        int sentVersion = first.sentVersions[index];
-        // An entry keeps its tier until the client has the versions that it is owed, and until its rank is known.
-        if (!spatialIndex.containsSlot(slot) || table.getVersionBits(slot) - sentVersion > 0) {
-            return;
-        }
-        if (demotes) {
-            writeCommand(ViewFormat.DEMOTE, addSecondTierEntry(slot, sentVersion), index);
-            removeEntry(FIRST, index);
-        } else {
-            leaveList(FIRST, index);
-        }
-    }
-
-    private void enterFirstTier(MirrorEntity entity, long nowMs) {
-        if (!entity.isVisible()) {
-            return;
-        }
-        if (entity.source.isStale(nowMs)) {
-            hasStaleCandidate = true;
-        } else {
-            addFirstTierEntry(entity, entity.head.version, false);
-            writeEnter(FIRST, entity.slot);
+            waitingHandles = NO_HANDLES;
+            context.pacer.onFillingChange(false);
         }
     }
 
@@ -207,24 +149,100 @@ final class ViewLists {
         if (list.size == 0) {
             return;
         }
-        writer.writeByte(ViewFormat.UPDATE);
-        writer.writeByte(listIndex);
+        writer.writePacked(ViewFormat.UPDATE | listIndex << 8, 2);
         for (int index = -1;
-                (index = EntryEncoding.writeSamples(writer, table.encodings, list, index + 1)) < list.size; ) {
-            list.sentVersions[index] = table.getVersionBits(list.slots[index]);
-            writer.writeByte(ViewFormat.SNAPSHOT);
-            EntryEncoding.writeSnapshot(writer, mirror.getEntity(list.slots[index]).head);
+                (index = EntryEncoding.writeSamples(writer, context.table.getRows(), list, index + 1)) < list.size; ) {
+            context.table.readEntity(list.handles[index], entity);
+            if ((int) entity.version - list.sentVersions[index] > 0) {
+                list.sentVersions[index] = (int) entity.version;
+                writer.writeByte(ViewFormat.SNAPSHOT);
+                EntryEncoding.writeSnapshot(writer, entity);
+            } else {
+                writer.writeByte(ViewFormat.UNCHANGED);
+            }
         }
     }
 
+    void close() {
+        setWaitingEntries(NO_HANDLES);
+    }
+
+    private void setWaitingEntries(int[] handles) {
+        if (hasWaitingEntries() != (handles.length > 0)) {
+            context.pacer.onFillingChange(handles.length > 0);
+        }
+        waitingHandles = handles;
+        waitingCount = handles.length;
+        waitingMayBeListed = hasUnresolvedEntry;
+    }
+
+    private void reviseSecondTier(int listIndex, long nowMs) {
+        EntryList list = lists[listIndex];
+        for (int index = list.size; (index = context.selector.skipSecondTier(list.handles, index - 1)) >= 0; ) {
+            int handle = list.handles[index];
+            if (context.selector.takeBand(handle) == NearestSelector.Band.NONE || !readEntrant(handle, false)) {
+                leaveList(listIndex, index);
+            } else if (context.regions.isFresh(entity, nowMs)) {
+                addFirstTierEntry(handle);
+                removeEntry(listIndex, index);
+                writeCommand(ViewFormat.PROMOTE, listIndex, index);
+                EntryEncoding.writeSnapshot(writer, entity);
+            } else {
+                hasStaleCandidate = true;
+            }
+        }
+    }
+
+    private void removeFromFirstTier(SpatialIndex spatialIndex, int index, boolean demotes) {
+        int handle = first.handles[index];
+        // An entry keeps its tier until the client has the versions that it is owed, and until its rank is known.
+        if (first.hasFlag(index, FirstTierList.BEHIND)
+                || spatialIndex.findPosition(handle) == SpatialIndex.NO_POSITION) {
+            return;
+        }
+        if (demotes) {
+            writeCommand(ViewFormat.DEMOTE, addSecondTierEntry(handle, first.sentVersions[index]), index);
+            removeEntry(FIRST, index);
+        } else {
+            leaveList(FIRST, index);
+        }
+    }
+
+    private void enterFirstTier(int handle, long nowMs) {
+        if (!readEntrant(handle, hasUnresolvedEntry)) {
+            return;
+        }
+        if (context.regions.isFresh(entity, nowMs)) {
+            addFirstTierEntry(handle);
+            writeEnter(FIRST);
+        } else {
+            hasStaleCandidate = true;
+        }
+    }
+
+    /** Reads an entity into the snapshot, and returns whether it can enter a list. */
+    private boolean readEntrant(int handle, boolean mayBeListed) {
+        context.table.readEntity(handle, entity);
+        return entity.isInWorld() && !(mayBeListed && first.containsEntity(entity.base.id()));
+    }
+
+    private void addFirstTierEntry(int handle) {
+        first.addEntry(entity.base.id(), handle, entity.version, context.regions.getRegion(entity.getNextShardId()), 0);
+    }
+
     /** Adds an entry to the next list that is not longer than the average, and returns that list's index. */
-    private int addSecondTierEntry(int slot, int versionBits) {
+    private int addSecondTierEntry(int handle, int versionBits) {
         do {
             enterListIndex = enterListIndex == SecondTierSchedule.LIST_COUNT ? 1 : enterListIndex + 1;
         } while (lists[enterListIndex].size * SecondTierSchedule.LIST_COUNT > secondTierCount);
         secondTierCount++;
-        lists[enterListIndex].addEntry(slot, versionBits);
+        lists[enterListIndex].addEntry(handle, versionBits);
         return enterListIndex;
+    }
+
+    private void leaveList(int listIndex, int index) {
+        removeEntry(listIndex, index);
+        writeCommand(ViewFormat.LEAVE, listIndex, index);
     }
 
     private void removeEntry(int listIndex, int index) {
@@ -232,20 +250,13 @@ final class ViewLists {
         lists[listIndex].removeEntry(index);
     }
 
-    private void writeEnter(int listIndex, int slot) {
-        writer.writePacked(ViewFormat.ENTER | listIndex << 8, 2);
-        if (!table.writeCachedEntry(slot, writer)) {
-            int offset = writer.size();
-            EntityRecord head = mirror.getEntity(slot).head;
-            writer.writeVarint(head.id);
-            EntryEncoding.writeSnapshot(writer, head);
-            table.cacheEntry(slot, writer, offset);
-        }
+    private void writeEnter(int listIndex) {
+        writeCommand(ViewFormat.ENTER, listIndex, entity.base.id());
+        EntryEncoding.writeSnapshot(writer, entity);
     }
 
     private void writeCommand(int command, int listIndex, long operand) {
-        writer.writeByte(command);
-        writer.writeByte(listIndex);
+        writer.writePacked(command | listIndex << 8, 2);
         writer.writeVarint(operand);
     }
 }

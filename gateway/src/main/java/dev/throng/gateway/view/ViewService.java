@@ -1,62 +1,41 @@
 package dev.throng.gateway.view;
 
-import dev.throng.gateway.stream.StreamReply;
+import dev.throng.gateway.metrics.Counter;
+import dev.throng.gateway.metrics.Counters;
+import dev.throng.gateway.mirror.Mirror;
 import dev.throng.protocol.client.ViewCursor;
-import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.MalformedMessageException;
-import dev.throng.protocol.node.Advertisement;
-import dev.throng.protocol.node.Clock;
-import dev.throng.protocol.node.Directory;
-import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.RunningClock;
-import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 
 /**
- * The mirror and the views of one gateway. A region's frame passes from {@link Subscriptions} into the {@link Mirror},
- * the {@link SendScheduler} finds the views that waited for it, and each {@link ClientView} copies encoded entries into
- * its client's frame. Times in this package are milliseconds since the service was created.
+ * The views of one session thread. {@link ObservedRegions} tells the views that a region has advanced, the {@link SendScheduler}
+ * orders those that are due, and each {@link ClientView} copies encoded entries from the {@link Mirror} into its client's frame.
+ * Times in this package are those of {@link Mirror#getNowMs}.
  */
-public final class ViewService implements Views {
-    private final Clock clock;
-    private final long originNs;
-    private final Subscriptions subscriptions;
+public final class ViewService {
+    private static final long SWEEP_INTERVAL_MS = 1_000;
+
     private final ViewContext context;
-    /** Creates the service. Its caller must read {@code runningClock} at every poll. */
-    public ViewService(NodeEnvironment environment, RunningClock runningClock, Directory directory) {
-        clock = environment.clock();
-        originNs = clock.nanoTime();
-        LongSupplier runningMs = () -> TimeUnit.NANOSECONDS.toMillis(runningClock.nanoTime() - originNs);
-        var counters = new ViewCounters();
-        var scheduler = new SendScheduler();
-        var mirror = new Mirror(scheduler, runningMs);
-        var index = new SpatialIndex(mirror);
-        subscriptions = new Subscriptions(environment, directory, mirror, scheduler, index, counters);
-        var crowd = new CrowdDensity(subscriptions);
-        context = new ViewContext(
-                environment,
-                this::getNowMs,
-                runningMs,
-                directory,
-                mirror,
-                new EntityResolver(environment, directory, mirror, subscriptions, counters),
-                index,
-                new NearestSelector(mirror, index),
-                scheduler,
-                new EntryPacer(),
-                new AreaPlanner(directory, mirror, index, scheduler, subscriptions, crowd),
-                crowd,
-                counters,
-                new ByteWriter());
+    private long repairCount;
+    private long sweepDueMs;
+
+    /** The caller must read {@code runningClock} at every poll. The mirror's thread runs {@code wake} to ask for a poll. */
+    public ViewService(
+            Mirror mirror, Runnable wake, RandomGenerator random, RunningClock runningClock, Counters counters) {
+        context = new ViewContext(mirror, mirror.addReader(wake), random, runningClock, counters);
     }
 
-    /** Throws {@link MalformedMessageException}, and opens nothing, if {@code cursor} is not one of this avatar. */
-    @Override
-    public View openView(WorldNotice.Attached attached, byte[] cursor, Owner owner) {
+    /**
+     * Opens the view of an attached session. It throws {@link MalformedMessageException}, and opens nothing, if {@code cursor} is
+     * not one of this avatar.
+     *
+     * @param cursor what the client's view decoder returned as its resume cursor, or empty for a new view, whose own avatar enters
+     *     at {@code attached.state().version()}
+     */
+    public ClientView openView(WorldNotice.Attached attached, byte[] cursor, ViewOwner owner) {
         List<ViewCursor.Entry> entries = List.of();
         if (cursor.length > 0) {
             entries = ViewCursor.CODEC.decode(cursor).entries();
@@ -65,74 +44,37 @@ public final class ViewService implements Views {
                         .formatted(
                                 entries.getFirst().entityId(), attached.state().avatarId()));
             }
-            context.counters().resumes++;
+            context.counters.increment(Counter.VIEW_RESUMES);
         }
-        return new ClientView(context, attached, entries, owner, getNowMs());
+        return new ClientView(context, attached, entries, owner, context.mirror.getNowMs());
     }
 
-    @Override
+    /** Returns the region that owns the latest mirrored version of the entity, or 0. */
     public int findRegionId(long entityId) {
-        MirrorEntity entity = context.mirror().findEntity(entityId);
-        return entity == null || !entity.isVisible() ? 0 : entity.head.regionId;
+        context.table.readEntity(context.table.findHandle(entityId), context.snapshot);
+        return context.snapshot.isInWorld() ? context.snapshot.base.regionId() : 0;
     }
 
-    @Override
-    public void onNotice(WorldNotice notice) {
-        if (notice instanceof WorldNotice.Located located) {
-            context.resolver().onLocated(located, getNowMs());
-        } else if (notice instanceof WorldNotice.Advertised advertised) {
-            for (Advertisement advertisement : advertised.advertisements()) {
-                if (advertisement instanceof Advertisement.Shard shard) {
-                    subscriptions.onAdvertisement(shard.shardId());
-                }
-            }
-        }
-    }
-
-    @Override
-    public Map<String, Long> getCounters() {
-        Map<String, Long> counters = context.counters().toMap();
-        counters.put("views", (long) context.scheduler().getViewCount());
-        counters.put("mirrorEntities", (long) context.mirror().getEntityCount());
-        counters.put("streamSubscriptions", (long) subscriptions.getCount());
-        return counters;
-    }
-
-    @Override
-    public void onMessage(int senderNodeId, Service service, byte[] message) {
-        switch (StreamReply.CODEC.decode(message)) {
-            case StreamReply.Update update -> subscriptions.onUpdate(update, getNowMs());
-            case StreamReply.History history -> {
-                if (isLeader(senderNodeId, history.regionId())) {
-                    context.mirror().applyHistory(history);
-                }
-            }
-            case StreamReply.Density density -> {
-                if (isLeader(senderNodeId, density.regionId())) {
-                    context.crowd().onDensity(density);
-                }
-            }
-        }
-    }
-
-    @Override
+    /** Sends some of the frames that are due, and returns the gateway's clock time at which to call again. */
     public long poll() {
-        long nowMs = getNowMs();
-        // In this order, the requests that a step causes are sent in the same call.
-        long nextMs = context.scheduler().poll(nowMs);
-        nextMs = Math.min(nextMs, context.planner().poll(nowMs));
-        nextMs = Math.min(nextMs, context.resolver().poll(nowMs));
-        nextMs = Math.min(nextMs, subscriptions.poll(nowMs));
-        return originNs + TimeUnit.MILLISECONDS.toNanos(nextMs);
-    }
-
-    /** A leader that was paused and deposed still answers the requests that waited for it. */
-    private boolean isLeader(int nodeId, int regionId) {
-        return context.directory().findLeaderNodeId(regionId) == nodeId;
-    }
-
-    /** Returns the time, stalls included since staleness counts them. */
-    private long getNowMs() {
-        return TimeUnit.NANOSECONDS.toMillis(clock.nanoTime() - originNs);
+        long nowMs = context.mirror.getNowMs();
+        long latestRepairCount = context.mirror.getRepairCount();
+        context.regions.refresh(nowMs);
+        if (repairCount != latestRepairCount) {
+            repairCount = latestRepairCount;
+            context.scheduler.onRepair(nowMs);
+        }
+        long dueMs = context.scheduler.poll(nowMs);
+        if (nowMs >= sweepDueMs) {
+            sweepDueMs = nowMs + SWEEP_INTERVAL_MS;
+            context.regions.removeUnobserved();
+            context.demand.setEpoch(context.scheduler
+                    .streamViews()
+                    .mapToLong(ClientView::getEpoch)
+                    .min()
+                    .orElseGet(context.mirror::getEpoch));
+        }
+        context.demand.flush(nowMs);
+        return context.mirror.toNs(Math.min(dueMs, sweepDueMs));
     }
 }

@@ -19,24 +19,26 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Measures one gateway in the middle of a dense field, without sockets: nine regions of 2,400 avatars at 0.67 per m²,
- * all changing on every tick, and a view for each avatar of the middle region. The optional argument is a speed in
- * centimetres per tick at which everyone walks; without it they dance in place. {@code docs/views.md} has the command.
+ * Measures one gateway thread that mirrors the whole field, without sockets: 60,000 avatars on 300 m by 300 m in 100 regions, all
+ * changing on every tick, and views of avatars that are chosen at random. The optional arguments are a speed in centimetres per tick
+ * at which everyone walks, where 0 means dancing in place, and the number of views. {@code docs/views.md} has the command.
  */
 public final class ViewBenchmark {
-    private static final int REGION_SIZE = 6_000;
-    private static final int AVATARS_PER_REGION = 2_400;
-    private static final int FIELD_SIZE = 3 * REGION_SIZE;
+    private static final int REGION_SIZE = 3_000;
+    private static final int COLUMN_COUNT = 10;
+    private static final int REGION_COUNT = COLUMN_COUNT * COLUMN_COUNT;
+    private static final int AVATARS_PER_REGION = 600;
+    private static final int FIELD_SIZE = COLUMN_COUNT * REGION_SIZE;
     private static final int ROUND_TICKS = 60;
     private static final int ROUND_COUNT = 5;
-    private static final int GATEWAY_NODE_ID = 5;
-    private static final int STANDBY_NODE_ID = 10;
+    private static final int GATEWAY_NODE_ID = 2;
+    private static final int STANDBY_NODE_ID = 3;
 
-    private final class Client implements Views.Owner, ViewListener {
+    private final class Client implements ViewOwner, ViewListener {
         final FakeEntity avatar;
         final ViewDecoder decoder;
         final int index = clients.size();
-        Views.View view;
+        ClientView view;
         long byteCount;
         long frameCount;
         long updateCount;
@@ -93,24 +95,24 @@ public final class ViewBenchmark {
     private int ticksPerFrame = 1;
     private boolean writable = true;
 
-    private ViewBenchmark(int speed) {
+    private ViewBenchmark(int speed, int viewCount) {
         world.recordsVersions = false;
         world.behaviour = entity -> moveAvatar(entity, speed);
-        for (int index = 0; index < 9; index++) {
-            int minX = index % 3 * REGION_SIZE;
-            int minY = index / 3 * REGION_SIZE;
+        for (int index = 0; index < REGION_COUNT; index++) {
+            int minX = index % COLUMN_COUNT * REGION_SIZE;
+            int minY = index / COLUMN_COUNT * REGION_SIZE;
             var bounds = new Rectangle(minX, minY, minX + REGION_SIZE, minY + REGION_SIZE);
-            world.addRegion(bounds, index + 1, List.of(world.getNode(index + 1)));
-            for (FakeEntity avatar : world.addCrowd(AVATARS_PER_REGION, bounds)) {
-                if (index + 1 == GATEWAY_NODE_ID) {
-                    clients.add(new Client(avatar));
-                }
-            }
+            world.addRegion(bounds, 1, List.of(world.getNode(1)));
         }
+        world.addCrowd(REGION_COUNT * AVATARS_PER_REGION, new Rectangle(0, 0, FIELD_SIZE, FIELD_SIZE))
+                .subList(0, viewCount)
+                .forEach(avatar -> clients.add(new Client(avatar)));
     }
 
     public static void main(String[] arguments) {
-        var benchmark = new ViewBenchmark(arguments.length == 0 ? 0 : Integer.parseInt(arguments[0]));
+        var benchmark = new ViewBenchmark(
+                arguments.length == 0 ? 0 : Integer.parseInt(arguments[0]),
+                arguments.length < 2 ? 2_400 : Integer.parseInt(arguments[1]));
         benchmark.world.runFor(1_000);
         benchmark.openViews(GATEWAY_NODE_ID);
         benchmark.measureRound("warm-up", GATEWAY_NODE_ID, ROUND_TICKS);
@@ -133,6 +135,7 @@ public final class ViewBenchmark {
         world.runFor(300);
         FakeNode node = world.getNode(nodeId);
         node.ingestNs = 0;
+        node.indexNs = 0;
         node.pollNs = 0;
         openViews(nodeId);
         measureRound("first second after all resume", nodeId, 20);
@@ -180,35 +183,43 @@ public final class ViewBenchmark {
 
     private void measureRound(String name, int nodeId, int tickCount) {
         FakeNode node = world.getNode(nodeId);
+        long previousBytes = node.getCounter("streamBytes");
+        long previousUpdateCount = node.getCounter("streamUpdates");
         long decodeNs = 0;
         long maxTickNs = 0;
         long previousNs = 0;
         for (int tick = 0; tick < tickCount; tick++) {
             writable = (tick + 1) % ticksPerFrame == 0;
             world.runFor(Limits.TICK_MS);
-            maxTickNs = Math.max(maxTickNs, node.ingestNs + node.pollNs - previousNs);
-            previousNs = node.ingestNs + node.pollNs;
+            maxTickNs = Math.max(maxTickNs, node.ingestNs + node.indexNs + node.pollNs - previousNs);
+            previousNs = node.ingestNs + node.indexNs + node.pollNs;
             long startNs = System.nanoTime();
             decodeFrames(world.network.nanoTime());
             decodeNs += System.nanoTime() - startNs;
         }
         double clientTicks = (double) clients.size() * tickCount;
+        double updateCount = (double) (node.getCounter("streamUpdates") - previousUpdateCount);
         System.gc();
         System.out.printf(
-                "%s: per client-tick ingest %.2f us, send %.2f us, decode %.2f us, %.2f frames, %.0f updates; %.0f kbit/s;"
+                "%s: per client-tick ingest %.2f us, index %.2f us, views %.2f us, decode %.2f us, %.2f frames, %.0f updates; %.0f kbit/s;"
+                        + " per entity update %.1f ns, %.2f bytes;"
                         + " longest tick %.0f ms; publish %.0f ns per avatar-tick; %d mirrored; heap with clients %d MB%n",
                 name,
                 node.ingestNs / clientTicks / 1e3,
+                node.indexNs / clientTicks / 1e3,
                 node.pollNs / clientTicks / 1e3,
                 decodeNs / clientTicks / 1e3,
                 clients.stream().mapToLong(client -> client.frameCount).sum() / clientTicks,
                 clients.stream().mapToLong(client -> client.updateCount).sum() / clientTicks,
                 clients.stream().mapToLong(client -> client.byteCount).sum() / clientTicks * 8 / Limits.TICK_MS,
+                node.ingestNs / updateCount,
+                (node.getCounter("streamBytes") - previousBytes) / updateCount,
                 maxTickNs / 1e6,
-                world.publishNs / (9.0 * AVATARS_PER_REGION * tickCount),
+                world.publishNs / ((double) REGION_COUNT * AVATARS_PER_REGION * tickCount),
                 node.getCounter("mirrorEntities"),
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
         node.ingestNs = 0;
+        node.indexNs = 0;
         node.pollNs = 0;
         world.publishNs = 0;
         for (Client client : clients) {

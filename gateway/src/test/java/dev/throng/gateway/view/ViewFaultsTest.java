@@ -103,7 +103,7 @@ class ViewFaultsTest {
             assertThat(member.leftIds).doesNotContain(1L, 2L, 3L, 4L);
         }
         assertThat(IntStream.rangeClosed(1, NODE_COUNT)
-                        .mapToLong(nodeId -> world.getNode(nodeId).getCounter("streamReplayedRanges"))
+                        .mapToLong(nodeId -> world.getNode(nodeId).getCounter("streamGaps"))
                         .sum())
                 .isPositive();
     }
@@ -150,6 +150,8 @@ class ViewFaultsTest {
         world.runFor(5_000);
         client.connect(2);
         world.runFor(500);
+
+        assertThat(world.getNode(2).getCounter("streamReplayedRanges")).isPositive();
         assertThat(client.getLag(client.avatar)).isLessThanOrEqualTo(2);
         client.assertNearestVisible();
         assertThat(client.resetCount).isZero();
@@ -341,6 +343,6 @@ class ViewFaultsTest {
                 .hasMessageContaining("avatarId=10");
         assertThatThrownBy(() -> views.openView(attached, Arrays.copyOf(cursor, cursor.length - 1), other))
                 .isInstanceOf(MalformedMessageException.class);
-        assertThat(views.getCounters()).containsEntry("views", 0L).containsEntry("mirrorEntities", 0L);
+        assertThat(world.getNode(2).getCounters()).containsEntry("views", 0L).containsEntry("mirrorEntities", 0L);
     }
 }

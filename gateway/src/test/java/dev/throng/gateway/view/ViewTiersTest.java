@@ -2,7 +2,6 @@ package dev.throng.gateway.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.throng.gateway.stream.StreamReply;
 import dev.throng.gateway.view.fixture.CheckedClient;
 import dev.throng.gateway.view.fixture.FakeEntity;
 import dev.throng.gateway.view.fixture.FakeNode;
@@ -20,7 +19,6 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.Rectangle;
-import dev.throng.protocol.node.Service;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -55,8 +53,7 @@ class ViewTiersTest {
 
     @Test
     void sendsAllTiersOfDenseFieldAcrossBorderWithinBudget() {
-        // The summary is exact only if no tick falls between the regions' answers.
-        world.regions.forEach(region -> region.phaseMs = 25);
+
         addDenseField(BORDER_X);
         CheckedClient client = world.connectClient(world.addEntity(9_000, BORDER_X - 100, Y), 1);
         client.assertNearestVisible();
@@ -115,8 +112,7 @@ class ViewTiersTest {
 
     @Test
     void countsPartyOnceThroughoutSlowHandoff() {
-        // The summary is exact only if no tick falls between the regions' answers.
-        world.regions.forEach(region -> region.phaseMs = 25);
+
         world.behaviour = _ -> {};
         List<FakeEntity> party = world.addCrowd(48, new Rectangle(BORDER_X - 200, Y, BORDER_X - 100, Y + 100));
         world.addEntity(9_001, BORDER_X + 1_000, Y);
@@ -197,17 +193,116 @@ class ViewTiersTest {
     }
 
     @Test
-    void ignoresCountsFromNodeThatDoesNotLeadTheRegion() {
+    void countsEachAvatarOnceWhileRegionsExchangeTheirCrowds() {
+        east.phaseMs = 20;
+        far.phaseMs = 35;
+        world.network.maxDelayMs = 60;
+        world.addCrowd(500, new Rectangle(BORDER_X - 3_000, Y, BORDER_X + 3_000, Y + 3_000));
+        CheckedClient client = world.connectClient(world.addEntity(9_000, 120_000, Y), 1);
+        world.runFor(2_000);
+        Set<Integer> totalCounts = new HashSet<>();
+        client.frameListener =
+                () -> totalCounts.add(Arrays.stream(client.summary.counts()).sum());
+        world.behaviour = entity ->
+                entity.forcedShardId = entity.id() < 9_000 && world.random.nextInt(5) == 0 ? far.regionId : -1;
+        world.runFor(10_000);
+
+        assertThat(totalCounts).containsExactly(501);
+    }
+
+    @Test
+    void showsPinnedStrangerOnlyWithin500Metres() {
+        world.behaviour = _ -> {};
+        FakeEntity stranger = world.addEntity(2, FAR_X, Y);
+        world.connectClient(stranger, 1);
+        CheckedClient client = world.connectClient(world.addEntity(1, 1_000, Y), 1);
+        client.view.setPinned(stranger.id(), true);
+        client.frameListener = () -> assertThat(client.findTier(stranger)).isNull();
+        world.runFor(2_000);
+
+        client.frameListener = () -> {};
+        stranger.x = 1_000 + 49_900;
+        world.runFor(1_000);
+        assertThat(client.findTier(stranger)).isEqualTo(Tier.FIRST);
+
+        stranger.x = FAR_X;
+        world.runFor(1_000);
+        assertThat(client.findTier(stranger)).isNull();
+    }
+
+    @Test
+    void showsNothingOfDistantStrangerWhoIsOfferedATrade() {
+        FakeEntity stranger = world.addEntity(2, FAR_X, Y);
+        world.connectClient(stranger, 1);
         CheckedClient client = world.connectClient(world.addEntity(1, 1_000, Y), 1);
         world.runFor(1_000);
-        var cell = new StreamReply.Cell(0, Y / StreamReply.Cell.SIZE, 99);
-        byte[] answer =
-                StreamReply.CODEC.encode(new StreamReply.Density(west.regionId, List.of(cell), List.of(), List.of()));
-        for (int step = 0; step < 200; step++) {
-            world.getNode(1).views.onMessage(3, Service.MIRROR, answer);
-            world.runFor(10);
-            assertThat(Arrays.stream(client.summary.counts()).sum()).isOne();
+
+        client.avatar.addEvent(new EntityEvent.TradeOpened(new Trade(1, 5, stranger.id(), 16, 0)));
+        world.runFor(150);
+        client.avatar.addEvent(new EntityEvent.TradeClosed(1, 5, ActionStatus.OUT_OF_REACH));
+        world.runFor(2_000);
+
+        assertThat(client.findTier(stranger)).isNull();
+        assertThat(client.leftIds).isEmpty();
+    }
+
+    @Test
+    void sendsNoVersionOfDistantStrangerWhomACursorNames() {
+        FakeEntity stranger = world.addEntity(2, 1_100, Y);
+        CheckedClient client = world.connectClient(world.addEntity(1, 1_000, Y), 1);
+        world.runFor(1_000);
+        stranger.addEvent(new EntityEvent.Teleported(2, 1, FAR_X, 0, 0));
+        while (client.decoder.findEntity(stranger.id()).x() < FAR_X) {
+            world.runFor(1);
         }
+        client.disconnect();
+        var chat = new EntityEvent.Chatted(2, 0, "to those nearby");
+        stranger.addEvent(chat);
+        world.runFor(1_000);
+
+        client.connect(2);
+        world.runFor(500);
+
+        assertThat(client.events).doesNotContain(chat);
+        assertThat(client.leftIds).containsExactly(stranger.id());
+        assertThat(client.resetCount).isZero();
+    }
+
+    @Test
+    void sendsWhatNeighbourSaidBeforeItTeleportedWhileClientWasAway() {
+        FakeEntity neighbour = world.addEntity(2, 1_100, Y);
+        CheckedClient client = world.connectClient(world.addEntity(1, 1_000, Y), 1);
+        world.runFor(1_000);
+        client.disconnect();
+        var chat = new EntityEvent.Chatted(1, 0, "bye");
+        neighbour.addEvent(chat);
+        world.runFor(500);
+        neighbour.addEvent(new EntityEvent.Teleported(2, 2, FAR_X, 0, 0));
+        client.avatar.addEvent(new EntityEvent.Teleported(1, 1, 0, FAR_X, 0));
+        world.runFor(1_000);
+
+        client.connect(2);
+        world.runFor(1_500);
+
+        assertThat(client.events).contains(chat);
+        assertThat(client.leftIds).containsExactly(neighbour.id());
+    }
+
+    @Test
+    void delaysObserversOfLateRegionOnlyByItsLateness() {
+        world.behaviour = _ -> {};
+        east.phaseMs = 30;
+        east.commitDelayMs = 30;
+        FakeEntity late = world.addEntity(2, BORDER_X + 100, Y);
+        CheckedClient observer = world.connectClient(world.addEntity(1, BORDER_X - 100, Y), 1);
+        CheckedClient other = world.connectClient(world.addEntity(3, 1_000, Y), 1);
+        world.runFor(2_000 - world.network.getNowMs() % Limits.TICK_MS + 4);
+
+        assertThat(other.getLag(other.avatar)).as("4 ms after the tick").isZero();
+        world.runFor(16);
+        assertThat(observer.getLag(observer.avatar)).as("20 ms after the tick").isZero();
+        world.runFor(14);
+        assertThat(observer.getLag(late)).as("4 ms after the late commit").isZero();
     }
 
     @Test
@@ -222,7 +317,7 @@ class ViewTiersTest {
     }
 
     @Test
-    void followsDistantFriendWithoutMirroringItsCrowd() {
+    void followsDistantFriendAndHidesGroupChatFromStrangers() {
         FakeEntity friend = addDenseField(FAR_X).getFirst();
         FakeEntity stranger = world.addEntity(9_001, 1_100, Y);
         FakeEntity own = world.addEntity(9_000, 1_000, Y);
@@ -241,7 +336,7 @@ class ViewTiersTest {
         assertThat(strangerClient.events).containsExactly(nearbyChat);
         assertThat(client.view.isNearGroupMember(friend.x, friend.y, 500)).isTrue();
         assertThat(client.view.isNearGroupMember(own.x, own.y, 500)).isFalse();
-        assertThat(world.getNode(1).getCounter("mirrorEntities")).isEqualTo(3);
+        assertThat(world.getNode(1).getCounter("streamSubscriptions")).isEqualTo(2);
         assertThat(world.getNode(1).views.findRegionId(friend.id())).isEqualTo(far.regionId);
     }
 
@@ -283,7 +378,7 @@ class ViewTiersTest {
     @Test
     void keepsPinsTradePartnersAndPerformersInFirstTierWhileRequired() {
         FakeEntity own = world.addEntity(1, 50_000, Y);
-        FakeEntity pinned = world.addEntity(2, FAR_X, Y);
+        FakeEntity pinned = world.addEntity(2, 99_000, Y);
         FakeEntity partner = world.addEntity(3, 70_000, Y);
         FakeEntity performer = world.addEntity(4, 149_000, Y);
         FakeEntity distantPerformer = world.addEntity(5, 170_000, Y);
@@ -356,18 +451,17 @@ class ViewTiersTest {
     }
 
     @Test
-    void subscribesToDistantCrowdOnlyIfSessionStaysAfterTeleport() {
+    void fillsViewSoonAfterTeleportIntoUnmirroredCrowd() {
         addDenseField(FAR_X);
         FakeEntity own = world.addEntity(9_000, 1_000, Y);
         CheckedClient client = world.connectClient(own, 1);
         world.runFor(1_000);
         own.addEvent(new EntityEvent.Teleported(own.id(), 1, FAR_X - own.x, 0, 0));
         world.runFor(250);
-        assertThat(client.teleportCount).isEqualTo(1);
+
         assertThat(client.reportedRegionIds).containsExactly(west.regionId, far.regionId);
         assertThat(client.getLag(own)).isLessThanOrEqualTo(1);
-        assertThat(world.getNode(1).getCounter("mirrorEntities")).isEqualTo(1);
-        world.runFor(700);
+
         assertThat(client.countEntities(Tier.FIRST)).isGreaterThan(100);
         assertThat(client.decoder.getEntities().size()).isGreaterThan(1_000);
         client.assertNearestVisible();
@@ -380,9 +474,11 @@ class ViewTiersTest {
         world.runFor(1_000);
         client.disconnect();
         world.runFor(5_000);
-        assertThat(world.getNode(1).views.getCounters())
+        assertThat(world.getNode(1).getCounters())
                 .containsEntry("views", 0L)
                 .containsEntry("mirrorEntities", 0L)
                 .containsEntry("streamSubscriptions", 0L);
+        world.runFor(20_000);
+        assertThat(world.getNode(1).getCounter("mirrorHandles")).isZero();
     }
 }

@@ -1,15 +1,9 @@
 package dev.throng.protocol.node;
 
 /**
- * Protocol code that one thread drives and that does no I/O. A node has two: the world and the gateway. An exception
- * from either method is a violated invariant and stops the node.
+ * A {@link DutyCycle} that exchanges messages with other servers: a node's world, or a gateway. The driver flushes the
+ * transport after each poll.
  */
-public interface Component {
+public interface Component extends DutyCycle {
     void onMessage(int senderNodeId, Service service, byte[] message);
-
-    /**
-     * Does the work that is due, and returns the {@link Clock} time by which to call it again. The driver also calls it
-     * after each batch of other calls, so it is cheap when nothing is due, and flushes the transport after it.
-     */
-    long poll();
 }

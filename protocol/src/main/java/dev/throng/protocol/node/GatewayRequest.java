@@ -3,8 +3,11 @@ package dev.throng.protocol.node;
 import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.protocol.codec.Tag;
 import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * A message from a gateway to the leader of a shard. A node that does not lead the shard drops it, so the gateway
@@ -51,7 +54,16 @@ public sealed interface GatewayRequest {
 
     /** Asks a home shard or a region where avatars are. Each gets a {@link WorldNotice.Located}. */
     @Tag(3)
-    record Locate(int shardId, List<Long> avatarIds) implements GatewayRequest {}
+    record Locate(int shardId, List<Long> avatarIds) implements GatewayRequest {
+        /** Asks each avatar's home shard, with one request for each shard. */
+        public static void sendToHomes(Collection<Long> avatarIds, Transport transport, Directory directory) {
+            if (!avatarIds.isEmpty()) {
+                avatarIds.stream()
+                        .collect(Collectors.groupingBy(directory.getCluster()::findHomeShardId))
+                        .forEach((homeId, ids) -> new Locate(homeId, ids).sendToLeader(transport, directory));
+            }
+        }
+    }
 
     /**
      * Records written by {@link InputRecords}. The next tick applies, in order, each input that follows the avatar's

@@ -8,6 +8,9 @@ public interface RegionStreams extends Component {
     /** Opens the stream of a replica. {@code entities} is a live view of its committed state. */
     Stream openStream(int regionId, Collection<? extends PublishedEntity> entities);
 
+    /** Takes the {@link Clock} time at which the node's latest tick was due. Gateways time their inputs by it. */
+    void onTick(long tickTimeNs);
+
     /** The stream of one replica. Every replica of a region is given identical frames. */
     interface Stream {
         /**
@@ -20,11 +23,11 @@ public interface RegionStreams extends Component {
 
         void setLeader(boolean leader);
 
-        /** Returns retained frames for a snapshot, without copying or encoding. Nobody mutates them. */
+        /** Returns the stream's part of a snapshot: its slots and retained frames. Nobody mutates them. */
         List<byte[]> exportFrames();
 
-        /** Replaces the retained frames, after the replica's state was replaced by a snapshot. */
-        void importFrames(List<byte[]> frames);
+        /** Continues from a snapshot that has replaced the replica's state. {@code chunks} is empty if it has no stream part. */
+        void importFrames(long frameNumber, List<byte[]> chunks);
 
         void close();
     }

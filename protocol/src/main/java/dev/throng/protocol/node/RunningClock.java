@@ -32,6 +32,11 @@ public final class RunningClock implements Clock {
         return nowNs - stalledNs;
     }
 
+    /** Returns the latest reading, without taking another. */
+    public long getLatestNs() {
+        return lastReadingNs - stalledNs;
+    }
+
     /** Returns the total of the stalls up to the latest reading. */
     public long getStalledNs() {
         return stalledNs;

@@ -40,12 +40,15 @@ public final class UnretainedStreams implements RegionStreams {
             }
 
             @Override
-            public void importFrames(List<byte[]> frames) {}
+            public void importFrames(long frameNumber, List<byte[]> chunks) {}
 
             @Override
             public void close() {}
         };
     }
+
+    @Override
+    public void onTick(long tickTimeNs) {}
 
     @Override
     public void onMessage(int senderNodeId, Service service, byte[] message) {}

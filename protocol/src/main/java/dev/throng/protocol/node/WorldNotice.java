@@ -13,10 +13,6 @@ public sealed interface WorldNotice {
     @Tag(1)
     record Advertised(List<Advertisement> advertisements) implements WorldNotice {}
 
-    /** The own node's {@link Clock} time of a tick; the next ones follow every 50 ms. Sent on each tick. */
-    @Tag(2)
-    record TickPhase(long tickTimeNs) implements WorldNotice {}
-
     /**
      * Where {@code senderShardId} last knew the avatar to be, or to be going. From the home shard, {@code regionId} 0
      * means offline; from a region it means unknown, which includes an avatar that is still on its way there.
@@ -27,9 +23,9 @@ public sealed interface WorldNotice {
     @Tag(4)
     record LoginRefused(long avatarId) implements WorldNotice {}
 
-    /** {@code state} is current as of the region's frame {@code frameNumber}. */
+    /** {@code state} is the avatar's latest version, which {@code ownerNodeId} wrote. */
     @Tag(5)
-    record Attached(int regionId, long frameNumber, long sessionId, int sessionEpoch, AvatarState state)
+    record Attached(int regionId, int ownerNodeId, long sessionId, int sessionEpoch, AvatarState state)
             implements WorldNotice {}
 
     /** The avatar's session is now {@code sessionId} with {@code sessionEpoch}; every other session has ended. */

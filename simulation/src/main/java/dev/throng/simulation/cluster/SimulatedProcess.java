@@ -1,5 +1,6 @@
 package dev.throng.simulation.cluster;
 
+import dev.throng.gateway.EmbeddedGateway;
 import dev.throng.gateway.Gateway;
 import dev.throng.gateway.GatewayOptions;
 import dev.throng.gateway.stream.StreamPublisher;
@@ -55,15 +56,16 @@ public final class SimulatedProcess {
                 cluster.getSingleOwnership().observeStreams(new StreamPublisher(worldEnvironment)),
                 VersionedRules.createWithoutJar(),
                 cluster.getProfile().worldTiming());
-        gateway =
-                new Gateway(gatewayEnvironment, cluster.getDefinition(), cluster.getTokens(), GatewayOptions.DEFAULTS);
+        var embedded = new EmbeddedGateway(
+                gatewayEnvironment, cluster.getDefinition(), cluster.getTokens(), GatewayOptions.DEFAULTS);
+        gateway = embedded.getGateway();
         worldRouter.setTopology(new DirectoryTopology(world.getDirectory(), node.getClock()));
         gatewayRouter.setTopology(new DirectoryTopology(gateway.getDirectory(), node.getClock()));
         worldThread = new SimulatedThread(
                 "world of nodeId=" + nodeId, cluster.getLoop(), node.getClock(), world, worldRouter::poll);
         gatewayThread = new SimulatedThread(
-                "gateway of nodeId=" + nodeId, cluster.getLoop(), node.getClock(), gateway, gatewayRouter::poll);
-        node.getClientPort().startListening(gatewayThread, gateway::acceptConnection);
+                "gateway of nodeId=" + nodeId, cluster.getLoop(), node.getClock(), embedded, gatewayRouter::poll);
+        node.getClientPort().startListening(gatewayThread, embedded::acceptConnection);
     }
 
     public WorldNode getWorld() {

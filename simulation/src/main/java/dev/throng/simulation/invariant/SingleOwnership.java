@@ -137,6 +137,11 @@ public final class SingleOwnership {
         }
 
         @Override
+        public void onTick(long tickTimeNs) {
+            streams.onTick(tickTimeNs);
+        }
+
+        @Override
         public void onMessage(int senderNodeId, Service service, byte[] message) {
             streams.onMessage(senderNodeId, service, message);
         }
@@ -173,8 +178,8 @@ public final class SingleOwnership {
         }
 
         @Override
-        public void importFrames(List<byte[]> frames) {
-            stream.importFrames(frames);
+        public void importFrames(long frameNumber, List<byte[]> chunks) {
+            stream.importFrames(frameNumber, chunks);
         }
 
         @Override

@@ -8,6 +8,7 @@ import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.RegionStreams;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.Transport;
@@ -26,6 +27,7 @@ import dev.throng.world.shard.VersionedRules;
 import dev.throng.world.shard.WorldTiming;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -152,11 +154,34 @@ final class WorldCluster {
                     descriptor,
                     definition,
                     ShardHosts.createFactory(storage, REPLICATION_LIMITS),
-                    streams,
+                    new TickObserver(),
                     VersionedRules.createWithoutJar(),
                     WorldTiming.DEFAULT);
             thread = new SimulatedThread("nodeId=" + nodeId, loop, clock, this, () -> Long.MAX_VALUE);
             running = true;
+        }
+
+        private final class TickObserver implements RegionStreams {
+            @Override
+            public Stream openStream(int regionId, Collection<? extends PublishedEntity> entities) {
+                return streams.openStream(regionId, entities);
+            }
+
+            @Override
+            public void onTick(long tickTimeNs) {
+                lastTickNs = loop.nanoTime();
+                tickComputeNs = 0;
+            }
+
+            @Override
+            public void onMessage(int senderNodeId, Service service, byte[] message) {
+                streams.onMessage(senderNodeId, service, message);
+            }
+
+            @Override
+            public long poll() {
+                return streams.poll();
+            }
         }
 
         private void sendMessage(int targetNodeId, Service service, byte[] message) {
@@ -166,10 +191,7 @@ final class WorldCluster {
                 sentBytes += message.length;
             }
             boolean ownNotice = service == Service.WORLD_NOTICE && targetNodeId == nodeId;
-            if (ownNotice && message[0] == TICK_PHASE_TAG) {
-                lastTickNs = loop.nanoTime();
-                tickComputeNs = 0;
-            } else if (!ownNotice || message[0] == LOGIN_REFUSED_TAG) {
+            if (!ownNotice || message[0] == LOGIN_REFUSED_TAG) {
                 transport.send(targetNodeId, service, message);
             }
         }
@@ -185,7 +207,6 @@ final class WorldCluster {
 
     private static final ReplicationLimits REPLICATION_LIMITS = new ReplicationLimits(1 << 20, 256 << 10, 256 << 10);
     private static final byte LOGIN_REFUSED_TAG = WorldNotice.CODEC.encode(new WorldNotice.LoginRefused(1))[0];
-    private static final byte TICK_PHASE_TAG = WorldNotice.CODEC.encode(new WorldNotice.TickPhase(0))[0];
 
     final EventLoop loop;
     final PeerNetwork network;

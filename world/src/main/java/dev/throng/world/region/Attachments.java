@@ -120,7 +120,7 @@ final class Attachments {
                     pending.gatewayNodeId,
                     new WorldNotice.Attached(
                             state.getRegionId(),
-                            state.getLatestFrame().frameNumber(),
+                            avatar.ownerNodeId(),
                             attach.sessionId(),
                             avatar.getSessionEpoch(),
                             avatar.getState()));

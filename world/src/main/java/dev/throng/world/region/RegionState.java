@@ -123,7 +123,7 @@ public final class RegionState implements ShardState {
         territory.setArea(Area.CODEC.read(reader));
         hints.read(reader);
         entities.read(reader);
-        stream.importFrames(chunks);
+        stream.importFrames(frameNumber, chunks);
     }
 
     @Override

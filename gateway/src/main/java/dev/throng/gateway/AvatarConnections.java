@@ -1,0 +1,59 @@
+package dev.throng.gateway;
+
+import dev.throng.protocol.client.CloseCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** A gateway's authenticated connections by avatar, over all session threads. Any thread may call it. */
+final class AvatarConnections {
+    /** A client has one connection per gateway; the others are half-closed leftovers, or belong to a second login. */
+    private static final int MAX_CONNECTIONS_PER_AVATAR = 4;
+
+    private final Map<Long, List<ClientChannel>> channelsByAvatarId = new ConcurrentHashMap<>();
+
+    List<ClientChannel> findChannels(long avatarId) {
+        return channelsByAvatarId.getOrDefault(avatarId, List.of());
+    }
+
+    void addChannel(long avatarId, ClientChannel channel) {
+        channelsByAvatarId.merge(avatarId, List.of(channel), (siblings, _) -> {
+            List<ClientChannel> channels = new ArrayList<>(siblings);
+            if (siblings.size() >= MAX_CONNECTIONS_PER_AVATAR) {
+                ClientChannel evicted = siblings.stream()
+                        .filter(sibling -> sibling.getSession() == null)
+                        .findFirst()
+                        .orElse(siblings.getFirst());
+                channels.remove(evicted);
+                evicted.execute(() -> evicted.close(
+                        CloseCode.UNAVAILABLE, "avatar exceeds maxConnections=" + MAX_CONNECTIONS_PER_AVATAR));
+            }
+            channels.add(channel);
+            return channels;
+        });
+    }
+
+    void removeChannel(long avatarId, ClientChannel channel) {
+        channelsByAvatarId.computeIfPresent(avatarId, (_, channels) -> {
+            List<ClientChannel> remaining =
+                    channels.stream().filter(other -> other != channel).toList();
+            return remaining.isEmpty() ? null : remaining;
+        });
+    }
+
+    /** Passes each of the avatar's present sessions to {@code action} on that session's thread, unless it has closed by then. */
+    void notifySessions(long avatarId, Consumer<Session> action) {
+        for (ClientChannel channel : findChannels(avatarId)) {
+            Session session = channel.getSession();
+            if (session != null) {
+                channel.execute(() -> {
+                    if (!session.isClosed()) {
+                        action.accept(session);
+                    }
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package dev.throng.gateway;
+
+import dev.throng.gateway.metrics.Counter;
+import dev.throng.gateway.metrics.Counters;
+import dev.throng.gateway.view.ViewService;
+import dev.throng.protocol.client.CloseCode;
+import dev.throng.protocol.node.DutyCycle;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntHashSet;
+
+/**
+ * The connections, sessions and views of one session thread. An input takes the path {@link ClientChannel}, {@link Session},
+ * {@link InputRelay}, {@link InputBuffer}; frames come back from the {@link ViewService}. Call every public method on that thread.
+ */
+public final class SessionWorker implements DutyCycle {
+    private static final long SESSION_SWEEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final long CHANNEL_SWEEP_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final SessionContext context;
+    private long sessionSweepDueNs = Long.MIN_VALUE;
+    private long channelSweepDueNs = Long.MIN_VALUE;
+
+    SessionWorker(SessionContext context) {
+        this.context = context;
+    }
+
+    /** Takes a connection whose WebSocket handshake has completed. It may close it before it returns. */
+    public ClientConnection.Handler acceptConnection(ClientConnection connection) {
+        var channel = new ClientChannel(context, context.shared().verifier, connection);
+        int connectionCount = context.connections().addChannel(channel);
+        int maxConnectionCount = context.shared().options.maxConnectionCount();
+        if (context.cluster().migrations().isDraining()) {
+            channel.close(CloseCode.UNAVAILABLE, "gateway is draining");
+        } else if (connectionCount > maxConnectionCount) {
+            channel.close(CloseCode.UNAVAILABLE, "gateway has reached maxConnectionCount=" + maxConnectionCount);
+        }
+        context.counters().increment(channel.isClosed() ? Counter.CONNECTIONS_REFUSED : Counter.CONNECTIONS_ACCEPTED);
+        return channel;
+    }
+
+    @Override
+    public long poll() {
+        long runningNs = context.runningClock().nanoTime();
+        // Voice that has arrived joins the frames.
+        context.tasks().runTasks();
+        long dueNs = context.views().poll();
+        long nowNs = context.nanoTime();
+        if (nowNs >= channelSweepDueNs) {
+            channelSweepDueNs = nowNs + CHANNEL_SWEEP_INTERVAL_NS;
+            context.connections().sweepChannels(channel -> channel.checkTimeouts(runningNs));
+        }
+        if (context.connections().hasSessions()) {
+            if (nowNs >= sessionSweepDueNs) {
+                sessionSweepDueNs = nowNs + SESSION_SWEEP_INTERVAL_NS;
+                context.connections().sweepSessions(session -> session.checkTimeouts(nowNs, runningNs));
+            }
+            dueNs = Math.min(dueNs, sessionSweepDueNs);
+        }
+        return context.tasks().isEmpty() ? Math.min(dueNs, channelSweepDueNs) : nowNs;
+    }
+
+    /** Any thread may call it. Nobody mutates {@code shardIds} afterwards. */
+    void notifyLeaderChange(IntHashSet shardIds) {
+        context.tasks().execute(() -> context.connections().sweepSessions(session -> session.onLeaderChange(shardIds)));
+    }
+
+    Counters getCounters() {
+        return context.counters();
+    }
+}

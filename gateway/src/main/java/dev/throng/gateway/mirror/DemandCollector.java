@@ -1,0 +1,71 @@
+package dev.throng.gateway.mirror;
+
+import dev.throng.gateway.stream.PackedPosition;
+import dev.throng.gateway.stream.StreamRequest;
+import dev.throng.protocol.node.GatewayRequest;
+
+/**
+ * One session thread's requests to the mirror. Each is a lease or is repeated until the mirror shows its effect. Renewals travel
+ * in batches, and a request for something that the mirror lacks goes at the end of the poll.
+ */
+public final class DemandCollector {
+    private static final long INTERVAL_MS = 200;
+
+    private final Mirror mirror;
+    private final Runnable wakeReader;
+    private Demand demand = new Demand();
+    private boolean urgent;
+    private long dueMs;
+    private volatile long epoch;
+
+    DemandCollector(Mirror mirror, Runnable wakeReader) {
+        this.mirror = mirror;
+        this.wakeReader = wakeReader;
+    }
+
+    /** Asks for the regions that a viewer at the {@link PackedPosition} can see into. */
+    public void addViewer(long position) {
+        urgent |= demand.tiles.add(Tiles.findTile(position)) && !mirror.isCovered(position);
+    }
+
+    public void addRegion(int regionId) {
+        urgent |= demand.regionIds.add(regionId) && mirror.findRing(regionId) == null;
+    }
+
+    /** Asks for the region of an avatar that is not in the mirror, if it is online. */
+    public void addAbsentAvatar(long avatarId, boolean firstRequest) {
+        demand.absentAvatarIds.add(avatarId);
+        urgent |= firstRequest;
+    }
+
+    public void addGather(GatewayRequest.Gather gather) {
+        urgent |= demand.gathers.add(gather);
+    }
+
+    /** Declares that no view of this thread holds a handle that was retired before {@link Mirror#getEpoch} was {@code newEpoch}. */
+    public void setEpoch(long newEpoch) {
+        epoch = newEpoch;
+    }
+
+    public void flush(long nowMs) {
+        if (urgent || nowMs >= dueMs) {
+            mirror.submitDemand(demand, urgent);
+            demand = new Demand();
+            urgent = false;
+            dueMs = nowMs + INTERVAL_MS;
+        }
+    }
+
+    void addFetch(StreamRequest.Fetch fetch) {
+        demand.fetchesByRegionId.merge(fetch.regionId(), fetch, StreamRequest.Fetch::union);
+        urgent = true;
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    void wakeReader() {
+        wakeReader.run();
+    }
+}

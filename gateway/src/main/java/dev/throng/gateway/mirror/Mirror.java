@@ -1,0 +1,256 @@
+package dev.throng.gateway.mirror;
+
+import dev.throng.gateway.metrics.Counter;
+import dev.throng.gateway.metrics.Counters;
+import dev.throng.gateway.stream.PackedPosition;
+import dev.throng.gateway.stream.StreamReply;
+import dev.throng.gateway.stream.StreamRequest;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.RunningClock;
+import dev.throng.protocol.node.WorldNotice;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's copy of the regions that its sessions see. One thread writes it: a frame passes from its {@link Subscription}
+ * through the {@link MirrorWriter} into the {@link EntityTable}. Session threads read it without a lock, through the methods that
+ * say so, and ask for more through a {@link DemandCollector}. Neither side ever waits for the other.
+ */
+public final class Mirror {
+    /** A time before any other, from which differences do not overflow. */
+    public static final long NEVER_MS = Long.MIN_VALUE / 2;
+
+    private static final int INDEX_INTERVAL_TICKS = 4;
+
+    /** The index is built this long after a tick, when most frames have been sent and before inputs leave. */
+    private static final long INDEX_PHASE_NS = TimeUnit.MILLISECONDS.toNanos(36);
+
+    /** Lets the keyframes of one new area share an index. */
+    private static final long KEYFRAME_INDEX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final long SWEEP_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Any thread may read it. */
+    public final EntityTable table = new EntityTable();
+
+    final Counters counters;
+    final RunningClock runningClock;
+    final MirrorWriter writer;
+
+    private final NodeEnvironment environment;
+    private final Directory directory;
+    private final Runnable wakeWriter;
+    private final long originNs;
+    private final Map<Integer, RegionMirror> regionsById = new ConcurrentHashMap<>();
+    private final Queue<Demand> demands = new ConcurrentLinkedQueue<>();
+    private final List<DemandCollector> readers = new CopyOnWriteArrayList<>();
+    private final HandleAllocator allocator = new HandleAllocator();
+    private final AtomicLong progressCount = new AtomicLong();
+    private final AtomicLong repairCount = new AtomicLong();
+    private final Subscriptions subscriptions;
+    private final AreaPlanner planner;
+    private volatile SpatialIndex index = new SpatialIndex(new long[0], 0);
+    private long keyframeCount;
+    private long tickTimeNs;
+    private long indexDueNs;
+    private long sweepDueNs;
+
+    /** Any thread may run {@code wakeWriter}, which makes the mirror's thread call {@link #poll}. */
+    public Mirror(NodeEnvironment environment, Directory directory, Counters counters, Runnable wakeWriter) {
+        this.environment = environment;
+        this.directory = directory;
+        this.counters = counters;
+        this.wakeWriter = wakeWriter;
+        originNs = nanoTime();
+        indexDueNs = originNs;
+        sweepDueNs = originNs;
+        runningClock = new RunningClock(environment.clock());
+        writer = new MirrorWriter(table, allocator, regionsById, runningClock, counters);
+        subscriptions = new Subscriptions(environment, directory, this);
+        planner = new AreaPlanner(directory, subscriptions);
+    }
+
+    /** Registers a session thread. The mirror's thread runs {@code wakeReader} after each change. Any thread may call it. */
+    public DemandCollector addReader(Runnable wakeReader) {
+        var reader = new DemandCollector(this, wakeReader);
+        readers.add(reader);
+        return reader;
+    }
+
+    /** Returns the milliseconds since the mirror was created, stalls included since staleness counts them. Any thread may call it. */
+    public long getNowMs() {
+        return toMs(nanoTime());
+    }
+
+    /** Converts a time of {@link #getNowMs} to the gateway's clock. Any thread may call it. */
+    public long toNs(long timeMs) {
+        return originNs + TimeUnit.MILLISECONDS.toNanos(Math.max(0, timeMs));
+    }
+
+    /** Any thread may call it. */
+    public SpatialIndex getIndex() {
+        return index;
+    }
+
+    /** Returns a live view of the subscribed regions. Any thread may call it. */
+    public Collection<RegionMirror> getRegions() {
+        return regionsById.values();
+    }
+
+    /** Returns whether the next {@link #getIndex} has everything around a {@link PackedPosition}. Any thread may call it. */
+    public boolean isCovered(long position) {
+        return planner.isCovered(position);
+    }
+
+    /** Returns a number that grows after each change of a {@link RegionMirror#progress}. Any thread may call it. */
+    public long getProgressCount() {
+        return progressCount.get();
+    }
+
+    /** Returns a number that grows after each keyframe and each fetch of old frames. Any thread may call it. */
+    public long getRepairCount() {
+        return repairCount.get();
+    }
+
+    /** Returns the epoch for {@link DemandCollector#setEpoch}. Any thread may call it. */
+    public long getEpoch() {
+        return allocator.getEpoch();
+    }
+
+    /** Returns a time at which a message has to leave for a tick of the region. An unknown one is taken to tick with the others. */
+    public long findTickTimeNs(int regionId) {
+        Subscription subscription = subscriptions.find(regionId);
+        return subscription != null && subscription.isOpen() ? subscription.getTickTimeNs() : tickTimeNs;
+    }
+
+    /** Returns {@link #findTickTimeNs} of the region that was heard last. */
+    public long getTickTimeNs() {
+        return tickTimeNs;
+    }
+
+    public void onStreamMessage(int senderNodeId, byte[] message) {
+        counters.add(Counter.STREAM_BYTES, message.length);
+        subscriptions.onReply(senderNodeId, StreamReply.CODEC.decode(message));
+    }
+
+    /** Takes an advertisement that the directory has accepted. */
+    public void onAdvertisement(Advertisement.Shard shard) {
+        Subscription subscription = subscriptions.find(shard.shardId());
+        if (subscription != null) {
+            subscription.setTerm(shard.term());
+        }
+        planner.planRegion(shard);
+    }
+
+    /** The answer may be older than the mirror, so it only adds a region; versions decide. */
+    public void onLocated(WorldNotice.Located located) {
+        subscriptions.demandRegion(located.regionId(), runningClock.nanoTime());
+    }
+
+    /** Does the work that is due, and returns when to call again. */
+    public long poll() {
+        long nowNs = nanoTime();
+        long runningNs = runningClock.nanoTime();
+        for (Demand demand; (demand = demands.poll()) != null; ) {
+            applyDemand(demand, runningNs);
+        }
+        if (nowNs >= indexDueNs) {
+            if (nowNs >= sweepDueNs) {
+                sweepDueNs = nowNs + SWEEP_INTERVAL_NS;
+                sweep(runningNs);
+            }
+            index = new SpatialIndex(writer.copyPositions(), keyframeCount);
+            counters.set(Counter.MIRROR_ENTITIES, (long) index.avatars.size() + index.objects.size());
+            indexDueNs = TickPhase.findNextTimeNs(
+                    tickTimeNs + INDEX_PHASE_NS, nowNs + INDEX_INTERVAL_TICKS * Limits.TICK_NS - Limits.TICK_NS / 2);
+        }
+        if (index.keyframeCount == keyframeCount) {
+            planner.updateCoveredTiles();
+        }
+        return Math.min(indexDueNs, subscriptions.poll(nowNs));
+    }
+
+    long nanoTime() {
+        return environment.clock().nanoTime();
+    }
+
+    long toMs(long timeNs) {
+        return Math.floorDiv(timeNs - originNs, 1_000_000);
+    }
+
+    @Nullable
+    FrameRing findRing(int regionId) {
+        RegionMirror region = regionsById.get(regionId);
+        return region == null ? null : region.ring;
+    }
+
+    void submitDemand(Demand demand, boolean urgent) {
+        demands.add(demand);
+        if (urgent) {
+            wakeWriter.run();
+        }
+    }
+
+    RegionMirror addRegion(int regionId) {
+        var region = new RegionMirror(regionId);
+        regionsById.put(regionId, region);
+        counters.increment(Counter.STREAM_SUBSCRIPTIONS);
+        return region;
+    }
+
+    void removeRegion(RegionMirror region) {
+        regionsById.remove(region.regionId);
+        writer.removeRegion(region);
+        counters.add(Counter.STREAM_SUBSCRIPTIONS, -1);
+    }
+
+    void applyKeyframe(RegionMirror region, StreamReply.Subscribed reply) {
+        writer.applyKeyframe(region, reply);
+        keyframeCount++;
+        indexDueNs = Math.min(indexDueNs, nanoTime() + KEYFRAME_INDEX_DELAY_NS);
+        onRepair();
+    }
+
+    void onProgress(long regionTickTimeNs) {
+        tickTimeNs = regionTickTimeNs;
+        progressCount.incrementAndGet();
+        readers.forEach(DemandCollector::wakeReader);
+    }
+
+    void onRepair() {
+        repairCount.incrementAndGet();
+        readers.forEach(DemandCollector::wakeReader);
+    }
+
+    private void applyDemand(Demand demand, long runningNs) {
+        planner.addTiles(demand.tiles, runningNs);
+        demand.regionIds.forEachInt(regionId -> subscriptions.demandRegion(regionId, runningNs));
+        for (StreamRequest.Fetch fetch : demand.fetchesByRegionId.values()) {
+            Subscription subscription = subscriptions.find(fetch.regionId());
+            if (subscription != null) {
+                subscription.fetchFrames(fetch);
+            }
+        }
+        demand.gathers.forEach(gather -> gather.sendToLeader(environment.transport(), directory));
+        GatewayRequest.Locate.sendToHomes(demand.absentAvatarIds, environment.transport(), directory);
+    }
+
+    private void sweep(long runningNs) {
+        planner.expireTiles(runningNs);
+        subscriptions.closeUnused(runningNs);
+        writer.retireEntities(
+                readers.stream().mapToLong(DemandCollector::getEpoch).min().orElse(Long.MAX_VALUE));
+    }
+}

@@ -1,0 +1,226 @@
+package dev.throng.gateway.mirror;
+
+import dev.throng.gateway.metrics.Counter;
+import dev.throng.gateway.metrics.Counters;
+import dev.throng.gateway.stream.EntityState;
+import dev.throng.gateway.stream.Keyframe;
+import dev.throng.gateway.stream.RegionFrame;
+import dev.throng.gateway.stream.Step;
+import dev.throng.gateway.stream.StreamReply;
+import dev.throng.gateway.stream.VersionRecord;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Clock;
+import dev.throng.protocol.node.ShardIds;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Applies frames and keyframes to the {@link EntityTable}. An entity's greatest version wins, whichever region sends it, so no
+ * region waits for another. A view that lacks the versions in between takes them from the frames.
+ */
+final class MirrorWriter {
+    /** An entity that has left outlasts the frames that lead to it. */
+    private static final long RETIREMENT_DELAY_NS = TimeUnit.SECONDS.toNanos(12);
+
+    /** A handoff to a subscribed region can last as long as an outage of either side. */
+    private static final long MAX_TRANSIT_NS = TimeUnit.MINUTES.toNanos(5);
+
+    /** An entity in handoff counts at its last position for this long, which covers a failover. */
+    private static final long INDEXED_TRANSIT_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private final EntityTable table;
+    private final HandleAllocator allocator;
+    private final Map<Integer, RegionMirror> regionsById;
+    private final Clock runningClock;
+    private final Counters counters;
+    private final VersionRecord record = new VersionRecord();
+    private final EntitySnapshot known = new EntitySnapshot();
+    private final BitSet entityHandles = new BitSet();
+
+    /** By handle, when an entity that is not live ceased to be. */
+    private long[] leftTimesNs = new long[0];
+
+    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+    private long prefetchChecksum;
+
+    MirrorWriter(
+            EntityTable table,
+            HandleAllocator allocator,
+            Map<Integer, RegionMirror> regionsById,
+            Clock runningClock,
+            Counters counters) {
+        this.table = table;
+        this.allocator = allocator;
+        this.regionsById = regionsById;
+        this.runningClock = runningClock;
+        this.counters = counters;
+    }
+
+    /** Applies the frame that follows the ring's latest. */
+    void applyFrame(RegionMirror region, FrameRing ring, RegionFrame frame) {
+        ring.setLatestFrameNumber(frame.frameNumber);
+        ring.storeFrame(frame);
+        region.reserveSlots(frame.blockCount * Long.SIZE);
+        int wordIndex = 0;
+        for (int block = 0; block < frame.blockCount; block++) {
+            wordIndex = applyBlock(region, frame, block, wordIndex);
+        }
+        counters.add(Counter.STREAM_UPDATES, frame.wordCount);
+    }
+
+    void applyKeyframe(RegionMirror region, StreamReply.Subscribed reply) {
+        FrameRing ring = region.ring;
+        if (ring == null || ring.layoutId != reply.layoutId()) {
+            region.ring = new FrameRing(reply.layoutId(), reply.frameNumber());
+        } else {
+            ring.setLatestFrameNumber(reply.frameNumber());
+        }
+        int[] previousHandles = region.handlesBySlot;
+        region.handlesBySlot = new int[previousHandles.length];
+        Keyframe.decode(
+                reply.keyframe(),
+                region.regionId,
+                reply.layoutId(),
+                (state, ageInFrames) ->
+                        applyState(region, state, reply.frameNumber() - ageInFrames, ageInFrames * Limits.TICK_NS));
+        markUnboundEntities(region, previousHandles);
+        counters.increment(Counter.STREAM_KEYFRAMES);
+    }
+
+    void removeRegion(RegionMirror region) {
+        int[] previousHandles = region.handlesBySlot;
+        region.handlesBySlot = new int[previousHandles.length];
+        markUnboundEntities(region, previousHandles);
+    }
+
+    /** Returns, by handle, the position and flags of each entity that views may select, and else {@link SpatialIndex#NO_POSITION}. */
+    long[] copyPositions() {
+        long[] rows = table.getRows();
+        long nowNs = runningClock.nanoTime();
+        var positions = new long[entityHandles.length()];
+        for (int handle = 0; handle < positions.length; handle++) {
+            long head = EntityRows.getHead(rows, handle);
+            boolean selectable = EntityRows.isLive(head)
+                    || (EntityRows.getStatus(head) == EntityStatus.IN_TRANSIT && isIndexedInTransit(handle, nowNs));
+            positions[handle] = selectable ? EntityRows.getPosition(rows, handle) : SpatialIndex.NO_POSITION;
+        }
+        return positions;
+    }
+
+    /** Removes the entities that left long ago, and ends the allocator's epoch. */
+    void retireEntities(long minReaderEpoch) {
+        long[] rows = table.getRows();
+        long nowNs = runningClock.nanoTime();
+        var retiredHandles = new IntArrayList();
+        for (int handle = 0; (handle = entityHandles.nextSetBit(handle + 1)) > 0; ) {
+            long head = EntityRows.getHead(rows, handle);
+            if (!EntityRows.isLive(head) && nowNs - leftTimesNs[handle] >= getRetirementDelayNs(handle, head)) {
+                table.removeEntity(handle);
+                entityHandles.clear(handle);
+                retiredHandles.addInt(handle);
+            }
+        }
+        allocator.endEpoch(retiredHandles, minReaderEpoch);
+        counters.set(Counter.MIRROR_HANDLES, allocator.getUsedCount());
+    }
+
+    private boolean isIndexedInTransit(int handle, long nowNs) {
+        EntityState state = table.getState(handle);
+        return nowNs - leftTimesNs[handle] < INDEXED_TRANSIT_NS
+                && (regionsById.containsKey(state.regionId()) || regionsById.containsKey(state.targetShardId()));
+    }
+
+    private long getRetirementDelayNs(int handle, long head) {
+        boolean awaited = EntityRows.getStatus(head) == EntityStatus.IN_TRANSIT
+                && regionsById.containsKey(table.getState(handle).targetShardId());
+        return awaited ? MAX_TRANSIT_NS : RETIREMENT_DELAY_NS;
+    }
+
+    /** Returns the index of the next block's first word. */
+    private int applyBlock(RegionMirror region, RegionFrame frame, int block, int firstWordIndex) {
+        int[] handles = region.handlesBySlot;
+        long[] rows = table.getRows();
+        // The rows are cold, and in this short loop their cache misses overlap.
+        long checksum = 0;
+        for (long mask = frame.getMask(block); mask != 0; mask &= mask - 1) {
+            checksum += rows[handles[block * Long.SIZE + Long.numberOfTrailingZeros(mask)] * EntityRows.FIELD_COUNT];
+        }
+        prefetchChecksum = checksum;
+        int wordIndex = firstWordIndex;
+        for (long mask = frame.getMask(block); mask != 0; mask &= mask - 1) {
+            int slot = block * Long.SIZE + Long.numberOfTrailingZeros(mask);
+            int word = frame.getWord(wordIndex++);
+            if (Step.isRecordOffset(word)) {
+                applyRecord(region, frame, slot, word);
+                rows = table.getRows();
+            } else if (handles[slot] != EntityTable.NO_HANDLE) {
+                EntityRows.applyStep(rows, handles[slot], word, Step.getInputCount(word), frame.frameNumber, true);
+            }
+        }
+        return wordIndex;
+    }
+
+    private void applyRecord(RegionMirror region, RegionFrame frame, int slot, int word) {
+        record.read(frame, slot, word);
+        int handle = region.handlesBySlot[slot];
+        if (record.state != null) {
+            applyState(region, record.state, frame.frameNumber, 0);
+        } else if (handle != EntityTable.NO_HANDLE) {
+            EntityRows.applyStep(table.getRows(), handle, record.step, record.inputCount, frame.frameNumber, false);
+        }
+    }
+
+    private void applyState(RegionMirror region, EntityState state, long frameNumber, long ageNs) {
+        EntityStatus status = state.targetShardId() == EntityState.NO_TARGET
+                ? EntityStatus.LIVE
+                : ShardIds.isHome(state.targetShardId()) ? EntityStatus.GONE : EntityStatus.IN_TRANSIT;
+        int handle = table.findHandle(state.id());
+        if (handle != EntityTable.NO_HANDLE) {
+            table.readEntity(handle, known);
+            if (state.version() < known.version) {
+                return;
+            }
+            unbindSlot(handle, known.base);
+            table.setState(handle, state, status, frameNumber);
+        } else {
+            handle = allocator.allocateHandle();
+            table.addEntity(handle, state, status, frameNumber);
+            entityHandles.set(handle);
+            if (leftTimesNs.length <= handle) {
+                leftTimesNs = Arrays.copyOf(leftTimesNs, table.getCapacity());
+            }
+        }
+        if (status == EntityStatus.LIVE) {
+            region.reserveSlots(state.slot() + 1);
+            region.handlesBySlot[state.slot()] = handle;
+        } else {
+            leftTimesNs[handle] = runningClock.nanoTime() - ageNs;
+        }
+    }
+
+    private void unbindSlot(int handle, EntityState state) {
+        RegionMirror region = regionsById.get(state.regionId());
+        if (region != null && isBound(region, handle, state)) {
+            region.handlesBySlot[state.slot()] = EntityTable.NO_HANDLE;
+        }
+    }
+
+    private void markUnboundEntities(RegionMirror region, int[] previousHandles) {
+        long[] rows = table.getRows();
+        long nowNs = runningClock.nanoTime();
+        for (int handle : previousHandles) {
+            if (EntityRows.isLive(EntityRows.getHead(rows, handle))
+                    && !isBound(region, handle, table.getState(handle))) {
+                EntityRows.markUnknown(rows, handle);
+                leftTimesNs[handle] = nowNs;
+            }
+        }
+    }
+
+    private static boolean isBound(RegionMirror region, int handle, EntityState state) {
+        return state.slot() < region.handlesBySlot.length && region.handlesBySlot[state.slot()] == handle;
+    }
+}

@@ -1,0 +1,39 @@
+package dev.throng.gateway.mirror;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The mirror's part of one subscribed region. The mirror's thread writes, and any thread may use the public members. */
+public final class RegionMirror {
+    /**
+     * How far the rows follow the region, in {@link Mirror#getNowMs} time.
+     *
+     * @param tickMs the tick of the latest frame
+     * @param freshMs the latest frame was committed at or after this time
+     * @param confirmedMs the region's leader had no further frame at or after this time
+     */
+    public record Progress(long frameNumber, long tickMs, long freshMs, long confirmedMs) {
+        public static final Progress NONE = new Progress(-1, Mirror.NEVER_MS, Mirror.NEVER_MS, Mirror.NEVER_MS);
+    }
+
+    public final int regionId;
+
+    /** It is written after the rows that it describes, so read it before them. */
+    public volatile Progress progress = Progress.NONE;
+
+    /** It is null until the first keyframe. */
+    volatile @Nullable FrameRing ring;
+
+    /** A slot has no handle while it is free, and once a later version of its entity has come from another region. */
+    int[] handlesBySlot = new int[0];
+
+    RegionMirror(int regionId) {
+        this.regionId = regionId;
+    }
+
+    void reserveSlots(int slotCount) {
+        if (handlesBySlot.length < slotCount) {
+            handlesBySlot = Arrays.copyOf(handlesBySlot, slotCount + slotCount / 2);
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package dev.throng.gateway.stream;
+
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.node.PublishedEntity;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Assigns a region's entities to slots, and encodes each tick against the previous one. An entity takes the lowest free
+ * slot, so replicas that start from the same layout agree on every slot, and a new leader continues its predecessor's stream.
+ */
+final class FrameEncoder {
+    private static final int NO_SLOT = -1;
+
+    // The fields of a slot's latest version.
+    private static final int POSITION = 0;
+    private static final int INPUT_SEQUENCE = 1;
+    private static final int GROUP_ID = 2;
+    private static final int OWNER_AND_ROLE = 3;
+    private static final int FIELD_COUNT = 4;
+
+    private final Long2LongHashMap slotsById = new Long2LongHashMap(NO_SLOT);
+    private final BitSet usedSlots = new BitSet();
+    private long[] fields = new long[0];
+    private long layoutId;
+
+    /** Memory that all encoders of one thread share. */
+    static final class Buffers {
+        private final BitSet changedSlots = new BitSet();
+        private final LongArrayList departedIds = new LongArrayList();
+        private final ByteWriter departures = new ByteWriter();
+        private final ByteWriter records = new ByteWriter();
+        private final ByteWriter frame = new ByteWriter();
+        private int[] wordsBySlot = new int[0];
+    }
+
+    long getLayoutId() {
+        return layoutId;
+    }
+
+    int getSlot(PublishedEntity entity) {
+        return (int) slotsById.get(entity.id());
+    }
+
+    byte[] encodeFrame(long frameNumber, List<? extends PublishedEntity> changedEntities, Buffers buffers) {
+        buffers.changedSlots.clear();
+        buffers.departedIds.clear();
+        buffers.departures.clear();
+        buffers.records.clear();
+        buffers.frame.clear();
+        int maxSlotCount = usedSlots.length() + changedEntities.size();
+        if (buffers.wordsBySlot.length < maxSlotCount) {
+            buffers.wordsBySlot = new int[2 * maxSlotCount];
+        }
+        for (int index = 0; index < changedEntities.size(); index++) {
+            encodeEntity(changedEntities.get(index), buffers);
+        }
+        buffers.departedIds.forEachOrderedLong(entityId -> usedSlots.clear((int) slotsById.remove(entityId)));
+        RegionFrame.write(
+                buffers.frame,
+                frameNumber,
+                buffers.changedSlots,
+                buffers.wordsBySlot,
+                buffers.departures,
+                buffers.records);
+        return buffers.frame.toByteArray();
+    }
+
+    byte[] exportLayout(Collection<? extends PublishedEntity> entities) {
+        var writer = new ByteWriter();
+        writer.writeVarint(layoutId);
+        entities.forEach(entity -> writer.writeVarint(getSlot(entity)));
+        return writer.toByteArray();
+    }
+
+    static FrameEncoder importLayout(byte[] layout, Collection<? extends PublishedEntity> entities) {
+        var encoder = new FrameEncoder();
+        var reader = new ByteReader(layout);
+        encoder.layoutId = reader.readVarint();
+        entities.forEach(entity -> encoder.assignSlot(entity, reader.readBounded(Integer.MAX_VALUE)));
+        reader.requireEnd();
+        return encoder;
+    }
+
+    /** Starts a layout for a snapshot that has none. Only replicas that do so at the same frame agree on it. */
+    static FrameEncoder createLayout(long frameNumber, Collection<? extends PublishedEntity> entities) {
+        var encoder = new FrameEncoder();
+        encoder.layoutId = frameNumber;
+        entities.forEach(entity -> encoder.assignSlot(entity, encoder.usedSlots.length()));
+        return encoder;
+    }
+
+    private void encodeEntity(PublishedEntity entity, Buffers buffers) {
+        int slot = getSlot(entity);
+        boolean first = slot == NO_SLOT;
+        if (first) {
+            slot = usedSlots.nextClearBit(0);
+            assignSlot(entity, slot);
+        }
+        buffers.changedSlots.set(slot);
+        buffers.wordsBySlot[slot] = encodeVersion(entity, slot * FIELD_COUNT, first, buffers.records);
+        storeFields(entity, slot * FIELD_COUNT);
+        if (entity.departure() != null) {
+            buffers.departedIds.addLong(entity.id());
+            RegionFrame.writeDeparture(buffers.departures, entity.id(), slot);
+        }
+    }
+
+    private int encodeVersion(PublishedEntity entity, int offset, boolean first, ByteWriter records) {
+        long position = fields[offset + POSITION];
+        int dx = entity.x() - PackedPosition.getX(position);
+        int dy = entity.y() - PackedPosition.getY(position);
+        int dz = entity.z() - PackedPosition.getZ(position);
+        long inputCount = entity.lastInputSequence() - fields[offset + INPUT_SEQUENCE];
+        List<EntityEvent> events = entity.events();
+        int recordWord = records.size() << 2;
+        if (first
+                || entity.departure() != null
+                || !Step.canEncode(dx, dy, dz)
+                || entity.groupId() != fields[offset + GROUP_ID]
+                || packOwnerAndRole(entity) != fields[offset + OWNER_AND_ROLE]
+                || (!events.isEmpty() && events.stream().anyMatch(EntityEvent.CustomStateChanged.class::isInstance))) {
+            VersionRecord.writeState(records, entity, inputCount, first);
+            return recordWord;
+        }
+        int step = Step.encode(dx, dy, dz, entity.heading());
+        if (inputCount >= 1 && inputCount <= Step.MAX_INPUT_COUNT && events.isEmpty()) {
+            return step | (int) inputCount;
+        }
+        VersionRecord.writeStep(records, step, inputCount, events);
+        return recordWord;
+    }
+
+    private void assignSlot(PublishedEntity entity, int slot) {
+        slotsById.put(entity.id(), slot);
+        usedSlots.set(slot);
+        if (fields.length <= slot * FIELD_COUNT) {
+            fields = Arrays.copyOf(fields, (slot + slot / 2 + 1) * FIELD_COUNT);
+        }
+        storeFields(entity, slot * FIELD_COUNT);
+    }
+
+    private void storeFields(PublishedEntity entity, int offset) {
+        fields[offset + POSITION] = PackedPosition.pack(entity.x(), entity.y(), entity.z());
+        fields[offset + INPUT_SEQUENCE] = entity.lastInputSequence();
+        fields[offset + GROUP_ID] = entity.groupId();
+        fields[offset + OWNER_AND_ROLE] = packOwnerAndRole(entity);
+    }
+
+    private static int packOwnerAndRole(PublishedEntity entity) {
+        return entity.ownerNodeId() << 1 | (entity.performer() ? 1 : 0);
+    }
+}

@@ -1,0 +1,127 @@
+package dev.throng.gateway.stream;
+
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.BitSet;
+
+/**
+ * One committed tick of a region, encoded once for all gateways. It is immutable, and gives the version of any slot in
+ * constant time, so the retained frames are the history of every entity. A slot is an entity's index in its region.
+ *
+ * <pre>
+ * u64 frameNumber, u32 blockCount, u32 wordCount, u32 departureCount
+ * for each block of 64 slots: u64 mask of the changed slots, u32 count of the changed slots before the block
+ * for each changed slot, in order: u32 {@link Step}
+ * for each entity that leaves the region: u64 entityId, u32 slot
+ * {@link VersionRecord}s
+ * </pre>
+ */
+public final class RegionFrame {
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int HEADER_BYTES = 20;
+    private static final int BLOCK_BYTES = 12;
+    private static final int DEPARTURE_BYTES = 12;
+
+    public final int regionId;
+    public final long layoutId;
+    public final long frameNumber;
+    public final int blockCount;
+    public final int wordCount;
+
+    final byte[] bytes;
+    final int departureCount;
+
+    private final int wordsOffset;
+
+    public RegionFrame(int regionId, long layoutId, byte[] bytes) {
+        this.regionId = regionId;
+        this.layoutId = layoutId;
+        this.bytes = bytes;
+        frameNumber = ByteReader.getLong(bytes, 0);
+        blockCount = getInt(8);
+        wordCount = getInt(12);
+        departureCount = getInt(16);
+        wordsOffset = HEADER_BYTES + blockCount * BLOCK_BYTES;
+    }
+
+    static void writeDeparture(ByteWriter departures, long entityId, int slot) {
+        departures.writePacked(entityId, Long.BYTES);
+        departures.writePacked(slot, Integer.BYTES);
+    }
+
+    static void write(
+            ByteWriter writer,
+            long frameNumber,
+            BitSet changedSlots,
+            int[] wordsBySlot,
+            ByteWriter departures,
+            ByteWriter records) {
+        long[] masks = changedSlots.toLongArray();
+        writer.writePacked(frameNumber, Long.BYTES);
+        writer.writePacked(masks.length, Integer.BYTES);
+        writer.writePacked(changedSlots.cardinality(), Integer.BYTES);
+        writer.writePacked(departures.size() / DEPARTURE_BYTES, Integer.BYTES);
+        int precedingCount = 0;
+        for (long mask : masks) {
+            writer.writePacked(mask, Long.BYTES);
+            writer.writePacked(precedingCount, Integer.BYTES);
+            precedingCount += Long.bitCount(mask);
+        }
+        for (int block = 0; block < masks.length; block++) {
+            for (long mask = masks[block]; mask != 0; mask &= mask - 1) {
+                writer.writePacked(wordsBySlot[block * Long.SIZE + Long.numberOfTrailingZeros(mask)], Integer.BYTES);
+            }
+        }
+        writer.writeRaw(departures.array(), 0, departures.size());
+        writer.writeRaw(records.array(), 0, records.size());
+    }
+
+    public long getMask(int block) {
+        return ByteReader.getLong(bytes, HEADER_BYTES + block * BLOCK_BYTES);
+    }
+
+    public int getWord(int wordIndex) {
+        return getInt(wordsOffset + wordIndex * Integer.BYTES);
+    }
+
+    /** Returns the index of the slot's word, or -1 if the slot has no version in this frame. */
+    public int findWordIndex(int slot) {
+        int block = slot / Long.SIZE;
+        long mask = block < blockCount ? getMask(block) : 0;
+        long bit = 1L << slot;
+        return (mask & bit) == 0
+                ? -1
+                : getInt(HEADER_BYTES + block * BLOCK_BYTES + Long.BYTES) + Long.bitCount(mask & (bit - 1));
+    }
+
+    /** Returns the slot of an entity that leaves the region in this frame. */
+    public int findDepartureSlot(long entityId) {
+        for (int index = 0; index < departureCount; index++) {
+            if (ByteReader.getLong(bytes, getDepartureOffset(index)) == entityId) {
+                return getDepartureSlot(index);
+            }
+        }
+        throw new IllegalStateException("frameNumber=%d of regionId=%d has no departure of entityId=%d"
+                .formatted(frameNumber, regionId, entityId));
+    }
+
+    int getDepartureSlot(int index) {
+        return getInt(getDepartureOffset(index) + Long.BYTES);
+    }
+
+    void wrapRecord(ByteReader reader, int word) {
+        int offset = getDepartureOffset(departureCount) + (word >>> 2);
+        reader.wrap(bytes, offset, bytes.length - offset);
+    }
+
+    private int getDepartureOffset(int index) {
+        return wordsOffset + wordCount * Integer.BYTES + index * DEPARTURE_BYTES;
+    }
+
+    private int getInt(int offset) {
+        return (int) INTS.get(bytes, offset);
+    }
+}

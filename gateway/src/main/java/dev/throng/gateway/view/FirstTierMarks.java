@@ -1,0 +1,133 @@
+package dev.throng.gateway.view;
+
+import dev.throng.gateway.mirror.Mirror;
+import dev.throng.protocol.client.ViewFormat;
+import dev.throng.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Marks one view's stale first-tier entries, and keeps the view registered with the regions from which their versions come. */
+final class FirstTierMarks {
+    /** After a resume, entries are not marked for this long while the mirror finds them; the client's timer runs on. */
+    private static final long RESUME_GRACE_MS = 150;
+
+    private final ByteWriter writer;
+    private final FirstTierList list;
+    private final ClientView view;
+    private final long graceEndMs;
+
+    /** The distinct elements of {@link FirstTierList#regions}. */
+    private ObservedRegion[] regions = {};
+
+    /** A cursor's entries may have marks. */
+    private boolean hasMark = true;
+
+    FirstTierMarks(ByteWriter writer, FirstTierList list, ClientView view, long openedMs) {
+        this.writer = writer;
+        this.list = list;
+        this.view = view;
+        graceEndMs = openedMs + RESUME_GRACE_MS;
+    }
+
+    ObservedRegion[] getRegions() {
+        return regions;
+    }
+
+    /**
+     * Returns whether the age of an unmarked entry is still unknown after a resume. The client then times the first tier from its
+     * previous gateway's last frame, so no entity may enter it or lose its mark.
+     */
+    boolean isInResumeGrace(long nowMs) {
+        if (nowMs >= graceEndMs) {
+            return false;
+        }
+        list.applyCommonFreshMs();
+        for (int index = 0; index < list.size; index++) {
+            if (!list.hasFlag(index, FirstTierList.MARKED) && getFreshMs(index) == Mirror.NEVER_MS) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Updates the stale marks, and returns the frame's age. */
+    int writeMarks(boolean hasFlaggedEntry, long nowMs) {
+        if (list.regionsChanged) {
+            updateRegions();
+        }
+        if (!hasFlaggedEntry && !hasMark && nowMs >= graceEndMs) {
+            // The usual case needs no per-entry state: the oldest region bounds every entry.
+            long oldestFreshMs = nowMs;
+            for (ObservedRegion region : regions) {
+                oldestFreshMs = Math.min(oldestFreshMs, region.freshMs);
+            }
+            if (nowMs - oldestFreshMs < ObservedRegion.STALENESS_TIMEOUT_MS) {
+                list.setCommonFreshMs(oldestFreshMs);
+                return (int) (nowMs - oldestFreshMs);
+            }
+        }
+        return writeMarksByEntry(nowMs);
+    }
+
+    void close() {
+        setRegions(List.of());
+    }
+
+    private long getFreshMs(int index) {
+        long freshMs = list.freshTimesMs[index];
+        return list.hasFlag(index, FirstTierList.BEHIND) ? freshMs : Math.max(freshMs, list.regions[index].freshMs);
+    }
+
+    private int writeMarksByEntry(long nowMs) {
+        list.applyCommonFreshMs();
+        boolean resumeGrace = isInResumeGrace(nowMs);
+        long oldestFreshMs = nowMs;
+        hasMark = false;
+        for (int index = 0; index < list.size; index++) {
+            long freshMs = getFreshMs(index);
+            list.freshTimesMs[index] = freshMs;
+            list.setFlag(index, FirstTierList.BEHIND, false);
+            boolean marked = list.hasFlag(index, FirstTierList.MARKED);
+            boolean stale = nowMs - freshMs >= ObservedRegion.STALENESS_TIMEOUT_MS;
+            if (resumeGrace) {
+                stale = marked || (stale && freshMs != Mirror.NEVER_MS);
+            }
+            if (stale != marked) {
+                list.setFlag(index, FirstTierList.MARKED, stale);
+                writer.writeByte(stale ? ViewFormat.MARK_STALE : ViewFormat.MARK_FRESH);
+                writer.writeVarint(index);
+            }
+            hasMark |= stale;
+            oldestFreshMs = stale ? oldestFreshMs : Math.min(oldestFreshMs, freshMs);
+        }
+        return (int) Math.min(nowMs - oldestFreshMs, ViewFormat.UNKNOWN_AGE);
+    }
+
+    private void updateRegions() {
+        list.regionsChanged = false;
+        List<ObservedRegion> distinctRegions = new ArrayList<>();
+        for (int index = 0; index < list.size; index++) {
+            ObservedRegion region = list.regions[index];
+            if ((index == 0 || region != list.regions[index - 1]) && !distinctRegions.contains(region)) {
+                distinctRegions.add(region);
+            }
+        }
+        setRegions(distinctRegions);
+    }
+
+    private void setRegions(List<ObservedRegion> newRegions) {
+        List<ObservedRegion> oldRegions = Arrays.asList(regions);
+        for (ObservedRegion region : oldRegions) {
+            if (!newRegions.contains(region)) {
+                region.observers.remove(view);
+            }
+        }
+        for (ObservedRegion region : newRegions) {
+            if (!oldRegions.contains(region)) {
+                region.observers.add(view);
+            }
+        }
+        regions = newRegions.toArray(ObservedRegion[]::new);
+    }
+}

@@ -1,0 +1,26 @@
+package dev.throng.gateway.view;
+
+import dev.throng.gateway.mirror.Mirror;
+import dev.throng.gateway.mirror.RegionMirror;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One session thread's copy of a region's {@link RegionMirror.Progress}, and the views whose first tier depends on the region. */
+final class ObservedRegion {
+    /**
+     * A first-tier entity is marked once its region has been silent for this long. The mark must leave before the client's timer
+     * of 200 ms expires, and frames can be 70 ms apart.
+     */
+    static final long STALENESS_TIMEOUT_MS = 135;
+
+    final int regionId;
+    final List<ClientView> observers = new ArrayList<>();
+    long frameNumber = RegionMirror.Progress.NONE.frameNumber();
+    long tickMs = Mirror.NEVER_MS;
+    long freshMs = Mirror.NEVER_MS;
+    long confirmedMs = Mirror.NEVER_MS;
+
+    ObservedRegion(int regionId) {
+        this.regionId = regionId;
+    }
+}

@@ -1,0 +1,31 @@
+package dev.throng.gateway.view;
+
+import dev.throng.protocol.game.Roster;
+
+/** The session of a {@link ClientView}. */
+public interface ViewOwner {
+    /** Returns whether the client keeps up. While it does not, the view sends nothing and falls behind. */
+    boolean isWritable();
+
+    /**
+     * Sends one complete WebSocket message, which starts with the byte 0. The bytes are valid during the call. The first frame of a
+     * new view has the own avatar's entry.
+     */
+    void sendFrame(byte[] bytes, int offset, int length);
+
+    /**
+     * Reports the latest mirrored version of the own avatar when it has changed, whether or not the client is writable.
+     *
+     * @param regionId the region that applies the next input: the target, if this version departs. It is a home shard after a
+     *     logout, which is reported after the frame with the last version was sent.
+     */
+    void onOwnVersion(long lastInputSequence, int regionId);
+
+    void onRosterChange(Roster roster);
+
+    /**
+     * Reports that versions which the client needs are no longer retained. The view has closed itself; the session attaches again,
+     * resets the client and opens a new view.
+     */
+    void onResetRequired();
+}
