@@ -265,7 +265,7 @@ final class ClientChannel implements ClientConnection.Handler {
 
     private void sendWelcome(Identity claims) {
         Endpoint self = context.cluster().nearbyNodes().getOwnEndpoint();
-        if (self == null) {
+        if (context.shared().shardIds.isEmpty()) {
             close(CloseCode.UNAVAILABLE, "gateway is starting");
         } else {
             sendMessage(new GatewayMessage.Welcome(claims.avatarId(), self));

@@ -2,7 +2,9 @@ package dev.throng.gateway;
 
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.mirror.Mirror;
+import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 
 /**
@@ -19,10 +21,15 @@ record ClusterContext(
         ConnectivityProbe probe,
         MigrationPacer migrations) {
 
-    static ClusterContext create(NodeEnvironment environment, Directory directory, Counters counters, Runnable wake) {
+    static ClusterContext create(
+            NodeEnvironment environment,
+            NodeDescriptor descriptor,
+            Directory directory,
+            Counters counters,
+            Runnable wake) {
         var link = new ClusterLink(environment.transport(), directory);
         var mirror = new Mirror(environment, directory, counters, wake);
-        var nearbyNodes = new NearbyNodes(environment.nodeId(), directory);
+        var nearbyNodes = new NearbyNodes(Endpoint.of(descriptor), directory);
         return new ClusterContext(
                 new TaskQueue(wake),
                 link,
@@ -32,7 +39,7 @@ record ClusterContext(
                 nearbyNodes,
                 new ConnectivityProbe(
                         environment.clock(),
-                        link,
+                        environment.transport(),
                         nearbyNodes,
                         directory.getCluster().founders().size()),
                 new MigrationPacer(environment.clock()));

@@ -3,6 +3,8 @@ package dev.throng.gateway;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.node.Clock;
+import dev.throng.protocol.node.DirectoryRequest;
+import dev.throng.protocol.node.Transport;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntHashSet;
 
 /**
- * Answers clients' pings only while this gateway can exchange messages with other failure domains. A client thus
+ * Answers clients' pings only while this gateway can exchange messages with nodes in other failure domains. A client thus
  * tells a failed or partitioned gateway, which it must leave, from a region's failover, which it must sit out.
  */
 final class ConnectivityProbe {
@@ -22,7 +24,7 @@ final class ConnectivityProbe {
     private static final byte[] PONG = GatewayMessage.CODEC.encode(new GatewayMessage.Pong());
 
     private final Clock clock;
-    private final ClusterLink link;
+    private final Transport transport;
     private final NearbyNodes nearbyNodes;
     private final int requiredReplyCount;
     private final Set<ClientChannel> waitingChannels = new LinkedHashSet<>();
@@ -31,9 +33,9 @@ final class ConnectivityProbe {
     private long echoDueNs;
     private int peerIndex;
 
-    ConnectivityProbe(Clock clock, ClusterLink link, NearbyNodes nearbyNodes, int founderCount) {
+    ConnectivityProbe(Clock clock, Transport transport, NearbyNodes nearbyNodes, int founderCount) {
         this.clock = clock;
-        this.link = link;
+        this.transport = transport;
         this.nearbyNodes = nearbyNodes;
         requiredReplyCount = Math.min(REQUIRED_REPLY_COUNT, founderCount - 1);
     }
@@ -68,10 +70,11 @@ final class ConnectivityProbe {
         if (nowNs >= echoDueNs) {
             echoDueNs = nowNs + FRESHNESS_NS;
             waitingChannels.removeIf(ClientChannel::isClosed);
-            List<Endpoint> peers = nearbyNodes.getEndpoints();
+            List<Endpoint> peers = nearbyNodes.getProbeNodes();
             for (int count = Math.min(PEER_COUNT, peers.size()); count > 0; count--) {
                 peerIndex %= peers.size();
-                link.sendToPeer(peers.get(peerIndex++).nodeId(), new PeerMessage.Echo());
+                new DirectoryRequest.Echo()
+                        .sendToNode(transport, peers.get(peerIndex++).nodeId());
             }
         }
         return echoDueNs;

@@ -3,6 +3,7 @@ package dev.throng.gateway;
 import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Component;
+import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
 
@@ -15,9 +16,13 @@ public final class EmbeddedGateway implements Component {
     private boolean workerWoken;
 
     public EmbeddedGateway(
-            NodeEnvironment environment, ClusterDefinition cluster, TokenVerifier verifier, GatewayOptions options) {
+            NodeEnvironment environment,
+            NodeDescriptor node,
+            ClusterDefinition cluster,
+            TokenVerifier verifier,
+            GatewayOptions options) {
         clock = environment.clock();
-        gateway = new Gateway(environment, cluster, verifier, options, () -> gatewayWoken = true);
+        gateway = new Gateway(environment, node, cluster, verifier, options, () -> gatewayWoken = true, true);
         worker = gateway.addWorker(() -> workerWoken = true);
     }
 

@@ -6,15 +6,18 @@ import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 
 /**
@@ -30,22 +33,66 @@ public final class Gateway implements Component {
     private final SharedState shared;
     private final ClusterContext context;
     private final GroupRendezvous rendezvous;
+    private final GatewayAdvertiser advertiser;
+    private final DirectoryFeed feed;
     private final List<SessionWorker> workers = new ArrayList<>();
     private IntHashSet shardIdsWithNewLeader = new IntHashSet();
     private long refreshDueNs = Long.MIN_VALUE;
 
-    /** Session threads run {@code wake} to make the cluster thread call {@link #poll}. */
+    /**
+     * Creates a dedicated gateway. Session threads run {@code wake} to make the cluster thread call {@link #poll}.
+     *
+     * @throws IllegalArgumentException if a founder has the identifier of {@code descriptor}
+     */
     public Gateway(
             NodeEnvironment environment,
+            NodeDescriptor descriptor,
             ClusterDefinition cluster,
             TokenVerifier verifier,
             GatewayOptions options,
             Runnable wake) {
+        this(environment, descriptor, cluster, verifier, options, wake, false);
+        if (directory.findNode(descriptor.nodeId()) != null) {
+            throw new IllegalArgumentException(
+                    "gatewayId=%d is the identifier of a node".formatted(descriptor.nodeId()));
+        }
+    }
+
+    Gateway(
+            NodeEnvironment environment,
+            NodeDescriptor descriptor,
+            ClusterDefinition cluster,
+            TokenVerifier verifier,
+            GatewayOptions options,
+            Runnable wake,
+            boolean embedded) {
         this.environment = environment;
         directory = new Directory(cluster, environment.clock());
         shared = new SharedState(cluster, options, verifier);
-        context = ClusterContext.create(environment, directory, counters, wake);
+        context = ClusterContext.create(environment, descriptor, directory, counters, wake);
         rendezvous = new GroupRendezvous(context.link());
+        advertiser = new GatewayAdvertiser(descriptor, directory, shared);
+        feed = new DirectoryFeed(environment, directory, advertiser, embedded);
+        cluster.founders().forEach(this::addPeer);
+    }
+
+    /** Adds a node that the registry lists, unless it has advertised itself. */
+    public void addPeer(NodeDescriptor node) {
+        directory.update(new Advertisement.Node(node, 0, false, 0, 0));
+    }
+
+    /** Returns since when this gateway has heard some node without an interruption of 3 s, unless it hears none. */
+    public OptionalLong findConnectedSinceNs() {
+        return feed.findConnectedSinceNs();
+    }
+
+    /** Returns whether this gateway is not draining, hears some node and knows a leader of each home shard. */
+    public boolean isReady() {
+        ClusterDefinition cluster = directory.getCluster();
+        return !context.migrations().isDraining()
+                && findConnectedSinceNs().isPresent()
+                && IntStream.range(0, cluster.getHomeCount())
+                        .allMatch(index -> directory.findShard(cluster.getHomeShardId(index)) != null);
     }
 
     /** Adds a worker, which one thread drives from then on. Other threads run {@code wake} to make that thread poll it. */
@@ -59,7 +106,7 @@ public final class Gateway implements Component {
     @Override
     public void onMessage(int senderNodeId, Service service, byte[] message) {
         switch (service) {
-            case WORLD_NOTICE -> onNotice(WorldNotice.CODEC.decode(message));
+            case WORLD_NOTICE -> onNotice(senderNodeId, WorldNotice.CODEC.decode(message));
             case SESSION -> onPeerMessage(senderNodeId, PeerMessage.CODEC.decode(message));
             case MIRROR -> context.mirror().onStreamMessage(senderNodeId, message);
             default -> throw new IllegalArgumentException("service=%s is not for the gateway".formatted(service));
@@ -72,6 +119,7 @@ public final class Gateway implements Component {
         // Inputs go first, since they have a tick to meet.
         long dueNs = context.batcher().poll(nowNs);
         context.tasks().runTasks();
+        dueNs = Math.min(dueNs, feed.poll(nowNs));
         if (!shardIdsWithNewLeader.isEmpty()) {
             workers.forEach(worker -> worker.notifyLeaderChange(shardIdsWithNewLeader));
             context.voice().renewPresence(shardIdsWithNewLeader::contains);
@@ -79,6 +127,7 @@ public final class Gateway implements Component {
         }
         if (nowNs >= refreshDueNs) {
             refreshDueNs = nowNs + REFRESH_INTERVAL_NS;
+            directory.removeExpiredGateways();
             context.nearbyNodes().refresh();
             context.voice().refresh(nowNs);
             rendezvous.expireEntries(nowNs);
@@ -98,6 +147,7 @@ public final class Gateway implements Component {
     /** While draining, the gateway refuses connections and moves its sessions away. It is done at 0 sessions. */
     public void setDraining(boolean draining) {
         context.migrations().setDraining(draining);
+        advertiser.setDraining(draining);
     }
 
     public int getSessionCount() {
@@ -117,11 +167,14 @@ public final class Gateway implements Component {
         return totals;
     }
 
-    private void onNotice(WorldNotice notice) {
+    private void onNotice(int senderNodeId, WorldNotice notice) {
         AvatarConnections avatars = shared.avatars;
         switch (notice) {
-            case WorldNotice.Advertised advertised ->
+            case WorldNotice.Advertised advertised -> {
+                feed.onBatch(senderNodeId, advertised);
                 advertised.advertisements().forEach(this::onAdvertisement);
+            }
+            case WorldNotice.EchoReply _ -> context.probe().onEchoReply(senderNodeId);
             case WorldNotice.Located located -> {
                 context.mirror().onLocated(located);
                 avatars.notifySessions(located.avatarId(), session -> session.onLocated(located));
@@ -150,9 +203,11 @@ public final class Gateway implements Component {
                     shardIdsWithNewLeader.add(shard.shardId());
                 }
             }
-        } else if (advertisement instanceof Advertisement.Node node) {
-            boolean known = directory.isLive(node.descriptor().nodeId());
-            if (directory.update(node) && !known) {
+        } else if (advertisement instanceof Advertisement.Gateway gateway) {
+            boolean known = directory.isGatewayLive(gateway.getGatewayId());
+            if (gateway.getGatewayId() == environment.nodeId()) {
+                advertiser.onOwnAdvertisement(gateway);
+            } else if (directory.update(gateway) && !known) {
                 // After a start, the first sessions should not wait a second for their standbys.
                 refreshDueNs = Math.min(refreshDueNs, environment.clock().nanoTime());
             }
@@ -163,8 +218,6 @@ public final class Gateway implements Component {
 
     private void onPeerMessage(int senderNodeId, PeerMessage message) {
         switch (message) {
-            case PeerMessage.Echo _ -> context.link().sendToPeer(senderNodeId, new PeerMessage.EchoReply());
-            case PeerMessage.EchoReply _ -> context.probe().onEchoReply(senderNodeId);
             case PeerMessage.Presence presence ->
                 rendezvous.onPresence(
                         senderNodeId, presence, environment.clock().nanoTime());

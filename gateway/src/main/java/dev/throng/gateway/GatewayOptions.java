@@ -7,12 +7,22 @@ import dev.throng.protocol.game.Limits;
  *
  * @param maxConnectionCount the most client connections, standbys included; keep it below the file descriptor limit
  * @param helloTimeoutMs how long a connection may stay unauthenticated
+ * @param sessionCapacity the session count that the gateway advertises as its capacity
  */
-public record GatewayOptions(int maxConnectionCount, int helloTimeoutMs) {
+public record GatewayOptions(int maxConnectionCount, int helloTimeoutMs, int sessionCapacity) {
+    /** A client has one active connection and two standbys. */
+    private static final int CONNECTIONS_PER_SESSION = 3;
+
     public static final GatewayOptions DEFAULTS = new GatewayOptions(16_000, 5_000);
 
     public GatewayOptions {
         Limits.requireRange("maxConnectionCount", maxConnectionCount, 1, Integer.MAX_VALUE);
         Limits.requireRange("helloTimeoutMs", helloTimeoutMs, 1, Integer.MAX_VALUE);
+        Limits.requireRange("sessionCapacity", sessionCapacity, 1, Integer.MAX_VALUE);
+    }
+
+    /** Derives {@code sessionCapacity} from {@code maxConnectionCount}. */
+    public GatewayOptions(int maxConnectionCount, int helloTimeoutMs) {
+        this(maxConnectionCount, helloTimeoutMs, Math.ceilDiv(maxConnectionCount, CONNECTIONS_PER_SESSION));
     }
 }

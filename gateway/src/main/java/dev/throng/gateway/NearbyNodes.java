@@ -5,6 +5,7 @@ import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.ShardIds;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The gateways in other failure domains that take this gateway's sessions when it fails. Any thread may call the getters. */
@@ -21,20 +23,24 @@ final class NearbyNodes {
     private static final int BURST_UPDATES = 50;
     private static final int HYSTERESIS_RANKS = 2 * SessionLimits.MAX_NEARBY_NODE_COUNT;
 
-    private final int ownNodeId;
+    private final Endpoint ownEndpoint;
     private final Directory directory;
     private @Nullable TokenBucket updateBudget;
-    private volatile @Nullable Endpoint ownEndpoint;
+    private volatile List<Endpoint> probeNodes = List.of();
     private volatile List<Endpoint> endpoints = List.of();
     private volatile byte[] message = {};
     private final AtomicInteger version = new AtomicInteger();
 
-    NearbyNodes(int ownNodeId, Directory directory) {
-        this.ownNodeId = ownNodeId;
+    NearbyNodes(Endpoint ownEndpoint, Directory directory) {
+        this.ownEndpoint = ownEndpoint;
         this.directory = directory;
     }
 
-    @Nullable
+    /** Returns the nodes that the {@link ConnectivityProbe} asks. */
+    List<Endpoint> getProbeNodes() {
+        return probeNodes;
+    }
+
     Endpoint getOwnEndpoint() {
         return ownEndpoint;
     }
@@ -61,25 +67,30 @@ final class NearbyNodes {
     }
 
     void refresh() {
-        Advertisement.Node self = directory.findNode(ownNodeId);
-        if (self == null) {
+        List<Endpoint> nodes = selectAcrossDomains(
+                sortByDistance(directory.listAvailableNodes().stream().map(Advertisement.Node::descriptor)));
+        if (nodes.size() < Math.min(2, probeNodes.size())) {
+            // A gateway that has lost contact with nearly every node is itself cut off, and its clients need the old
+            // list.
             return;
         }
-        ownEndpoint = Endpoint.of(self.descriptor());
-        List<Endpoint> nearest = directory.listAvailableNodes().stream()
-                .map(node -> Endpoint.of(node.descriptor()))
-                .filter(node -> !node.failureDomain().equals(self.descriptor().failureDomain()))
-                .sorted(Comparator.comparingInt(
-                        node -> Math.floorMod(node.nodeId() - ownNodeId, ShardIds.MAX_NODE_ID + 1)))
-                .toList();
-        List<Endpoint> selected = selectAcrossDomains(promoteListedNodes(nearest));
-        // A gateway that has lost contact with nearly everyone is itself cut off, and its clients need the old list.
-        boolean plausible = selected.size() >= Math.min(2, endpoints.size());
-        if (plausible && !(selected.size() == endpoints.size() && endpoints.containsAll(selected))) {
+        probeNodes = nodes;
+        List<Endpoint> selected = selectAcrossDomains(promoteListedNodes(
+                sortByDistance(directory.listAvailableGateways().stream().map(Advertisement.Gateway::descriptor))));
+        if (!selected.isEmpty() && !(selected.size() == endpoints.size() && endpoints.containsAll(selected))) {
             endpoints = selected;
             message = GatewayMessage.CODEC.encode(new GatewayMessage.NearbyNodes(selected));
             version.incrementAndGet();
         }
+    }
+
+    /** Returns the {@code servers} in other failure domains, in the order of the identifier ring. */
+    private List<Endpoint> sortByDistance(Stream<NodeDescriptor> servers) {
+        return servers.map(Endpoint::of)
+                .filter(server -> !server.failureDomain().equals(ownEndpoint.failureDomain()))
+                .sorted(Comparator.comparingInt(
+                        server -> Math.floorMod(server.nodeId() - ownEndpoint.nodeId(), ShardIds.MAX_NODE_ID + 1)))
+                .toList();
     }
 
     /** Each change of the list makes clients replace standbys, so a listed node stays until it ranks far behind. */

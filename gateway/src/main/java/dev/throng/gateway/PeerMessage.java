@@ -10,12 +10,6 @@ import java.util.List;
 sealed interface PeerMessage {
     RecordCodec<PeerMessage> CODEC = RecordCodec.of(PeerMessage.class);
 
-    @Tag(1)
-    record Echo() implements PeerMessage {}
-
-    @Tag(2)
-    record EchoReply() implements PeerMessage {}
-
     /** Tells a {@link GroupRendezvous} that the sender has sessions of these groups. */
     @Tag(3)
     record Presence(List<Long> groupIds) implements PeerMessage {}

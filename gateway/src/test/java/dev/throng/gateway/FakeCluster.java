@@ -10,6 +10,7 @@ import dev.throng.gateway.stream.StreamPublisher;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.DirectoryRequest;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
@@ -72,7 +73,8 @@ final class FakeCluster implements ClientLoop, Connector {
                     FakeCluster.this,
                     random.split(),
                     (target, service, bytes) -> send(nodeId, target, service, bytes));
-            embedded = new EmbeddedGateway(environment, definition, FakeCluster::verifyToken, options);
+            embedded = new EmbeddedGateway(
+                    environment, definition.founders().get(nodeId - 1), definition, FakeCluster::verifyToken, options);
             gateway = embedded.getGateway();
             publisher = new StreamPublisher(environment);
         }
@@ -175,6 +177,8 @@ final class FakeCluster implements ClientLoop, Connector {
                     switch (service) {
                         case GATEWAY_REQUEST ->
                             world.onRequest(senderId, targetId, GatewayRequest.CODEC.decode(message));
+                        case DIRECTORY ->
+                            world.onDirectoryRequest(senderId, targetId, DirectoryRequest.CODEC.decode(message));
                         case STREAM -> target.publisher.onMessage(senderId, service, message);
                         default -> target.gateway.onMessage(senderId, service, message);
                     }

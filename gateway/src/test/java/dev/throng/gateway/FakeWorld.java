@@ -7,6 +7,7 @@ import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.DirectoryRequest;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.Leaf;
@@ -76,6 +77,7 @@ final class FakeWorld {
     private final int homeId;
     private static final int SUSPICION_TICKS = 40;
     private final Map<Integer, Advertisement.Node> lastNodeAdvertisements = new TreeMap<>();
+    private final Map<Integer, Advertisement.Gateway> gateways = new TreeMap<>();
     private long tickCount;
 
     FakeWorld(FakeCluster cluster, ClusterDefinition definition) {
@@ -177,7 +179,7 @@ final class FakeWorld {
         for (FakeCluster.Node node : cluster.nodes) {
             node.publisher.onTick(cluster.nanoTime());
             if (advertise && node.health == FakeCluster.Health.UP) {
-                sendLocalNotice(node, new WorldNotice.Advertised(listAdvertisements()));
+                sendLocalNotice(node, new WorldNotice.Advertised(0, 0, listAdvertisements()));
             }
         }
     }
@@ -297,6 +299,15 @@ final class FakeWorld {
         }
     }
 
+    void onDirectoryRequest(int gatewayId, int nodeId, DirectoryRequest request) {
+        if (!(request instanceof DirectoryRequest.RenewLease renewal)) {
+            cluster.send(
+                    nodeId, gatewayId, Service.WORLD_NOTICE, WorldNotice.CODEC.encode(new WorldNotice.EchoReply()));
+        } else if (cluster.getNode(nodeId).health == FakeCluster.Health.UP) {
+            gateways.put(gatewayId, renewal.gateway());
+        }
+    }
+
     private List<Advertisement> listAdvertisements() {
         List<Advertisement> advertisements = new ArrayList<>();
         for (NodeDescriptor node : definition.founders()) {
@@ -307,6 +318,10 @@ final class FakeWorld {
             if (last != null) {
                 boolean silent = tickCount - last.sequence() >= SUSPICION_TICKS;
                 advertisements.add(silent ? new Advertisement.Suspicion(last) : last);
+                Advertisement.Gateway gateway = gateways.get(node.nodeId());
+                if (gateway != null) {
+                    advertisements.add(silent ? gateway.toSuspected() : gateway);
+                }
             }
         }
         var west = new Leaf(new Rectangle(0, 0, BORDER_X, Limits.WORLD_SIZE + 1), WEST_ID);

@@ -161,7 +161,11 @@ final class Node {
         EmbeddedGateway gateway = network.getGatewayTransport()
                 .startComponent(
                         () -> new EmbeddedGateway(
-                                createEnvironment(network.getGatewayTransport()), definition, tokens, gatewayOptions),
+                                createEnvironment(network.getGatewayTransport()),
+                                descriptor,
+                                definition,
+                                tokens,
+                                gatewayOptions),
                         created -> new DirectoryTopology(created.getGateway().getDirectory(), clock));
         NodeEnvironment environment = createEnvironment(network.getWorldTransport());
         WorldNode world = network.getWorldTransport()

@@ -4,6 +4,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.DirectoryRequest;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
@@ -93,6 +94,7 @@ public final class WorldNode implements Component {
             case REPLICATION -> host.onMessage(senderNodeId, service, message);
             case STREAM -> streams.onMessage(senderNodeId, service, message);
             case WORLD -> onWorldMessage(senderNodeId, WorldMessage.CODEC.decode(message));
+            case DIRECTORY -> gossip.onGatewayRequest(senderNodeId, DirectoryRequest.CODEC.decode(message));
             case GATEWAY_REQUEST -> {
                 GatewayRequest request = GatewayRequest.CODEC.decode(message);
                 Leadership leadership = leaderships.get(request.shardId());

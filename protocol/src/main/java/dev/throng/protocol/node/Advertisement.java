@@ -5,6 +5,9 @@ import java.util.List;
 
 /** Soft state that nodes gossip. A stale advertisement can cost a hop, never correctness. */
 public sealed interface Advertisement {
+    /** A restarted server raises its sequence by this, to exceed the advertisements of its earlier run that it has not seen. */
+    long RESTART_SEQUENCE_MARGIN = 1_000;
+
     /**
      * A node's address and load.
      *
@@ -142,6 +145,36 @@ public sealed interface Advertisement {
      * @param committing false if the advertised leader cannot commit its entry, or has resigned and has no successor
      */
     record Replication(List<Integer> memberNodeIds, boolean committing) {}
+
+    /**
+     * A gateway, dedicated or embedded. Its identifier lies in the range of node identifiers; an embedded one has its node's.
+     *
+     * @param sequence grows with each advertisement, also across restarts
+     * @param suspected set by a node that takes the gateway for failed. A greater {@code sequence} refutes it
+     * @param leaseNodeIds the nodes that feed the gateway's directory and detect its failure
+     */
+    @Tag(4)
+    record Gateway(
+            NodeDescriptor descriptor,
+            long sequence,
+            boolean suspected,
+            List<Integer> leaseNodeIds,
+            boolean draining,
+            int sessionCount,
+            int sessionCapacity)
+            implements Advertisement {
+        public int getGatewayId() {
+            return descriptor.nodeId();
+        }
+
+        public boolean isEmbedded() {
+            return leaseNodeIds.contains(getGatewayId());
+        }
+
+        public Gateway toSuspected() {
+            return new Gateway(descriptor, sequence, true, leaseNodeIds, draining, sessionCount, sessionCapacity);
+        }
+    }
 
     /** A performer's approximate position. */
     record Performer(long avatarId, int x, int y) {}

@@ -1,17 +1,27 @@
 package dev.throng.protocol.node;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One thread's cache of advertisements: which nodes exist, who leads each shard, and the split tree. */
+/** One thread's cache of advertisements: which nodes and gateways exist, who leads each shard, and the split tree. */
 public final class Directory {
     /** How long a suspected node has to refute the suspicion. */
     public static final long REFUTATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** How long a suspected gateway has to refute the suspicion. */
+    public static final long GATEWAY_REFUTATION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** How long the entry of a suspected gateway is kept. */
+    public static final long GATEWAY_RETENTION_NS = TimeUnit.MINUTES.toNanos(5);
+
+    private record GatewayEntry(Advertisement.Gateway advertisement, long receivedNs) {}
 
     private record NodeEntry(Advertisement.Node advertisement, boolean suspected, long receivedNs) {}
 
@@ -19,6 +29,7 @@ public final class Directory {
     private final Clock clock;
     private final Map<Integer, NodeEntry> nodes = new LinkedHashMap<>();
     private final Map<Integer, Advertisement.Shard> shards = new LinkedHashMap<>();
+    private final Map<Integer, GatewayEntry> gateways = new LinkedHashMap<>();
 
     public Directory(ClusterDefinition cluster, Clock clock) {
         this.cluster = cluster;
@@ -56,6 +67,16 @@ public final class Directory {
                     return false;
                 }
                 shards.put(shard.shardId(), shard);
+            }
+            case Advertisement.Gateway gateway -> {
+                Advertisement.Gateway known = findGateway(gateway.getGatewayId());
+                if (known != null
+                        && (known.sequence() > gateway.sequence()
+                                || (known.sequence() == gateway.sequence()
+                                        && (known.suspected() || !gateway.suspected())))) {
+                    return false;
+                }
+                gateways.put(gateway.getGatewayId(), new GatewayEntry(gateway, clock.nanoTime()));
             }
         }
         return true;
@@ -111,6 +132,68 @@ public final class Directory {
 
     private boolean isLive(NodeEntry entry) {
         return !entry.suspected || clock.nanoTime() - entry.receivedNs < REFUTATION_TIMEOUT_NS;
+    }
+
+    public Advertisement.@Nullable Gateway findGateway(int gatewayId) {
+        GatewayEntry entry = gateways.get(gatewayId);
+        return entry == null ? null : entry.advertisement;
+    }
+
+    /** Returns all gateways, those that have failed within {@link #GATEWAY_RETENTION_NS} included. */
+    public List<Advertisement.Gateway> listGateways() {
+        return gateways.values().stream().map(GatewayEntry::advertisement).toList();
+    }
+
+    /** Returns the live gateways that are not draining. */
+    public List<Advertisement.Gateway> listAvailableGateways() {
+        return gateways.values().stream()
+                .filter(entry -> !entry.advertisement.draining() && isLive(entry))
+                .map(GatewayEntry::advertisement)
+                .toList();
+    }
+
+    public boolean isGatewayLive(int gatewayId) {
+        GatewayEntry entry = gateways.get(gatewayId);
+        return entry != null && isLive(entry);
+    }
+
+    /** Removes the gateways that have been suspected for {@link #GATEWAY_RETENTION_NS}. */
+    public void removeExpiredGateways() {
+        gateways.values().removeIf(entry -> isSuspectedFor(entry, GATEWAY_RETENTION_NS));
+    }
+
+    private boolean isLive(GatewayEntry entry) {
+        return !isSuspectedFor(entry, GATEWAY_REFUTATION_TIMEOUT_NS);
+    }
+
+    private boolean isSuspectedFor(GatewayEntry entry, long durationNs) {
+        return entry.advertisement.suspected() && clock.nanoTime() - entry.receivedNs >= durationNs;
+    }
+
+    /**
+     * Returns the live nodes and dedicated gateways that have advertised themselves. A node with sequence 0 may come from the
+     * cluster definition, whose addresses are outdated once a founder has moved.
+     */
+    public List<NodeDescriptor> listAdvertisedServers() {
+        return Stream.concat(
+                        nodes.values().stream()
+                                .filter(entry -> entry.advertisement.sequence() > 0 && isLive(entry))
+                                .map(entry -> entry.advertisement.descriptor()),
+                        gateways.values().stream()
+                                .filter(entry -> !entry.advertisement.isEmbedded() && isLive(entry))
+                                .map(entry -> entry.advertisement.descriptor()))
+                .toList();
+    }
+
+    /** Returns the whole directory. Gateways come last, since their advertisements refer to nodes. */
+    public List<Advertisement> listAdvertisements() {
+        List<Advertisement> advertisements = new ArrayList<>(shards.values());
+        for (NodeEntry entry : nodes.values()) {
+            advertisements.add(
+                    entry.suspected ? new Advertisement.Suspicion(entry.advertisement) : entry.advertisement);
+        }
+        advertisements.addAll(listGateways());
+        return advertisements;
     }
 
     public Collection<Advertisement.Shard> getShards() {

@@ -14,7 +14,9 @@ public enum Service {
     /** Messages from {@link RegionStreams} for the gateway's mirror. */
     MIRROR,
     /** Messages between the sessions of gateways, such as voice. */
-    SESSION;
+    SESSION,
+    /** A {@link DirectoryRequest}. */
+    DIRECTORY;
 
     /** Returns whether the gateway component receives this service; the world component receives the others. */
     public boolean isGatewayService() {

@@ -9,9 +9,16 @@ import java.util.List;
 public sealed interface WorldNotice {
     RecordCodec<WorldNotice> CODEC = RecordCodec.of(WorldNotice.class);
 
-    /** Every advertisement that the gateway's own node accepts, for the gateway's {@link Directory}. Never lost. */
+    /**
+     * What a node has accepted, for the {@link Directory} of a gateway that holds a lease on it.
+     *
+     * @param batchNumber 0 for the whole directory, and one more with each later batch that is not empty
+     */
     @Tag(1)
-    record Advertised(List<Advertisement> advertisements) implements WorldNotice {}
+    record Advertised(long leaseId, long batchNumber, List<Advertisement> advertisements) implements WorldNotice {}
+
+    @Tag(2)
+    record EchoReply() implements WorldNotice {}
 
     /**
      * Where {@code senderShardId} last knew the avatar to be, or to be going. From the home shard, {@code regionId} 0

@@ -57,7 +57,7 @@ public final class SimulatedProcess {
                 VersionedRules.createWithoutJar(),
                 cluster.getProfile().worldTiming());
         var embedded = new EmbeddedGateway(
-                gatewayEnvironment, cluster.getDefinition(), cluster.getTokens(), GatewayOptions.DEFAULTS);
+                gatewayEnvironment, descriptor, cluster.getDefinition(), cluster.getTokens(), GatewayOptions.DEFAULTS);
         gateway = embedded.getGateway();
         worldRouter.setTopology(new DirectoryTopology(world.getDirectory(), node.getClock()));
         gatewayRouter.setTopology(new DirectoryTopology(gateway.getDirectory(), node.getClock()));

@@ -2,9 +2,9 @@ package dev.throng.world.cluster;
 
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.ShardIds;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -44,6 +44,11 @@ final class DirectorySync {
             case Advertisement.Suspicion(Advertisement.Node node) ->
                 new WorldMessage.Version(-node.descriptor().nodeId(), node.sequence(), 1);
             case Advertisement.Shard shard -> new WorldMessage.Version(shard.shardId(), shard.term(), shard.sequence());
+            case Advertisement.Gateway gateway ->
+                new WorldMessage.Version(
+                        -ShardIds.MAX_NODE_ID - gateway.getGatewayId(),
+                        gateway.sequence(),
+                        gateway.suspected() ? 1 : 0);
         };
     }
 
@@ -57,7 +62,7 @@ final class DirectorySync {
             nextRequestNs = nowNs + REQUEST_INTERVAL_NS;
             link.retryNs = nowNs + RETRY_INTERVAL_NS;
             // Leaving out the own version gets a restarted node the last advertisement of its earlier run.
-            List<WorldMessage.Version> versions = listAdvertisements().stream()
+            List<WorldMessage.Version> versions = directory.listAdvertisements().stream()
                     .map(DirectorySync::getVersion)
                     .filter(version -> version.key() != -context.getNodeId())
                     .toList();
@@ -69,13 +74,16 @@ final class DirectorySync {
     void onRequest(int senderNodeId, WorldMessage.SyncRequest request, long floodCount) {
         var knownVersions = new Int2ObjectHashMap<WorldMessage.Version>();
         request.versions().forEach(version -> knownVersions.put(version.key(), version));
-        List<Advertisement> newer = listAdvertisements().stream()
+        List<Advertisement> newer = directory.listAdvertisements().stream()
                 .filter(advertisement -> {
                     WorldMessage.Version own = getVersion(advertisement);
                     WorldMessage.Version known = knownVersions.get(own.key());
-                    return known == null
-                            || own.major() > known.major()
-                            || (own.major() == known.major() && own.minor() > known.minor());
+                    if (known == null) {
+                        // The requester may have removed a failed gateway's entry, and would flood it again.
+                        return !(advertisement instanceof Advertisement.Gateway gateway)
+                                || directory.isGatewayLive(gateway.getGatewayId());
+                    }
+                    return own.major() > known.major() || (own.major() == known.major() && own.minor() > known.minor());
                 })
                 .toList();
         context.sendToNode(
@@ -97,14 +105,5 @@ final class DirectorySync {
             links.put(nodeId, link);
         }
         return link;
-    }
-
-    private List<Advertisement> listAdvertisements() {
-        List<Advertisement> advertisements = new ArrayList<>(directory.getShards());
-        for (Advertisement.Node node : directory.listNodes()) {
-            advertisements.add(
-                    directory.isSuspected(node.descriptor().nodeId()) ? new Advertisement.Suspicion(node) : node);
-        }
-        return advertisements;
     }
 }

@@ -2,12 +2,12 @@ package dev.throng.world.cluster;
 
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.DirectoryRequest;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeState;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,16 +26,13 @@ public final class Gossip {
     /** The probes of dead nodes that the whole cluster sends in each flush interval, on average. */
     private static final int PROBES_PER_INTERVAL = 3;
 
-    /** Exceeds the advertisements of an earlier run that the peer which corrected this node has not heard yet. */
-    private static final long RESTART_SEQUENCE_MARGIN = 1_000;
-
     private final NodeContext context;
     private final Directory directory;
     private final Overlay overlay;
     private final DirectorySync sync;
     private final ClockExchange clocks;
     private final Map<Integer, Advertisement> unsentByKey = new LinkedHashMap<>();
-    private final List<Advertisement> unreported = new ArrayList<>();
+    private final GatewayLeases leases;
     private long nodeSequence;
     private long floodCount;
     private boolean urgent = true;
@@ -48,6 +45,7 @@ public final class Gossip {
         this.directory = context.getDirectory();
         this.overlay = new Overlay(context);
         this.sync = new DirectorySync(context);
+        this.leases = new GatewayLeases(context);
         this.clocks = new ClockExchange(context, clock);
         this.lastFlushNs = context.nanoTime() - FLUSH_INTERVAL_NS;
         this.lastPeriodicFlushNs = lastFlushNs;
@@ -57,7 +55,7 @@ public final class Gossip {
     public void addPeer(NodeDescriptor node) {
         var advertisement = new Advertisement.Node(node, 0, false, 0, 0);
         if (directory.update(advertisement)) {
-            unreported.add(advertisement);
+            leases.onAccepted(advertisement);
             overlay.onMembershipChanged();
         }
     }
@@ -84,6 +82,20 @@ public final class Gossip {
         }
     }
 
+    public void onGatewayRequest(int gatewayId, DirectoryRequest request) {
+        switch (request) {
+            case DirectoryRequest.Echo _ -> context.sendToGateway(gatewayId, new WorldNotice.EchoReply());
+            case DirectoryRequest.RenewLease(long leaseId, Advertisement.Gateway gateway) -> {
+                // A dedicated gateway with a node's identifier is not advertised. The directory tells it of the
+                // conflict.
+                if (gateway.isEmbedded() || directory.findNode(gatewayId) == null) {
+                    accept(gateway);
+                }
+                leases.renewLease(gatewayId, leaseId);
+            }
+        }
+    }
+
     public void advertiseShard(Advertisement.Shard shard) {
         accept(shard);
     }
@@ -101,6 +113,7 @@ public final class Gossip {
         if (periodic) {
             lastPeriodicFlushNs = nowNs;
             overlay.checkPeers().forEach(this::suspect);
+            leases.checkGateways().forEach(this::suspectGateway);
             clocks.sendSamples(overlay.getPeerIds());
             probeDeadNode();
         }
@@ -111,10 +124,7 @@ public final class Gossip {
             urgent = false;
             lastFlushNs = nowNs;
         }
-        if (!unreported.isEmpty()) {
-            context.sendToGateway(context.getNodeId(), new WorldNotice.Advertised(unreported));
-            unreported.clear();
-        }
+        leases.flush();
         return (urgent ? lastFlushNs + URGENT_INTERVAL_NS : lastPeriodicFlushNs + FLUSH_INTERVAL_NS) - nowNs;
     }
 
@@ -155,7 +165,7 @@ public final class Gossip {
         }
         boolean earlierRun = node.descriptor().bootNonce() != context.getNode().bootNonce();
         if (node.sequence() >= nodeSequence && (earlierRun || advertisement instanceof Advertisement.Suspicion)) {
-            nodeSequence = node.sequence() + (earlierRun ? RESTART_SEQUENCE_MARGIN : 0);
+            nodeSequence = node.sequence() + (earlierRun ? Advertisement.RESTART_SEQUENCE_MARGIN : 0);
             Advertisement.Node own = Objects.requireNonNull(directory.findNode(context.getNodeId()));
             advertiseNode(own.state(), own.load(), own.spareCount(), own.avatarCount(), own.peakLoad());
             urgent = true;
@@ -165,6 +175,12 @@ public final class Gossip {
     private void suspect(int nodeId) {
         if (accept(new Advertisement.Suspicion(Objects.requireNonNull(directory.findNode(nodeId))))) {
             context.getMetrics().increment("nodesSuspected");
+        }
+    }
+
+    private void suspectGateway(Advertisement.Gateway gateway) {
+        if (accept(gateway.toSuspected())) {
+            context.getMetrics().increment("gatewaysSuspected");
         }
     }
 
@@ -193,9 +209,18 @@ public final class Gossip {
             leaderChanged |= newLeader;
             urgent |= newLeader || (known != null && !known.leaves().equals(shard.leaves()));
             clocks.onShardChanged();
+        } else if (advertisement instanceof Advertisement.Gateway gateway) {
+            Advertisement.Gateway known = directory.findGateway(gateway.getGatewayId());
+            if (!directory.update(gateway)) {
+                return false;
+            }
+            urgent |= known == null
+                    || known.suspected() != gateway.suspected()
+                    || known.draining() != gateway.draining()
+                    || !known.descriptor().equals(gateway.descriptor());
         }
         unsentByKey.put(DirectorySync.getVersion(advertisement).key(), advertisement);
-        unreported.add(advertisement);
+        leases.onAccepted(advertisement);
         return true;
     }
 
@@ -203,7 +228,7 @@ public final class Gossip {
         return switch (advertisement) {
             case Advertisement.Node node -> node;
             case Advertisement.Suspicion suspicion -> suspicion.node();
-            case Advertisement.Shard _ -> null;
+            case Advertisement.Shard _, Advertisement.Gateway _ -> null;
         };
     }
 

@@ -40,7 +40,7 @@ public sealed interface WorldMessage {
     @Tag(15)
     record SyncRequest(List<Version> versions) implements ForGossip {}
 
-    /** The position of an advertisement in its order. {@code key} is a shard identifier, or a negated node identifier. */
+    /** The position of an advertisement in its order. {@code key} is a shard identifier, a negated node identifier, or less for a gateway. */
     record Version(int key, long major, long minor) {}
 
     /** What the requester lacks of all that the sender knew at {@code floodCount}. */

@@ -1,0 +1,151 @@
+package dev.throng.gateway;
+
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.DirectoryRequest;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.WorldNotice;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * A gateway's leases on nodes, each of which sends it every advertisement. A dedicated gateway holds three in different failure
+ * domains, so two failures delay no news. An embedded gateway holds one, on its own node.
+ */
+final class DirectoryFeed {
+    private static final int DEDICATED_LEASE_COUNT = 3;
+    private static final long RENEWAL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** Bounds the rate of refutations, which two gateways with one identifier would send without end. */
+    private static final long URGENT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** Counting renewals instead of time keeps a stall of this gateway from ending a lease. */
+    private static final int MAX_UNANSWERED_COUNT = 4;
+    /** Bounds the rate at which a lossy link makes a node send its whole directory. */
+    private static final int MIN_RENEWALS_BETWEEN_SYNCS = 3;
+
+    private static final int DISCONNECTED_RENEWAL_COUNT = 12;
+
+    private static final class Lease {
+        final long leaseId;
+        /** Every batch up to this number has arrived. */
+        long batchNumber = -1;
+
+        boolean gapDetected;
+        int renewalCount;
+        int unansweredCount;
+
+        Lease(long leaseId) {
+            this.leaseId = leaseId;
+        }
+    }
+
+    private final NodeEnvironment environment;
+    private final Directory directory;
+    private final GatewayAdvertiser advertiser;
+    private final boolean embedded;
+    private final Map<Integer, Lease> leasesByNodeId = new TreeMap<>();
+    private final Map<Integer, Long> failureTimesNs = new HashMap<>();
+    private long lastRenewalNs;
+    private int unansweredCount = DISCONNECTED_RENEWAL_COUNT;
+    private long connectedSinceNs;
+
+    DirectoryFeed(NodeEnvironment environment, Directory directory, GatewayAdvertiser advertiser, boolean embedded) {
+        this.environment = environment;
+        this.directory = directory;
+        this.advertiser = advertiser;
+        this.embedded = embedded;
+        lastRenewalNs = environment.clock().nanoTime() - RENEWAL_INTERVAL_NS;
+    }
+
+    OptionalLong findConnectedSinceNs() {
+        return unansweredCount < DISCONNECTED_RENEWAL_COUNT ? OptionalLong.of(connectedSinceNs) : OptionalLong.empty();
+    }
+
+    void onBatch(int nodeId, WorldNotice.Advertised batch) {
+        if (findConnectedSinceNs().isEmpty()) {
+            connectedSinceNs = environment.clock().nanoTime();
+        }
+        unansweredCount = 0;
+        Lease lease = leasesByNodeId.get(nodeId);
+        if (lease != null && lease.leaseId == batch.leaseId()) {
+            lease.unansweredCount = 0;
+            lease.gapDetected = batch.advertisements().isEmpty()
+                    ? lease.gapDetected || batch.batchNumber() != lease.batchNumber
+                    : batch.batchNumber() != 0 && (lease.gapDetected || batch.batchNumber() != lease.batchNumber + 1);
+            lease.batchNumber = batch.batchNumber();
+        }
+    }
+
+    /** Renews the leases if that is due, and returns when to call again. */
+    long poll(long nowNs) {
+        if (nowNs >= getRenewalDueNs()) {
+            lastRenewalNs = nowNs;
+            unansweredCount = Math.min(unansweredCount + 1, DISCONNECTED_RENEWAL_COUNT);
+            replaceLeases(nowNs);
+            Advertisement.Gateway advertisement = advertiser.refreshAdvertisement(List.copyOf(leasesByNodeId.keySet()));
+            leasesByNodeId.forEach((nodeId, lease) -> {
+                lease.renewalCount++;
+                lease.unansweredCount++;
+                new DirectoryRequest.RenewLease(lease.leaseId, advertisement)
+                        .sendToNode(environment.transport(), nodeId);
+            });
+        }
+        return getRenewalDueNs();
+    }
+
+    private long getRenewalDueNs() {
+        return lastRenewalNs + (advertiser.isUrgent() ? URGENT_INTERVAL_NS : RENEWAL_INTERVAL_NS);
+    }
+
+    private void replaceLeases(long nowNs) {
+        for (int nodeId : List.copyOf(leasesByNodeId.keySet())) {
+            Lease lease = Objects.requireNonNull(leasesByNodeId.get(nodeId));
+            if (lease.unansweredCount >= MAX_UNANSWERED_COUNT) {
+                leasesByNodeId.remove(nodeId);
+                failureTimesNs.put(nodeId, nowNs);
+            } else if (lease.gapDetected && lease.renewalCount >= MIN_RENEWALS_BETWEEN_SYNCS) {
+                startLease(nodeId);
+            }
+        }
+        if (embedded) {
+            if (leasesByNodeId.isEmpty()) {
+                startLease(environment.nodeId());
+            }
+        } else {
+            for (int count = leasesByNodeId.size(); count < DEDICATED_LEASE_COUNT; count++) {
+                selectNode().ifPresent(node -> startLease(node.nodeId()));
+            }
+        }
+    }
+
+    private void startLease(int nodeId) {
+        leasesByNodeId.put(nodeId, new Lease(environment.random().nextLong()));
+    }
+
+    /** A disconnected gateway's directory may be stale, so it tries all nodes in turn. */
+    private Optional<NodeDescriptor> selectNode() {
+        List<NodeDescriptor> nodes = directory.listNodes().stream()
+                .map(Advertisement.Node::descriptor)
+                .toList();
+        Set<String> usedDomains = nodes.stream()
+                .filter(node -> leasesByNodeId.containsKey(node.nodeId()))
+                .map(NodeDescriptor::failureDomain)
+                .collect(Collectors.toSet());
+        boolean connected = findConnectedSinceNs().isPresent();
+        return nodes.stream()
+                .filter(node -> !leasesByNodeId.containsKey(node.nodeId()) && node.nodeId() != environment.nodeId())
+                .min(Comparator.comparing((NodeDescriptor node) -> connected && directory.isSuspected(node.nodeId()))
+                        .thenComparing(node -> usedDomains.contains(node.failureDomain()))
+                        .thenComparingLong(node -> failureTimesNs.getOrDefault(node.nodeId(), Long.MIN_VALUE))
+                        .thenComparingLong(node -> -RendezvousHash.computeWeight(environment.nodeId(), node.nodeId())));
+    }
+}

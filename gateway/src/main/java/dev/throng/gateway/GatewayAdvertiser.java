@@ -1,0 +1,73 @@
+package dev.throng.gateway;
+
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.NodeDescriptor;
+import java.util.List;
+
+/** Decides when a gateway's advertisement changes. Every server receives each change, so small ones wait. */
+final class GatewayAdvertiser {
+    /** A significant change of the session count, as a fraction of the capacity. */
+    private static final double SESSION_FRACTION = 0.03;
+
+    private final NodeDescriptor descriptor;
+    private final Directory directory;
+    private final SharedState shared;
+    private Advertisement.Gateway advertisement;
+    private long sequence;
+    private boolean draining;
+    private boolean urgent;
+    /** Starts at the gateway count, so all gateways together send about four insignificant changes a second. */
+    private int remainingDelayCount;
+
+    GatewayAdvertiser(NodeDescriptor descriptor, Directory directory, SharedState shared) {
+        this.descriptor = descriptor;
+        this.directory = directory;
+        this.shared = shared;
+        advertisement =
+                new Advertisement.Gateway(descriptor, 0, false, List.of(), false, 0, shared.options.sessionCapacity());
+    }
+
+    /** Returns whether a change should not wait for the next periodic renewal. */
+    boolean isUrgent() {
+        return urgent;
+    }
+
+    void setDraining(boolean newDraining) {
+        urgent |= draining != newDraining;
+        draining = newDraining;
+    }
+
+    /** Takes what a node knows under this gateway's identifier, and supersedes a suspicion or an earlier run. */
+    void onOwnAdvertisement(Advertisement.Gateway known) {
+        boolean earlierRun = known.descriptor().bootNonce() != descriptor.bootNonce();
+        if (known.sequence() >= sequence && (earlierRun || known.suspected())) {
+            sequence = known.sequence() + (earlierRun ? Advertisement.RESTART_SEQUENCE_MARGIN : 0);
+            urgent = true;
+        }
+    }
+
+    /** Returns the advertisement for the next renewal of the leases. */
+    Advertisement.Gateway refreshAdvertisement(List<Integer> leaseNodeIds) {
+        int sessionCount = shared.sessionCount.get();
+        int change = Math.abs(sessionCount - advertisement.sessionCount());
+        remainingDelayCount = Math.max(0, remainingDelayCount - 1);
+        if (urgent
+                || !leaseNodeIds.equals(advertisement.leaseNodeIds())
+                || change >= advertisement.sessionCapacity() * SESSION_FRACTION
+                || (change > 0 && remainingDelayCount == 0)) {
+            advertisement = new Advertisement.Gateway(
+                    descriptor,
+                    ++sequence,
+                    false,
+                    leaseNodeIds,
+                    draining,
+                    sessionCount,
+                    advertisement.sessionCapacity());
+            directory.update(advertisement);
+            remainingDelayCount = directory.listGateways().size();
+            urgent = false;
+        }
+        return advertisement;
+    }
+}

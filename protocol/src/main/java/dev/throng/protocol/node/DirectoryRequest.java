@@ -1,0 +1,24 @@
+package dev.throng.protocol.node;
+
+import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.protocol.codec.Tag;
+
+/** A message from a gateway to a node's world component that concerns no shard. */
+public sealed interface DirectoryRequest {
+    RecordCodec<DirectoryRequest> CODEC = RecordCodec.of(DirectoryRequest.class);
+
+    default void sendToNode(Transport transport, int nodeId) {
+        transport.send(nodeId, Service.DIRECTORY, CODEC.encode(this));
+    }
+
+    /**
+     * Advertises {@code gateway}, and starts or extends a lease on the node's advertisements. The answer is a
+     * {@link WorldNotice.Advertised}, which holds the whole directory if the node does not know {@code leaseId}.
+     */
+    @Tag(1)
+    record RenewLease(long leaseId, Advertisement.Gateway gateway) implements DirectoryRequest {}
+
+    /** Asks for a {@link WorldNotice.EchoReply}. */
+    @Tag(2)
+    record Echo() implements DirectoryRequest {}
+}
