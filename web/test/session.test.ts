@@ -1,6 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { encode } from "../src/client/codec.js";
 import type { Input } from "../src/client/index.js";
+import { FRAGMENT_TAG, LAST_FRAGMENT_TAG } from "../src/client/message-fragments.js";
+import { gatewayMessageCodec } from "../src/client/messages.js";
 import { ENDPOINTS, FakeGateways, INITIAL_STATE } from "./support/fake-gateways.js";
 
 const STEP: Input = { dx: 5, dy: 0, dz: 0, heading: 0 };
@@ -41,6 +44,44 @@ test("a rejected token ends the login", async (context) => {
   gateways.sockets[0]!.close(4004);
   await gateways.advance(2_000);
   assert.deepEqual([gateways.events, gateways.sockets.length], [["closed UNAUTHORIZED"], 1]);
+});
+
+test("a close code ends the session although an error event precedes it", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  active.closeUncleanly(4003);
+  assert.deepEqual(gateways.events, ["closed EXPIRED"]);
+});
+
+test("a rejected token costs only a standby while frames arrive", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  gateways.onConnect = (socket) => setTimeout(() => socket.close(4004), 1);
+  gateways.sockets.slice(1).forEach((socket) => socket.close(1006));
+  await gateways.advance(12_000, active);
+  assert.ok(gateways.sockets.length > 3);
+  assert.deepEqual(gateways.events, []);
+});
+
+test("the client fails over only when fragments stop arriving", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  active.responsive = false;
+  gateways.client.sendInput(STEP);
+  const voice = {
+    type: "Voice",
+    speakerId: 8,
+    sessionEpoch: 1,
+    sequence: 1,
+    frame: Uint8Array.of(1, 2, 3, 4, 5, 6),
+  } as const;
+  for (const byte of encode(gatewayMessageCodec, voice)) {
+    await gateways.advance(150);
+    active.deliverBytes(Uint8Array.of(FRAGMENT_TAG, byte));
+  }
+  assert.deepEqual(gateways.listResumedSockets(), []);
+  active.deliverBytes(Uint8Array.of(LAST_FRAGMENT_TAG));
+  assert.deepEqual(gateways.events, ["voice 8 1,2,3,4,5,6"]);
+  active.deliverBytes(Uint8Array.of(FRAGMENT_TAG, 0));
+  await gateways.advance(1_000);
+  assert.equal(gateways.listResumedSockets().length, 1);
 });
 
 test("two standbys lie in distinct failure domains, and a closed one is replaced", async (context) => {

@@ -19,6 +19,8 @@ export interface SocketListener {
 
 /** All clients share one thread, which unlimited concurrent TLS handshakes would starve. */
 const MAX_HANDSHAKES_PER_ADDRESS = 4;
+const FRAGMENT_TAG = 32;
+const LAST_FRAGMENT_TAG = 33;
 
 /** A WebSocket that records everything that it sends and receives. */
 export class RecordedSocket {
@@ -48,7 +50,10 @@ export class RecordedSocket {
     this.socket.on("open", endHandshake).on("close", endHandshake);
     this.socket.on("open", () => listener.onOpen());
     this.socket.on("error", (error) => (errorMessage = error.message));
+    const fragments: Buffer[] = [];
     this.socket.on("message", (message: Buffer) => {
+      if (message[0] === FRAGMENT_TAG) return void fragments.push(message.subarray(1));
+      if (message[0] === LAST_FRAGMENT_TAG) message = Buffer.concat([...fragments.splice(0), message.subarray(1)]);
       const isAccepted = listener.acceptsMessage?.(message) ?? true;
       recorder.writeEntry(session, this.id, isAccepted ? EntryKind.RECEIVED : EntryKind.IGNORED, message);
       if (isAccepted) listener.onMessage(message);

@@ -1,5 +1,6 @@
 import { MalformedMessageError } from "./bytes.js";
 import { decode, encode } from "./codec.js";
+import { MessageFragments } from "./message-fragments.js";
 import {
   type ClientMessage,
   clientMessageCodec,
@@ -51,6 +52,8 @@ export class Connection {
   roundTripMs: number | undefined;
   private unansweredSinceMs: number | undefined;
   private lastSendMs: number;
+  private lastReceiveMs = -Infinity;
+  private readonly fragments = new MessageFragments();
   private socket: Socket | undefined;
 
   constructor(
@@ -69,6 +72,16 @@ export class Connection {
 
   isCongested(): boolean {
     return (this.socket?.bufferedAmount ?? 0) > MAX_BUFFERED_BYTES;
+  }
+
+  /** Returns whether a message has arrived lately. After a network change, a dead connection stays open. */
+  isLive(): boolean {
+    return this.getTimeMs() - this.lastReceiveMs < ANSWER_TIMEOUT_MS;
+  }
+
+  /** Returns when the latest fragment of an incomplete message arrived, or -Infinity if there is none. */
+  getIncompleteMessageMs(): number {
+    return this.fragments.hasIncompleteMessage() ? this.lastReceiveMs : -Infinity;
   }
 
   send(message: ClientMessage): void {
@@ -98,9 +111,16 @@ export class Connection {
     const socket: Socket = options.createSocket?.(this.address) ?? new WebSocket(this.address);
     this.socket = socket;
     socket.binaryType = "arraybuffer";
-    socket.addEventListener("open", () => this.send({ type: "Hello", version: PROTOCOL_VERSION, token }));
+    let opened = false;
+    socket.addEventListener("open", () => {
+      opened = true;
+      this.send({ type: "Hello", version: PROTOCOL_VERSION, token });
+    });
     socket.addEventListener("message", ({ data }) => this.onData(data));
-    socket.addEventListener("error", () => this.fail(undefined, "WebSocket error"));
+    socket.addEventListener("error", () => {
+      // On an open socket a close event follows, which has the gateway's code even if the close handshake failed.
+      if (!opened) this.fail(undefined, "WebSocket error");
+    });
     socket.addEventListener("close", ({ code, reason }) =>
       this.fail(findCloseReason(code), reason || `closeCode=${code}`),
     );
@@ -110,7 +130,9 @@ export class Connection {
     if (this.state === "closed") return;
     try {
       if (typeof data === "string") throw new MalformedMessageError("received a text message, expected binary");
-      const bytes = new Uint8Array(data as ArrayBuffer);
+      this.lastReceiveMs = this.getTimeMs();
+      const bytes = this.fragments.assembleMessage(new Uint8Array(data as ArrayBuffer));
+      if (!bytes) return;
       if (bytes[0] === VIEW_FRAME_TAG) return this.listener.onViewFrame(this, bytes);
       const message = decode(gatewayMessageCodec, bytes);
       if (message.type === "Welcome" || message.type === "Pong") {

@@ -70,7 +70,9 @@ export class Router implements ConnectionListener {
     this.pool.listConnections().forEach((connection) => connection.poll());
     const nowMs = this.getTimeMs();
     if (nowMs < this.suspendedUntilMs) return;
-    const stalledMs = nowMs - Math.max(this.switchMs, this.session.getProgressMs());
+    // A fragment is progress until its message is complete, since that may hold the awaited acknowledgement.
+    const fragmentMs = this.active?.getIncompleteMessageMs() ?? -Infinity;
+    const stalledMs = nowMs - Math.max(this.switchMs, fragmentMs, this.session.getProgressMs());
     if (stalledMs >= STALL_TIMEOUT_MS) this.lastStallMs = nowMs;
     else if (nowMs - this.lastStallMs >= REPEATED_FAILOVER_WINDOW_MS) this.recentProbeCount = 0;
     const stallTimeoutMs = this.session.isLoggedIn()
@@ -116,7 +118,10 @@ export class Router implements ConnectionListener {
 
   onClosed(connection: Connection, reason: CloseReason | undefined, detail: string): void {
     const rejected = reason === "UNAUTHORIZED" || reason === "UNSUPPORTED_VERSION";
-    if (reason && (connection === this.active || (rejected && this.pool.listConnections().length === 0))) {
+    if (
+      reason &&
+      (connection === this.active || (rejected && !this.pool.listConnections().some((other) => other.isLive())))
+    ) {
       return this.session.end(reason, detail);
     }
     if (connection === this.migration?.target) this.migration = undefined;

@@ -7,10 +7,13 @@ import type { ListenerSet } from "./listener.js";
 import type { CloseReason, GatewayMessage } from "./messages.js";
 import { type ActionResult, OwnAvatar } from "./own-avatar.js";
 import { type RoutedSession, Router } from "./router.js";
+import { startUnthrottledTimer } from "./unthrottled-timer.js";
 import type { EntityView } from "./view.js";
 import { ViewDecoder } from "./view-decoder.js";
 
 const POLL_INTERVAL_MS = 10;
+/** An avatar expires after 60 s without an input. */
+const KEEPALIVE_INPUT_INTERVAL_MS = 10_000;
 const MAX_SPEAKER_COUNT = 256;
 
 export interface LoginOptions extends ConnectionOptions {
@@ -28,7 +31,7 @@ export class Session implements RoutedSession {
   view: ViewDecoder | undefined;
   readonly pinnedIds = new Set<number>();
   private readonly router: Router;
-  private readonly timer: ReturnType<typeof setInterval>;
+  private readonly stopTimer: () => void;
   private readonly sessionId = createSessionId();
   private readonly startMs = performance.now();
   private readonly spawn: Position;
@@ -41,6 +44,7 @@ export class Session implements RoutedSession {
   private open = true;
   /** The events of the own avatar's update, until its acknowledgement completes that version. */
   private ownEvents: readonly EntityEvent[] | undefined;
+  private lastInputMs = Infinity;
   private lastPollMs = performance.now();
   /**
    * The clock of every connection timeout. It advances by at most one tick per poll, so that a long animation frame or
@@ -62,7 +66,7 @@ export class Session implements RoutedSession {
     this.spawn = { ...options.spawn };
     this.preferSavedPosition = options.preferSavedPosition ?? false;
     this.router = new Router([...options.gatewayAddresses], options, () => this.runningMs, this);
-    this.timer = setInterval(() => this.poll(), POLL_INTERVAL_MS);
+    this.stopTimer = startUnthrottledTimer(() => this.poll(), POLL_INTERVAL_MS);
     this.router.poll();
   }
 
@@ -90,6 +94,7 @@ export class Session implements RoutedSession {
     if (!this.open || !this.avatar) throw new Error(`session is ${this.open ? "not logged in yet" : "closed"}`);
     if (!this.avatar.hasUnacknowledgedInputs()) this.lastAcknowledgementMs = this.runningMs;
     const firstSequence = this.avatar.addInput(input);
+    this.lastInputMs = performance.now();
     this.router.active?.send({ type: "Inputs", firstSequence, inputs: [input] });
     return firstSequence;
   }
@@ -113,7 +118,7 @@ export class Session implements RoutedSession {
   end(reason: CloseReason, detail: string): void {
     if (!this.open) return;
     this.open = false;
-    clearInterval(this.timer);
+    this.stopTimer();
     this.router.disconnect(Infinity);
     this.events.emit("onClosed", reason, detail);
     this.events.listeners.clear();
@@ -160,6 +165,7 @@ export class Session implements RoutedSession {
     if (!this.view) throw new MalformedMessageError("received a view frame before Attached");
     this.lastFrameMs = this.runningMs;
     this.view.decodeFrame(frame, performance.now());
+    this.sendKeepaliveInput();
   }
 
   onConnectionFailure(address: string, detail: string): void {
@@ -172,6 +178,13 @@ export class Session implements RoutedSession {
     this.lastPollMs = nowMs;
     this.view?.checkStaleness(nowMs);
     this.router.poll();
+  }
+
+  /** A hidden page still receives frames, but the timers and animation frames that produce its inputs do not run. */
+  private sendKeepaliveInput(): void {
+    if (typeof document === "undefined" || !document.hidden) return;
+    if (this.open && this.avatar?.canAddInput() && performance.now() - this.lastInputMs >= KEEPALIVE_INPUT_INTERVAL_MS)
+      this.sendInput({ dx: 0, dy: 0, dz: 0, heading: this.avatar.predictPose().heading });
   }
 
   private reportGateway(): void {
@@ -193,6 +206,7 @@ export class Session implements RoutedSession {
     } else {
       this.sessionEpoch = sessionEpoch;
       this.avatar = new OwnAvatar(state);
+      this.lastInputMs = performance.now();
       this.view = this.createView(this.avatar);
       this.pinnedIds.forEach((avatarId) => this.setPinned(avatarId, true));
       this.reportGateway();

@@ -4,6 +4,31 @@ import { type Browser, chromium, type Page } from "playwright-core";
 import { HANG_TIMEOUT_MS } from "./wait.js";
 
 export function launchBrowser(): Promise<Browser> {
+  return chromium.launch({ executablePath: findChromium(), args: ["--enable-unsafe-swiftshader", "--disable-quic"] });
+}
+
+/** Starts a browser with Chromium's throttling of hidden pages, which Playwright disables by default. */
+export function launchThrottlingBrowser(): Promise<Browser> {
+  return chromium.launch({
+    executablePath: findChromium(),
+    args: ["--disable-quic"],
+    ignoreDefaultArgs: [
+      "--disable-background-timer-throttling",
+      "--disable-backgrounding-occluded-windows",
+      "--disable-renderer-backgrounding",
+    ],
+  });
+}
+
+/** Opens a background tab outside Playwright's contexts, whose pages never become hidden. */
+export async function openHiddenTab(browser: Browser, url: string): Promise<void> {
+  const session = await browser.newBrowserCDPSession();
+  // The only tab of a window is always visible.
+  await session.send("Target.createTarget", { url: "about:blank" });
+  await session.send("Target.createTarget", { url, background: true });
+}
+
+function findChromium(): string {
   const executablePath =
     process.env.CHROMIUM ??
     (process.env.PATH ?? "")
@@ -11,7 +36,7 @@ export function launchBrowser(): Promise<Browser> {
       .flatMap((directory) => ["chromium", "chromium-browser", "google-chrome"].map((name) => join(directory, name)))
       .find((path) => existsSync(path));
   if (!executablePath) throw new Error("chromium was not found: install it on PATH, or set CHROMIUM to its executable");
-  return chromium.launch({ executablePath, args: ["--enable-unsafe-swiftshader", "--disable-quic"] });
+  return executablePath;
 }
 
 /** Opens a page in its own context, and appends its uncaught exceptions to `errors`. */

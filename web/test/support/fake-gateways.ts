@@ -70,6 +70,12 @@ export class FakeSocket implements Socket {
     this.emitter.emit("close", { code, reason });
   }
 
+  /** A browser reports an incomplete close handshake as an error before the close. */
+  closeUncleanly(code: number): void {
+    this.emitter.emit("error");
+    this.close(code);
+  }
+
   listReceived<Type extends ClientMessage["type"]>(type: Type) {
     return this.received.filter((message): message is ClientMessage & { type: Type } => message.type === type);
   }

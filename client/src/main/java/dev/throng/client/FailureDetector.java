@@ -53,6 +53,7 @@ final class FailureDetector {
     private boolean loggedIn;
     private boolean catchingUp;
     private long frameNs;
+    private long incompleteMessageNs = Long.MIN_VALUE;
     private long acknowledgementAwaitedSinceNs = GatewayLink.NEVER;
     private long probeDueNs = Long.MIN_VALUE;
     private long backoffUntilNs = Long.MIN_VALUE;
@@ -61,6 +62,7 @@ final class FailureDetector {
     /** Restarts the timers, for a new active connection or after a time in which the client did not read. */
     void restart(long nowNs) {
         frameNs = nowNs;
+        incompleteMessageNs = Long.MIN_VALUE;
         catchingUp = false;
         if (acknowledgementAwaitedSinceNs != GatewayLink.NEVER) {
             acknowledgementAwaitedSinceNs = nowNs;
@@ -83,6 +85,11 @@ final class FailureDetector {
             }
         }
         frameNs = nowNs;
+    }
+
+    /** A fragment is progress until its message is complete, since that may hold the awaited acknowledgement. */
+    void onFragment(boolean last, long nowNs) {
+        incompleteMessageNs = last ? Long.MIN_VALUE : nowNs;
     }
 
     void onWelcome(long handshakeNs) {
@@ -163,7 +170,7 @@ final class FailureDetector {
     }
 
     private long getProgressNs() {
-        return Math.min(frameNs, acknowledgementAwaitedSinceNs);
+        return Math.max(incompleteMessageNs, Math.min(frameNs, acknowledgementAwaitedSinceNs));
     }
 
     private int getCongestionShift() {

@@ -2,6 +2,7 @@ package dev.throng.client;
 
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.Endpoint;
+import dev.throng.protocol.client.MessageFragments;
 import dev.throng.protocol.node.Clock;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +22,14 @@ final class GatewayLink implements Connector.Listener {
     private final Owner owner;
     private final Clock clock;
     private final String address;
+    private final MessageFragments fragments = new MessageFragments();
     private Connector.@Nullable Connection connection;
     private @Nullable Endpoint endpoint;
     private long welcomeAwaitedSinceNs;
     private long pongAwaitedSinceNs = NEVER;
     private long lastAnswerNs = Long.MIN_VALUE;
     private long lastSendNs;
+    private long lastReceiveNs = Long.MIN_VALUE;
 
     /** {@code endpoint} is null for a seed address, until the gateway's welcome names it. */
     GatewayLink(Owner owner, Clock clock, String address, @Nullable Endpoint endpoint) {
@@ -71,6 +74,14 @@ final class GatewayLink implements Connector.Listener {
 
     long getLastSendNs() {
         return lastSendNs;
+    }
+
+    long getLastReceiveNs() {
+        return lastReceiveNs;
+    }
+
+    MessageFragments getFragments() {
+        return fragments;
     }
 
     void onWelcome(Endpoint gateway) {
@@ -132,6 +143,7 @@ final class GatewayLink implements Connector.Listener {
     @Override
     public void onMessage(byte[] bytes, int offset, int length) {
         if (isOpen()) {
+            lastReceiveNs = clock.nanoTime();
             owner.onMessage(this, bytes, offset, length);
         }
     }

@@ -60,6 +60,11 @@ final class LinkPool {
         return List.copyOf(links);
     }
 
+    /** Returns whether an open link has delivered a message lately. After a network change, dead links stay open. */
+    boolean hasLiveLink(long nowNs) {
+        return listLinks().stream().anyMatch(link -> link.getLastReceiveNs() > nowNs - ANSWER_TIMEOUT_NS);
+    }
+
     void setNearbyNodes(List<Endpoint> nearbyNodes) {
         this.nearbyNodes = nearbyNodes;
     }

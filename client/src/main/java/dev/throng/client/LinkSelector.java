@@ -4,6 +4,7 @@ import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.GatewayMessage;
+import dev.throng.protocol.client.MessageFragments;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.Limits;
@@ -130,10 +131,10 @@ final class LinkSelector implements GatewayLink.Owner {
     public void onMessage(GatewayLink link, byte[] bytes, int offset, int length) {
         owner.onBytesReceived(length);
         try {
-            if (length == 0 || bytes[offset] != GatewayMessage.VIEW_FRAME_TAG) {
-                dispatch(link, GatewayMessage.CODEC.decode(Arrays.copyOfRange(bytes, offset, offset + length)));
-            } else if (link == active) {
-                owner.onViewFrame(bytes, offset, length);
+            if (length > 0 && MessageFragments.isFragmentTag(bytes[offset])) {
+                onFragment(link, bytes, offset, length);
+            } else {
+                decodeMessage(link, bytes, offset, length);
             }
         } catch (MalformedMessageException e) {
             link.onClosed(CloseCode.PROTOCOL_ERROR, "malformed message from the gateway: " + e.getMessage());
@@ -145,7 +146,7 @@ final class LinkSelector implements GatewayLink.Owner {
         boolean endsSession = link == active
                 ? code >= CloseCode.LOGGED_OUT && code <= CloseCode.RATE_LIMITED
                 : (code == CloseCode.UNAUTHORIZED || code == CloseCode.UNSUPPORTED_VERSION)
-                        && pool.listLinks().stream().noneMatch(GatewayLink::isWelcomed);
+                        && !pool.hasLiveLink(clock.nanoTime());
         if (endsSession) {
             owner.onEnded(code, reason);
             return;
@@ -164,6 +165,24 @@ final class LinkSelector implements GatewayLink.Owner {
         }
         owner.requestPoll(clock.nanoTime());
         owner.onConnectionFailure(link.getAddress(), reason);
+    }
+
+    private void onFragment(GatewayLink link, byte[] bytes, int offset, int length) {
+        byte[] message = link.getFragments().addFragment(bytes, offset, length);
+        if (link == active) {
+            detector.onFragment(message != null, clock.nanoTime());
+        }
+        if (message != null) {
+            decodeMessage(link, message, 0, message.length);
+        }
+    }
+
+    private void decodeMessage(GatewayLink link, byte[] bytes, int offset, int length) {
+        if (length == 0 || bytes[offset] != GatewayMessage.VIEW_FRAME_TAG) {
+            dispatch(link, GatewayMessage.CODEC.decode(Arrays.copyOfRange(bytes, offset, offset + length)));
+        } else if (link == active) {
+            owner.onViewFrame(bytes, offset, length);
+        }
     }
 
     private void dispatch(GatewayLink link, GatewayMessage message) {

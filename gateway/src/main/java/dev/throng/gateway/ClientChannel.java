@@ -6,6 +6,7 @@ import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.client.InputQueue;
+import dev.throng.protocol.client.MessageFragments;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.MalformedMessageException;
@@ -28,7 +29,7 @@ final class ClientChannel implements ClientConnection.Handler {
     private static final int MAX_UNREAD_ANSWER_BYTES = 128 << 10;
 
     private static final int MAX_CLOSE_REASON_BYTES = 123;
-    private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(90);
+    private static final int IDLE_TIMEOUT_SECONDS = 90;
 
     /** An old standby must not start a new session on a token that has since expired. */
     private static final long LOGIN_WINDOW_NS = TimeUnit.SECONDS.toNanos(30);
@@ -37,8 +38,8 @@ final class ClientChannel implements ClientConnection.Handler {
     private final TokenVerifier verifier;
     private final ClientConnection connection;
     private final long openedNs;
-    private final TokenBucket messageBudget;
-    private final TokenBucket byteBudget;
+    private final SendRateLimit messageBudget;
+    private final SendRateLimit byteBudget;
     private @Nullable Identity identity;
     private @Nullable Session session;
 
@@ -55,8 +56,8 @@ final class ClientChannel implements ClientConnection.Handler {
         openedNs = context.nanoTime();
 
         idleSinceNs = context.runningClock().nanoTime();
-        messageBudget = new TokenBucket(MESSAGES_PER_SECOND, BURST_MESSAGES, openedNs);
-        byteBudget = new TokenBucket(BYTES_PER_SECOND, BURST_BYTES, openedNs);
+        messageBudget = new SendRateLimit(MESSAGES_PER_SECOND, BURST_MESSAGES, IDLE_TIMEOUT_SECONDS, openedNs);
+        byteBudget = new SendRateLimit(BYTES_PER_SECOND, BURST_BYTES, IDLE_TIMEOUT_SECONDS, openedNs);
     }
 
     @Nullable
@@ -99,6 +100,14 @@ final class ClientChannel implements ClientConnection.Handler {
         }
     }
 
+    /** The client could never catch up, and each attempt would leave it further behind. */
+    @Override
+    public void onDownlinkOverloaded() {
+        if (session != null) {
+            session.resetView();
+        }
+    }
+
     @Override
     public void onClosed() {
         if (!closed) {
@@ -134,9 +143,19 @@ final class ClientChannel implements ClientConnection.Handler {
     }
 
     void sendBytes(byte[] bytes, int offset, int length) {
-        if (!closed) {
-            connection.send(bytes, offset, length);
+        if (closed) {
+            return;
         }
+        if (length <= MessageFragments.MAX_FRAGMENT_BYTES) {
+            connection.send(bytes, offset, length);
+            return;
+        }
+        int index = 0;
+        for (; length - index > MessageFragments.MAX_PAYLOAD_BYTES; index += MessageFragments.MAX_PAYLOAD_BYTES) {
+            connection.enqueue(MessageFragments.encodeFragment(bytes, offset + index, length - index));
+        }
+        byte[] lastFragment = MessageFragments.encodeFragment(bytes, offset + index, length - index);
+        connection.send(lastFragment, 0, lastFragment.length);
     }
 
     /** Sends an encoded message unless the client does not keep up, and returns whether it did. */
@@ -161,8 +180,8 @@ final class ClientChannel implements ClientConnection.Handler {
         int helloTimeoutMs = context.connections().getOptions().helloTimeoutMs();
         if (identity == null && runningNs - idleSinceNs >= TimeUnit.MILLISECONDS.toNanos(helloTimeoutMs)) {
             closeTimedOut("no hello within helloTimeoutMs=" + helloTimeoutMs);
-        } else if (runningNs - idleSinceNs >= IDLE_TIMEOUT_NS) {
-            closeTimedOut("no message within idleTimeoutSeconds=" + TimeUnit.NANOSECONDS.toSeconds(IDLE_TIMEOUT_NS));
+        } else if (runningNs - idleSinceNs >= TimeUnit.SECONDS.toNanos(IDLE_TIMEOUT_SECONDS)) {
+            closeTimedOut("no message within idleTimeoutSeconds=" + IDLE_TIMEOUT_SECONDS);
         } else if (context.migrations().isDraining()
                 && (session == null || context.migrations().isDrainOverdue())) {
             close(CloseCode.UNAVAILABLE, "gateway is draining");
@@ -264,15 +283,20 @@ final class ClientChannel implements ClientConnection.Handler {
         }
     }
 
-    private boolean charge(TokenBucket budget, int cost, long nowNs) {
-        if (budget.tryTake(cost, nowNs)) {
+    private boolean charge(SendRateLimit budget, int cost, long nowNs) {
+        SendRateLimit.Verdict verdict = budget.takeTokens(cost, nowNs);
+        if (verdict == SendRateLimit.Verdict.ALLOWED) {
             return true;
         }
         context.counters().increment(Counter.RATE_LIMIT_CLOSURES);
-        close(
-                CloseCode.RATE_LIMITED,
-                "client exceeds messagesPerSecond=%d or bytesPerSecond=%d"
-                        .formatted(MESSAGES_PER_SECOND, BYTES_PER_SECOND));
+        if (verdict == SendRateLimit.Verdict.BACKLOG_EXCEEDED) {
+            close(CloseCode.UNAVAILABLE, "backlog exceeds the rate limit of maxDelaySeconds=" + IDLE_TIMEOUT_SECONDS);
+        } else {
+            close(
+                    CloseCode.RATE_LIMITED,
+                    "client exceeds messagesPerSecond=%d or bytesPerSecond=%d"
+                            .formatted(MESSAGES_PER_SECOND, BYTES_PER_SECOND));
+        }
         return false;
     }
 

@@ -8,7 +8,7 @@ public interface ClientConnection {
     /** Queues one binary message, which must not change, until the next {@link #send} or {@link #close}. */
     void enqueue(byte[] message);
 
-    /** Returns whether the unsent bytes are below the connection's high-water mark. */
+    /** Returns whether the client keeps up: the data in transit to it is bounded in size and in age. */
     boolean isWritable();
 
     /** Sends a close frame and releases the socket within a bounded time, even if the client does not read. */
@@ -18,6 +18,9 @@ public interface ClientConnection {
     interface Handler {
         /** Receives one complete binary message. The bytes are valid during the call. */
         void onMessage(byte[] bytes, int offset, int length);
+
+        /** Reports that the connection is writable again, but that its backlog was read more slowly than it was written. */
+        default void onDownlinkOverloaded() {}
 
         void onClosed();
     }

@@ -252,6 +252,13 @@ final class Session implements Views.Owner {
         }
     }
 
+    void resetView() {
+        if (view != null) {
+            view.close();
+            onResetRequired();
+        }
+    }
+
     /** Only {@link ClientChannel} calls this. */
     void close() {
         state = State.CLOSED;

@@ -149,6 +149,29 @@ class ConnectionLimitsTest {
     }
 
     @Test
+    void backlogOfAStalledLinkIsAccepted() {
+        RawClient client = new RawClient().login(1);
+        // 80 s at 120 frames a second exceed the bursts of both messages and bytes, but neither rate.
+        for (int stallIndex = 0; stallIndex < 3; stallIndex++) {
+            cluster.runFor(80_000);
+            IntStream.range(0, 80 * 120).forEach(_ -> client.send(new ClientMessage.Voice(1, new byte[512])));
+            cluster.runFor(10);
+            assertThat(client.closeReason).isNull();
+        }
+    }
+
+    @Test
+    void floodOnAnOldConnectionIsClosedAtTheBacklogLimit() {
+        RawClient client = new RawClient().sendHello(1);
+        for (int minute = 0; minute < 3; minute++) {
+            client.send(new ClientMessage.Ping());
+            cluster.runFor(60_000);
+        }
+        IntStream.rangeClosed(0, 20_000).forEach(_ -> client.send(new ClientMessage.Ping()));
+        client.assertClosed(CloseCode.UNAVAILABLE, "maxDelaySeconds=90");
+    }
+
+    @Test
     void tooManyPinsAreAProtocolError() {
         RawClient client = new RawClient().login(1);
         LongStream.rangeClosed(1, 65).forEach(avatarId -> client.send(new ClientMessage.Pin(avatarId, true)));

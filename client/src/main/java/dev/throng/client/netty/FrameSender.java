@@ -43,7 +43,7 @@ final class FrameSender {
     }
 
     /** Sends {@code message} through the pipeline, and releases it. */
-    void queueWrite(Object message) {
+    private void queueWrite(ByteBuf message) {
         queuedWriteCount++;
         channel.writeAndFlush(message).addListener(result -> {
             if (result.isSuccess()) {

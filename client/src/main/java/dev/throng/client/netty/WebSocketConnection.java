@@ -4,6 +4,7 @@ import dev.throng.client.Connector;
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.SessionLimits;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,16 +16,21 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
-import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker13;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import java.net.URI;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +41,10 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class WebSocketConnection extends ChannelInboundHandlerAdapter implements Connector.Connection {
     private static final int MAX_HANDSHAKE_BYTES = 8192;
+    private static final long CLOSE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final int CLOSE_NORMAL = 1000;
+    private static final int CLOSE_UNSUPPORTED_DATA = 1003;
+    private static final int CLOSE_NO_STATUS = 1005;
 
     private final NettyClientLoop loop;
     private final Connector.Listener listener;
@@ -43,6 +53,28 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
     private @Nullable FrameSender sender;
     private boolean secure;
     private boolean closed;
+
+    /** By default, the decoder closes the socket on a violation, before a close frame can be sent. */
+    private static final class Handshaker extends WebSocketClientHandshaker13 {
+        Handshaker(URI uri) {
+            super(
+                    uri,
+                    WebSocketVersion.V13,
+                    null,
+                    false,
+                    EmptyHttpHeaders.INSTANCE,
+                    SessionLimits.MAX_GATEWAY_MESSAGE_BYTES);
+        }
+
+        @Override
+        protected WebSocketFrameDecoder newWebsocketDecoder() {
+            return new WebSocket13FrameDecoder(WebSocketDecoderConfig.newBuilder()
+                    .expectMaskedFrames(false)
+                    .maxFramePayloadLength(maxFramePayloadLength())
+                    .closeOnProtocolViolation(false)
+                    .build());
+        }
+    }
 
     WebSocketConnection(NettyClientLoop loop, Connector.Listener listener) {
         this.loop = loop;
@@ -67,9 +99,7 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
 
     @Override
     public void send(byte[] bytes, int offset, int length) {
-        if (!closed && sender != null) {
-            sender.sendFrame(loop.getEncoder().encodeFrame(bytes, offset, length));
-        }
+        sendFrame(FrameEncoder.OPCODE_BINARY, bytes, offset, length);
     }
 
     @Override
@@ -81,10 +111,7 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
 
     @Override
     public void close() {
-        closed = true;
-        if (channel != null) {
-            channel.close();
-        }
+        closeWithCode(CLOSE_NORMAL);
     }
 
     @Override
@@ -103,10 +130,12 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
                 sender = new FrameSender(context.channel(), secure);
                 listener.onOpen();
             } else if (message instanceof CloseWebSocketFrame frame) {
-                reportClosed(frame.statusCode(), frame.reasonText());
+                reportClosed(frame.content().isReadable() ? frame.statusCode() : CLOSE_NO_STATUS, frame.reasonText());
             } else if (message instanceof PingWebSocketFrame frame) {
-                Objects.requireNonNull(sender)
-                        .queueWrite(new PongWebSocketFrame(frame.content().retain()));
+                byte[] payload = ByteBufUtil.getBytes(frame.content());
+                sendFrame(FrameEncoder.OPCODE_PONG, payload, 0, payload.length);
+            } else if (message instanceof TextWebSocketFrame) {
+                reportClosed(CLOSE_UNSUPPORTED_DATA, "received a text message, expected binary");
             }
         } finally {
             ReferenceCountUtil.release(message);
@@ -120,20 +149,18 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        fail(cause.toString());
+        if (cause instanceof CorruptedWebSocketFrameException violation) {
+            reportClosed(violation.closeStatus().code(), cause.toString());
+        } else {
+            fail(cause.toString());
+        }
     }
 
     private void connect(Bootstrap bootstrap, URI uri, Supplier<SslContext> sslContext) {
         secure = uri.getScheme().equals("wss");
         int defaultPort = secure ? 443 : 80;
         int port = uri.getPort() < 0 ? defaultPort : uri.getPort();
-        handshaker = WebSocketClientHandshakerFactory.newHandshaker(
-                uri,
-                WebSocketVersion.V13,
-                null,
-                false,
-                EmptyHttpHeaders.INSTANCE,
-                SessionLimits.MAX_GATEWAY_MESSAGE_BYTES);
+        handshaker = new Handshaker(uri);
         // The socket is not bound first, so the kernel can use each local port once per destination.
         ChannelFuture connecting = bootstrap
                 .clone()
@@ -162,6 +189,28 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
         });
     }
 
+    private void sendFrame(int opcode, byte[] bytes, int offset, int length) {
+        if (!closed && sender != null) {
+            sender.sendFrame(loop.getEncoder().encodeFrame(opcode, bytes, offset, length));
+        }
+    }
+
+    /** Sends a close frame if the connection works, and leaves the TCP close to the server (RFC 6455, section 7.1.1). */
+    private void closeWithCode(int code) {
+        Channel current = channel;
+        if (!closed && current != null) {
+            if (sender == null || code == Connector.Listener.ABNORMAL_CLOSURE) {
+                current.close();
+            } else {
+                byte[] payload = {(byte) (code >> Byte.SIZE), (byte) code};
+                sendFrame(FrameEncoder.OPCODE_CLOSE, payload, 0, code == CLOSE_NO_STATUS ? 0 : payload.length);
+                current.config().setAutoRead(true);
+                loop.schedule(loop.nanoTime() + CLOSE_TIMEOUT_NS, current::close);
+            }
+        }
+        closed = true;
+    }
+
     private void deliverMessage(byte[] bytes, int length) {
         try {
             if (!closed) {
@@ -181,7 +230,7 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
 
     private void reportClosed(int code, String reason) {
         if (!closed) {
-            close();
+            closeWithCode(code);
             listener.onClosed(code, reason);
         }
     }

@@ -93,7 +93,8 @@ class FrameSenderTest {
 
     private void sendMessage(byte[] message) {
         channel.eventLoop()
-                .submit(() -> sender.sendFrame(encoder.encodeFrame(message, 0, message.length)))
+                .submit(() ->
+                        sender.sendFrame(encoder.encodeFrame(FrameEncoder.OPCODE_BINARY, message, 0, message.length)))
                 .syncUninterruptibly();
     }
 

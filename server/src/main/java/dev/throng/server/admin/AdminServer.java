@@ -27,7 +27,7 @@ public final class AdminServer implements AutoCloseable {
     private static final int MAX_REQUEST_BYTES = 4096;
     private static final int MIN_COMPRESSED_BYTES = 1024;
     private static final String CONTENT_SECURITY_POLICY =
-            "default-src 'self'; img-src 'self' data:; connect-src 'self' ws: wss:; frame-ancestors 'none'";
+            "default-src 'self'; img-src 'self' data:; connect-src 'self' ws: wss:; worker-src blob:; frame-ancestors 'none'";
     /** The web pages are public too, and hold no data. */
     private static final Set<String> PUBLIC_ROUTES = Set.of("GET /health", "GET /health/cluster", "GET /ready");
 

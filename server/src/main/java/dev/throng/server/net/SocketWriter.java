@@ -2,7 +2,9 @@ package dev.throng.server.net;
 
 import dev.throng.server.fault.NetworkPartition;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
@@ -55,6 +57,11 @@ final class SocketWriter {
         } else {
             buffer.release();
         }
+    }
+
+    /** Closes the channel when the queued writes are complete. */
+    void closeAfterWrites() {
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
 
     private void writeToSocket(Socket socket, ByteBuf buffer) {

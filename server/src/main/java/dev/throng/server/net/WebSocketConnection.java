@@ -4,13 +4,17 @@ import dev.throng.gateway.ClientConnection;
 import dev.throng.protocol.codec.ByteWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -26,9 +30,10 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
 
     private static final long CLOSE_TIMEOUT_SECONDS = 2;
     private static final long MAX_UNSENT_BYTES = 4 << 20;
-    private static final int MAX_QUEUED_BYTES = 4 << 10;
+    private static final int MAX_QUEUED_BYTES = 16 << 10;
     private static final int FINAL_BIT = 0x80;
     private static final int RESERVED_BITS = 0x70;
+    private static final int OPCODE_BITS = 0x0F;
     private static final int MASK_BIT = 0x80;
     private static final int MASK_BYTES = 4;
     private static final int MAX_HEADER_BYTES = 10;
@@ -41,20 +46,28 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
     private static final int OPCODE_CLOSE = 8;
     private static final int OPCODE_PING = 9;
     private static final int OPCODE_PONG = 10;
-    private static final int CLOSE_NORMAL = 1000;
     private static final int CLOSE_PROTOCOL_ERROR = 1002;
     private static final int CLOSE_UNSUPPORTED_DATA = 1003;
+    private static final int CLOSE_INVALID_PAYLOAD = 1007;
     private static final int CLOSE_TOO_BIG = 1009;
+    private static final int MAX_CLOSE_CODE = 4999;
 
     private final WebSocketServer server;
     private final Channel channel;
     private final SocketWriter writer;
+    private final WebSocketFlowControl flowControl = new WebSocketFlowControl(System::nanoTime);
     private @Nullable Handler handler;
     private @Nullable ByteWriter fragments;
     /** The messages that wait for the next write. */
     private @Nullable List<byte[]> queuedMessages;
 
+    /** The payload of the latest ping, until its pong is sent. Section 5.5.3 allows skipping the earlier ones. */
+    private byte @Nullable [] pendingPong;
+
     private int queuedBytes;
+    /** The rest of the payload of a frame that is discarded. */
+    private long skipByteCount;
+    /** Whether the close frame has been sent, or the socket has failed. Nothing may be sent afterwards. */
     private boolean closing;
 
     WebSocketConnection(WebSocketServer server, Channel channel, SocketWriter writer) {
@@ -105,21 +118,20 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
 
     @Override
     public boolean isWritable() {
-        return writer.isWritable();
+        return writer.isWritable() && flowControl.isWritable();
     }
 
     @Override
     public void close(int code, String reason) {
-        if (closing) {
-            return;
-        }
-        closing = true;
         var payload = ByteBuffer.allocate(MAX_SHORT_LENGTH).putShort((short) code);
         // The encoder stops at a character boundary when the buffer is full.
         StandardCharsets.UTF_8.newEncoder().encode(CharBuffer.wrap(reason), payload, true);
-        writer.write(encodeFrame(OPCODE_CLOSE, payload.array(), 0, payload.position()));
-        // Closing with unread input would reset the connection, and the client could lose the close frame.
-        var _ = Sockets.closeAfter(channel, CLOSE_TIMEOUT_SECONDS);
+        sendClose(payload.array(), payload.position());
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        sendPendingPong();
     }
 
     @Override
@@ -148,63 +160,112 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
-        if (closing) {
-            input.skipBytes(input.readableBytes());
+        if (skipByteCount > 0) {
+            int byteCount = (int) Math.min(skipByteCount, input.readableBytes());
+            input.skipBytes(byteCount);
+            skipByteCount -= byteCount;
+            return;
+        }
+        if (input.readableBytes() < 2) {
             return;
         }
         int start = input.readerIndex();
-        if (input.readableBytes() < 2 + MASK_BYTES) {
-            if (input.readableBytes() >= 2 && (input.getByte(start + 1) & MASK_BIT) == 0) {
-                refuse(CLOSE_PROTOCOL_ERROR, "frame is not masked");
-            }
-            return;
-        }
         int flags = input.getUnsignedByte(start);
-        int lengthField = input.getUnsignedByte(start + 1);
-        if ((lengthField & MASK_BIT) == 0 || (flags & RESERVED_BITS) != 0) {
-            refuse(CLOSE_PROTOCOL_ERROR, "frame is not masked, or has a reserved bit set");
+        boolean masked = (input.getByte(start + 1) & MASK_BIT) != 0;
+        int lengthField = input.getUnsignedByte(start + 1) & ~MASK_BIT;
+        int lengthBytes = lengthField == LENGTH_64 ? Long.BYTES : lengthField == LENGTH_16 ? Short.BYTES : 0;
+        int payloadIndex = start + 2 + lengthBytes + (masked ? MASK_BYTES : 0);
+        if (input.writerIndex() < payloadIndex) {
             return;
         }
-        int length = lengthField & ~MASK_BIT;
-        int maskIndex = start + 2;
-        if (length == LENGTH_16) {
-            length = input.getUnsignedShort(maskIndex);
-            maskIndex += 2;
-        } else if (length == LENGTH_64) {
-            length = Integer.MAX_VALUE;
-        }
+        long length = switch (lengthField) {
+            case LENGTH_64 -> input.getLong(start + 2);
+            case LENGTH_16 -> input.getUnsignedShort(start + 2);
+            default -> lengthField;
+        };
         byte[] payload = server.messageBuffer;
-        if (length > payload.length) {
-            refuseOversizedMessage();
-        } else if (input.writerIndex() >= maskIndex + MASK_BYTES + length) {
-            int mask = input.getIntLE(maskIndex);
-            input.readerIndex(maskIndex + MASK_BYTES).readBytes(payload, 0, length);
-            for (int index = 0; index < length; index++) {
+        if (!validateHeader(flags, masked, lengthField, length)) {
+            input.readerIndex(payloadIndex);
+            skipByteCount = length;
+        } else if (input.writerIndex() >= payloadIndex + length) {
+            int mask = input.getIntLE(payloadIndex - MASK_BYTES);
+            input.readerIndex(payloadIndex).readBytes(payload, 0, (int) length);
+            for (int index = 0; index < (int) length; index++) {
                 payload[index] ^= (byte) (mask >> (index << 3));
             }
-            onFrame(flags & ~FINAL_BIT, (flags & FINAL_BIT) != 0, payload, length);
+            onFrame(flags & OPCODE_BITS, (flags & FINAL_BIT) != 0, payload, (int) length);
         }
     }
 
-    private void onFrame(int opcode, boolean last, byte[] payload, int length) {
-        if (opcode >= OPCODE_CLOSE && (!last || length > MAX_SHORT_LENGTH)) {
+    /** Returns whether the frame's payload may be read. Otherwise it starts the close handshake. */
+    private boolean validateHeader(int flags, boolean masked, int lengthField, long length) {
+        if (!masked || (flags & RESERVED_BITS) != 0) {
+            refuse(CLOSE_PROTOCOL_ERROR, "frame is not masked, or has a reserved bit set");
+        } else if (length < 0 || lengthField != getLengthField(length)) {
+            refuse(CLOSE_PROTOCOL_ERROR, "length=" + length + " is negative or not in its shortest encoding");
+        } else if ((flags & OPCODE_BITS) >= OPCODE_CLOSE && ((flags & FINAL_BIT) == 0 || length > MAX_SHORT_LENGTH)) {
             refuse(CLOSE_PROTOCOL_ERROR, "control frame is fragmented or exceeds 125 bytes");
+        } else if (length > server.messageBuffer.length) {
+            refuseOversizedMessage();
+        } else {
+            return true;
+        }
+        return false;
+    }
+
+    private void onFrame(int opcode, boolean last, byte[] payload, int length) {
+        if (closing && opcode != OPCODE_CLOSE) {
             return;
         }
         switch (opcode) {
             case OPCODE_BINARY, OPCODE_CONTINUATION -> onDataFrame(opcode == OPCODE_BINARY, last, payload, length);
             case OPCODE_TEXT -> refuse(CLOSE_UNSUPPORTED_DATA, "only binary messages are accepted");
-            case OPCODE_CLOSE -> {
-                close(CLOSE_NORMAL, "");
-                var _ = channel.close();
-            }
+            case OPCODE_CLOSE -> onCloseFrame(payload, length);
             case OPCODE_PING -> {
-                if (writer.isWritable()) {
-                    writer.write(encodeFrame(OPCODE_PONG, payload, 0, length));
+                pendingPong = Arrays.copyOf(payload, length);
+                sendPendingPong();
+            }
+            case OPCODE_PONG -> {
+                if (flowControl.onPong(payload, length)) {
+                    notifyDownlinkOverloaded();
                 }
             }
-            case OPCODE_PONG -> {}
             default -> refuse(CLOSE_PROTOCOL_ERROR, "unknown opcode=" + opcode);
+        }
+    }
+
+    /** Completes the close handshake. The server is the first to close the TCP connection (section 7.1.1). */
+    private void onCloseFrame(byte[] payload, int length) {
+        ByteBuf body = Unpooled.wrappedBuffer(payload, 0, length);
+        if (length == 1 || (length > 1 && !isValidCloseCode(body.readUnsignedShort()))) {
+            refuse(CLOSE_PROTOCOL_ERROR, "close frame has an invalid status code");
+        } else if (!ByteBufUtil.isText(body, StandardCharsets.UTF_8)) {
+            refuse(CLOSE_INVALID_PAYLOAD, "close reason is not UTF-8");
+        } else {
+            sendClose(payload, Math.min(length, Short.BYTES));
+            server.loop.execute(this::notifyClosed);
+        }
+        skipByteCount = Long.MAX_VALUE;
+        writer.closeAfterWrites();
+    }
+
+    private static boolean isValidCloseCode(int code) {
+        return code <= MAX_CLOSE_CODE && WebSocketCloseStatus.isValidStatusCode(code);
+    }
+
+    private void sendClose(byte[] payload, int length) {
+        if (!closing) {
+            closing = true;
+            writer.write(encodeFrame(OPCODE_CLOSE, payload, 0, length));
+            var _ = Sockets.closeAfter(channel, CLOSE_TIMEOUT_SECONDS);
+        }
+    }
+
+    private void sendPendingPong() {
+        byte[] payload = pendingPong;
+        if (payload != null && !closing && writer.isWritable()) {
+            pendingPong = null;
+            writer.write(encodeFrame(OPCODE_PONG, payload, 0, payload.length));
         }
     }
 
@@ -242,9 +303,22 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
     }
 
     private void refuse(int code, String reason) {
-        server.counters.clientProtocolErrors.increment();
-        close(code, reason);
-        server.loop.execute(this::notifyClosed);
+        if (!closing) {
+            server.counters.clientProtocolErrors.increment();
+            close(code, reason);
+            server.loop.execute(this::notifyClosed);
+        }
+    }
+
+    /** It must precede the next view frame, so it is not deferred. */
+    private void notifyDownlinkOverloaded() {
+        if (handler != null) {
+            try {
+                handler.onDownlinkOverloaded();
+            } catch (Throwable e) {
+                server.loop.fail(e);
+            }
+        }
     }
 
     private void notifyClosed() {
@@ -256,9 +330,10 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
         }
     }
 
-    /** Returns the frames of the queued messages, followed by a new frame. */
+    /** Returns the frames of the queued messages, a new frame, and a ping if one is due. */
     private ByteBuf encodeFrame(int opcode, byte[] bytes, int offset, int length) {
-        int maxBytes = queuedBytes + MAX_HEADER_BYTES + length;
+        byte[] ping = opcode == OPCODE_BINARY ? flowControl.pollPing(queuedBytes + length) : null;
+        int maxBytes = (ping == null ? 0 : MAX_HEADER_BYTES + ping.length) + queuedBytes + MAX_HEADER_BYTES + length;
         // A queued write keeps its buffer, so only an idle socket gets the large one.
         ByteBuf buffer = maxBytes <= RecycledBuffer.CAPACITY && writer.isIdle()
                 ? server.frameBuffer.acquire(ByteBufAllocator.DEFAULT)
@@ -268,17 +343,21 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
             queuedMessages = null;
             queuedBytes = 0;
         }
-        return writeFrame(buffer, opcode, bytes, offset, length);
+        writeFrame(buffer, opcode, bytes, offset, length);
+        return ping == null ? buffer : writeFrame(buffer, OPCODE_PING, ping, 0, ping.length);
+    }
+
+    private static int getLengthField(long length) {
+        return length <= MAX_SHORT_LENGTH ? (int) length : length <= 0xFFFF ? LENGTH_16 : LENGTH_64;
     }
 
     private static ByteBuf writeFrame(ByteBuf frame, int opcode, byte[] bytes, int offset, int length) {
-        frame.writeByte(FINAL_BIT | opcode);
-        if (length <= MAX_SHORT_LENGTH) {
-            frame.writeByte(length);
-        } else if (length <= 0xFFFF) {
-            frame.writeByte(LENGTH_16).writeShort(length);
-        } else {
-            frame.writeByte(LENGTH_64).writeLong(length);
+        int lengthField = getLengthField(length);
+        frame.writeByte(FINAL_BIT | opcode).writeByte(lengthField);
+        if (lengthField == LENGTH_16) {
+            frame.writeShort(length);
+        } else if (lengthField == LENGTH_64) {
+            frame.writeLong(length);
         }
         return frame.writeBytes(bytes, offset, length);
     }

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.nio.charset.StandardCharsets;
@@ -20,6 +21,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,14 +37,17 @@ final class WebSocketUpgrade extends SimpleChannelInboundHandler<HttpObject> {
 
     private static final String ACCEPTANCE_PREFIX =
             "HTTP/1.1 101 Switching Protocols\r\nupgrade: websocket\r\nconnection: upgrade\r\nsec-websocket-accept: ";
-    private static final String REFUSAL =
+    private static final String UPGRADE_REQUIRED =
             "HTTP/1.1 426 Upgrade Required\r\nupgrade: websocket\r\nsec-websocket-version: " + VERSION
-                    + "\r\ncontent-length: 0\r\n\r\n";
+                    + "\r\nconnection: upgrade, close\r\ncontent-length: 0\r\n\r\n";
+
+    /** 16 bytes in base64. */
+    private static final Pattern KEY_PATTERN = Pattern.compile("[A-Za-z0-9+/]{22}==");
 
     private final WebSocketServer server;
     private final Sockets sockets;
     private @Nullable ScheduledFuture<?> timeout;
-    private @Nullable String key;
+    private String key = "";
     private boolean refused;
 
     WebSocketUpgrade(WebSocketServer server, Sockets sockets) {
@@ -67,14 +72,13 @@ final class WebSocketUpgrade extends SimpleChannelInboundHandler<HttpObject> {
             return;
         }
         if (part instanceof HttpRequest request) {
-            key = findKey(request);
+            key = String.join(",", request.headers().getAll(HttpHeaderNames.SEC_WEBSOCKET_KEY));
         }
-        if (key == null
-                || part.decoderResult().isFailure()
-                || (part instanceof HttpContent body && body.content().isReadable())) {
+        String refusal = findRefusal(part);
+        if (refusal != null) {
             refused = true;
             server.counters.clientProtocolErrors.increment();
-            context.writeAndFlush(encodeText(context, REFUSAL)).addListener(ChannelFutureListener.CLOSE);
+            context.writeAndFlush(encodeText(context, refusal)).addListener(ChannelFutureListener.CLOSE);
         } else if (part instanceof LastHttpContent) {
             var writer = new SocketWriter(context.channel(), sockets);
             writer.write(encodeText(context, ACCEPTANCE_PREFIX + computeAcceptValue(key) + "\r\n\r\n"));
@@ -91,14 +95,34 @@ final class WebSocketUpgrade extends SimpleChannelInboundHandler<HttpObject> {
         var _ = context.close();
     }
 
-    /** Returns the key of a valid upgrade request, and otherwise null. */
-    private static @Nullable String findKey(HttpRequest request) {
+    /** Returns the error response if {@code part} violates RFC 6455, section 4.2.1, and otherwise null. */
+    private @Nullable String findRefusal(HttpObject part) {
+        if (part.decoderResult().isFailure()
+                || (part instanceof HttpContent body && body.content().isReadable())) {
+            return formatBadRequest("the request is malformed or has a body");
+        }
+        if (!(part instanceof HttpRequest request)) {
+            return null;
+        }
         HttpHeaders headers = request.headers();
-        boolean valid = request.method().equals(HttpMethod.GET)
-                && headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true)
-                && headers.contains(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
-                && VERSION.equals(headers.get(HttpHeaderNames.SEC_WEBSOCKET_VERSION));
-        return valid ? headers.get(HttpHeaderNames.SEC_WEBSOCKET_KEY) : null;
+        if (!headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true)
+                || !headers.containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
+                || !VERSION.equals(headers.get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
+            return UPGRADE_REQUIRED;
+        }
+        if (!request.method().equals(HttpMethod.GET)
+                || request.protocolVersion().compareTo(HttpVersion.HTTP_1_1) < 0
+                || !headers.contains(HttpHeaderNames.HOST)) {
+            return formatBadRequest("the request must be an HTTP/1.1 GET with a Host header");
+        }
+        return KEY_PATTERN.matcher(key).matches()
+                ? null
+                : formatBadRequest("Sec-WebSocket-Key must occur once and be 16 bytes in base64");
+    }
+
+    private static String formatBadRequest(String reason) {
+        return "HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncontent-type: text/plain\r\ncontent-length: "
+                + reason.length() + "\r\n\r\n" + reason;
     }
 
     private static String computeAcceptValue(String key) {

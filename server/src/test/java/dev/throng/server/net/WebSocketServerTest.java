@@ -8,6 +8,8 @@ import dev.throng.protocol.client.SessionLimits;
 import dev.throng.server.fault.NetworkPartition;
 import dev.throng.server.security.Credentials;
 import dev.throng.server.security.TlsContexts;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.ByteArrayOutputStream;
@@ -24,7 +26,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -37,6 +41,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WebSocketServerTest {
     private static final int MAX_SOCKET_COUNT = 20;
@@ -182,6 +188,55 @@ class WebSocketServerTest {
         assertThat(healthy.take()).containsExactly(9);
     }
 
+    /** The mask is 0. An embedded channel runs no timeout, so only the handshake can close it. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "status code is echoed, 8883 00000000 0fa1 61, 0fa1",
+        "no status code, 8880 00000000, ''",
+        "close payload of one byte, 8881 00000000 03, 03ea",
+        "reserved status code, 8882 00000000 03ed, 03ea",
+        "status code above 4999, 8882 00000000 1388, 03ea",
+        "reason is not UTF-8, 8883 00000000 03e8 ff, 03ef",
+        "unmasked frame, 8201 07, 03ea",
+        "reserved bit, c280 00000000, 03ea",
+        "reserved opcode, 8380 00000000, 03ea",
+        "needless 16-bit length, 82fe 0001 00000000 07, 03ea",
+        "needless 64-bit length, 82ff 0000000000000001 00000000 07, 03ea",
+        "fragmented ping, 0980 00000000, 03ea",
+        "continuation without a start, 8080 00000000, 03ea",
+        "text, 8181 00000000 61, 03eb"
+    })
+    void completesCloseHandshake(String description, String frame, String expectedCode) {
+        var channel = new EmbeddedChannel();
+        channel.freezeTime();
+        channel.pipeline()
+                .addLast(new WebSocketConnection(server, channel, new SocketWriter(channel, new Sockets(null, null))));
+        String pingAndClose = "8980 00000000 8880 00000000";
+        for (byte next : HexFormat.of().parseHex((frame + pingAndClose).replace(" ", ""))) {
+            if (channel.isOpen()) {
+                channel.writeInbound(Unpooled.wrappedBuffer(new byte[] {next}));
+            }
+        }
+        ByteBuf reply = channel.readOutbound();
+        assertThat(ByteBufUtil.hexDump(reply)).matches(expectedCode.isEmpty() ? "8800" : "88.." + expectedCode + ".*");
+        reply.release();
+        assertThat(channel.outboundMessages()).allMatch(Unpooled.EMPTY_BUFFER::equals);
+        assertThat(channel.isOpen()).as(description).isFalse();
+    }
+
+    @Test
+    void reportsBackpressureWithoutPongsAlthoughTheKernelHasTakenEverything() throws Exception {
+        try (Socket _ = connectRaw()) {
+            ClientConnection connection = accepted.take();
+            loop.execute(() -> connection.send(new byte[4000], 0, 4000));
+            await().until(() -> !loop.call(() -> {
+                        connection.send(new byte[200], 0, 200);
+                        return connection.isWritable();
+                    })
+                    .join());
+        }
+    }
+
     @Test
     void truncatesCloseReasonAtCharacterBoundary() throws Exception {
         var client = new Client();
@@ -272,18 +327,33 @@ class WebSocketServerTest {
 
     @Test
     void refusesInvalidUpgradeRequests() throws Exception {
-        for (String request : List.of(
-                UPGRADE_REQUEST.replace("GET", "POST"),
+        Map<String, Integer> expectedStatuses = Map.of(
                 UPGRADE_REQUEST.replace("Version: 13", "Version: 8"),
-                UPGRADE_REQUEST.replace("Sec-WebSocket-Key", "Other"),
+                426,
                 UPGRADE_REQUEST.replace("Upgrade: websocket", "Upgrade: h2c"),
-                UPGRADE_REQUEST.replace("Host: localhost", "Content-Length: 1") + "x",
-                "not HTTP\r\n\r\n")) {
+                426,
+                UPGRADE_REQUEST.replace("GET", "POST"),
+                400,
+                UPGRADE_REQUEST.replace("HTTP/1.1", "HTTP/1.0"),
+                400,
+                UPGRADE_REQUEST.replace("Host", "Other"),
+                400,
+                UPGRADE_REQUEST.replace("Sec-WebSocket-Key", "Other"),
+                400,
+                UPGRADE_REQUEST.replace("AAAAAA==", "AA=="),
+                400,
+                UPGRADE_REQUEST.replace("Host:", "Content-Length: 1\r\nHost:") + "x",
+                400,
+                "not HTTP\r\n\r\n",
+                400);
+        for (var expected : expectedStatuses.entrySet()) {
             try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-                socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+                socket.setSoTimeout(20_000);
+                socket.getOutputStream().write(expected.getKey().getBytes(StandardCharsets.US_ASCII));
                 assertThat(socket.getInputStream())
                         .asString(StandardCharsets.US_ASCII)
-                        .startsWith("HTTP/1.1 426 ");
+                        .as(expected.getKey())
+                        .startsWith("HTTP/1.1 " + expected.getValue());
             }
         }
         assertThat(accepted).isEmpty();

@@ -1,0 +1,36 @@
+package dev.throng.gateway;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Enforces a token bucket on the times at which a client sends, from the times at which its messages arrive. A stalled
+ * link delivers a backlog at once, so only the total since the connection opened can prove a violation.
+ */
+final class SendRateLimit {
+    enum Verdict {
+        ALLOWED,
+        /** The client may be compliant, but only if a message was delayed by more than {@code maxDelaySeconds}. */
+        BACKLOG_EXCEEDED,
+        RATE_EXCEEDED
+    }
+
+    private final TokenBucket backlogBudget;
+    private final long tokenNs;
+
+    /** The earliest time by which a compliant client can have sent all that has arrived. */
+    private long earliestSendNs;
+
+    SendRateLimit(int tokensPerSecond, int burstTokens, int maxDelaySeconds, long nowNs) {
+        backlogBudget = new TokenBucket(tokensPerSecond, burstTokens + tokensPerSecond * maxDelaySeconds, nowNs);
+        tokenNs = TimeUnit.SECONDS.toNanos(1) / tokensPerSecond;
+        earliestSendNs = nowNs - burstTokens * tokenNs;
+    }
+
+    Verdict takeTokens(int tokenCount, long nowNs) {
+        earliestSendNs += tokenCount * tokenNs;
+        if (earliestSendNs > nowNs) {
+            return Verdict.RATE_EXCEEDED;
+        }
+        return backlogBudget.tryTake(tokenCount, nowNs) ? Verdict.ALLOWED : Verdict.BACKLOG_EXCEEDED;
+    }
+}
