@@ -8,6 +8,7 @@ import dev.throng.protocol.node.NodeState;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.admin.ApiException;
 import dev.throng.server.admin.NodeControl;
+import dev.throng.server.admin.ProcessIdentity;
 import dev.throng.server.fault.SkewedClock;
 import dev.throng.server.net.ComponentLoop;
 import dev.throng.server.net.PeerAddresses;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +100,19 @@ record Components(
 
     void setClockSkew(SkewedClock clock, long offsetMs, double driftPpm) {
         waitForResult(clock.setSkew(offsetMs, driftPpm, worldLoop), CALL_TIMEOUT, "the world thread");
+    }
+
+    /** {@code clockOriginMs} is the wall clock time at which the components' clock read 0. */
+    ProcessIdentity getIdentity(NodeDescriptor node, long clockOriginMs) {
+        OptionalLong sinceNs = callWorld(world::findConnectedSinceNs);
+        return new ProcessIdentity(
+                world.getDirectory().getCluster().clusterId(),
+                nodeId,
+                node.bootNonce(),
+                node.adminAddress(),
+                sinceNs.isPresent()
+                        ? clockOriginMs + TimeUnit.NANOSECONDS.toMillis(sinceNs.getAsLong())
+                        : ProcessIdentity.NOT_CONNECTED);
     }
 
     boolean isDrained() {

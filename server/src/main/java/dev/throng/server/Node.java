@@ -14,6 +14,8 @@ import dev.throng.replication.storage.FileStorage;
 import dev.throng.server.admin.AdminApi;
 import dev.throng.server.admin.AdminServer;
 import dev.throng.server.admin.ApiException;
+import dev.throng.server.admin.DuplicateProcessGuard;
+import dev.throng.server.admin.ProcessIdentity;
 import dev.throng.server.fault.NetworkPartition;
 import dev.throng.server.fault.SkewedClock;
 import dev.throng.server.net.ClusterIdentity;
@@ -72,6 +74,9 @@ final class Node {
     private final PeerNetwork network;
     private final Coordination coordination;
     private final DecommissionControl decommission;
+    private final DuplicateProcessGuard guard;
+    private final long clockOriginMs =
+            System.currentTimeMillis() - Duration.ofNanos(clock.nanoTime()).toMillis();
     private volatile @Nullable Components components;
 
     private Node(NodeOptions options, Consumer<Throwable> failureHandler) throws IOException {
@@ -101,6 +106,9 @@ final class Node {
                         ? new EmbeddedZooKeeper(ensemble, options.nodeId, bindAddress, zooKeeperDirectory)
                         : null);
         decommission = new DecommissionControl(data, coordination.member() != null);
+        guard = new DuplicateProcessGuard(this::getIdentity, credentials, failureHandler);
+        addresses.setChangeListener(guard::checkPeer);
+        coordination.registry().setConflictListener(guard::checkRegistryHolder);
     }
 
     /** Returns once the node serves peers and clients. Only a node with an empty data directory waits for ZooKeeper. */
@@ -188,6 +196,7 @@ final class Node {
         var running = new Components(descriptor.nodeId(), worldLoop, world, gatewayLoop, gateway, addresses, network);
         decommission.resumeDecommission(running);
         worldLoop.scheduleRepeating(running::copyGossipedAddresses, ADDRESS_REFRESH_INTERVAL);
+        worldLoop.scheduleRepeating(() -> guard.checkOwnAddress(descriptor.adminAddress()), ADDRESS_REFRESH_INTERVAL);
         coordination.registry().setMember(running);
         components = running;
         LOG.atInfo()
@@ -208,12 +217,24 @@ final class Node {
                 tls == null ? null : tls.admin(),
                 credentials.readAdminToken(),
                 tokens,
-                new AdminApi(control, tokens, credentials).createRoutes(options.faultInjection));
+                new AdminApi(control, guard, tokens, credentials).createRoutes(options.faultInjection));
     }
 
     private NodeEnvironment createEnvironment(Transport transport) {
         return new NodeEnvironment(
                 descriptor.nodeId(), clock, new SplittableRandom(new SecureRandom().nextLong()), transport);
+    }
+
+    private ProcessIdentity getIdentity() {
+        Components running = components;
+        return running == null
+                ? new ProcessIdentity(
+                        0,
+                        descriptor.nodeId(),
+                        descriptor.bootNonce(),
+                        descriptor.adminAddress(),
+                        ProcessIdentity.NOT_CONNECTED)
+                : running.getIdentity(descriptor, clockOriginMs);
     }
 
     private InetSocketAddress getBindAddress(int port) {

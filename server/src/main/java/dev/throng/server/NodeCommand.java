@@ -58,10 +58,15 @@ public final class NodeCommand implements Callable<Integer> {
 
     /** Continuing after a violated invariant or a failed fsync could give a wrong answer; the other replicas take over. */
     private static void haltOnFailure(Throwable cause) {
+        // A supervisor does not restart a node that exits with the status of an invalid configuration.
+        boolean misconfigured = cause instanceof UsageException;
         try {
-            LoggerFactory.getLogger(NodeCommand.class).error("Halting the node: " + cause, cause);
+            LoggerFactory.getLogger(NodeCommand.class)
+                    .atError()
+                    .setCause(misconfigured ? null : cause)
+                    .log("Halting the node: " + (misconfigured ? cause.getMessage() : cause));
         } finally {
-            halt(1);
+            halt(misconfigured ? CommandLine.ExitCode.USAGE : 1);
         }
     }
 

@@ -38,6 +38,7 @@ import dev.throng.world.shard.WorldTiming;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -159,6 +160,11 @@ public final class WorldNode implements Component {
     /** A draining node gives up its leaderships and accepts no region. */
     public void setDraining(boolean draining) {
         lifecycle.setDraining(draining);
+    }
+
+    /** See {@link Gossip#findConnectedSinceNs}. */
+    public OptionalLong findConnectedSinceNs() {
+        return gossip.findConnectedSinceNs();
     }
 
     public NodeLifecycle getLifecycle() {

@@ -26,12 +26,14 @@ public final class AdminApi {
     public static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
 
     private final NodeControl node;
+    private final DuplicateProcessGuard guard;
     private final JwtTokens tokens;
     private final ClusterStatusCache clusterStatus;
     private @Nullable Metrics metrics;
 
-    public AdminApi(NodeControl node, JwtTokens tokens, Credentials credentials) {
+    public AdminApi(NodeControl node, DuplicateProcessGuard guard, JwtTokens tokens, Credentials credentials) {
         this.node = node;
+        this.guard = guard;
         this.tokens = tokens;
         clusterStatus = new ClusterStatusCache(node, credentials);
     }
@@ -52,6 +54,8 @@ public final class AdminApi {
         routes.put("POST /api/items", accept(AdminMessages.ItemGrant.class, this::grantItem));
         routes.put(
                 "POST /api/tokens", body -> Response.ofJson(issueToken(parse(body, AdminMessages.TokenRequest.class))));
+        routes.put("GET /api/peer/identity", _ -> Response.ofJson(guard.getIdentity()));
+        routes.put("POST /api/peer/fence", accept(ProcessIdentity.class, guard::stopIfFenced));
         if (faultInjection) {
             routes.put("POST /api/faults/partition", accept(AdminMessages.Partition.class, node::setPartition));
             routes.put("POST /api/faults/links", accept(AdminMessages.LinkFaults.class, node::setLinkFaults));

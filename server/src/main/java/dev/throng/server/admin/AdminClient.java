@@ -86,6 +86,15 @@ public final class AdminClient implements AutoCloseable {
         http.shutdownNow();
     }
 
+    ProcessIdentity fetchIdentity(String address) throws IOException {
+        return Json.MAPPER.readValue(
+                send(createRequest(address, "/api/peer/identity").timeout(STATUS_TIMEOUT)), ProcessIdentity.class);
+    }
+
+    void fenceProcess(String address, ProcessIdentity survivor) throws IOException {
+        post(address, "/api/peer/fence", survivor);
+    }
+
     private Optional<NodeStatus> findStatus(String address) {
         try {
             return Optional.of(fetchStatus(address));

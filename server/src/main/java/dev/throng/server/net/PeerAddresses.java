@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -35,9 +36,20 @@ public final class PeerAddresses {
     private final Map<Integer, NodeDescriptor> nodes = new ConcurrentHashMap<>();
     private final Map<String, Address> addresses = new ConcurrentHashMap<>();
 
+    private volatile BiConsumer<NodeDescriptor, NodeDescriptor> changeListener = (_, _) -> {};
+
+    /** {@code listener} gets the previous and the current descriptor of a node, on any thread. It must not block. */
+    public void setChangeListener(BiConsumer<NodeDescriptor, NodeDescriptor> listener) {
+        changeListener = listener;
+    }
+
     public void update(NodeDescriptor node) {
-        if (!node.equals(nodes.put(node.nodeId(), node))) {
+        NodeDescriptor previous = nodes.put(node.nodeId(), node);
+        if (!node.equals(previous)) {
             refresh(node.nodeId());
+            if (previous != null) {
+                changeListener.accept(previous, node);
+            }
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -68,6 +69,7 @@ public final class NodeRegistry implements AutoCloseable {
     private final Watcher watcher = _ -> wakeups.release();
     private final Thread thread = Thread.ofPlatform().daemon().name("registry").unstarted(this::run);
     private volatile @Nullable Member member;
+    private volatile Consumer<NodeDescriptor> conflictListener = _ -> {};
     private volatile boolean suspended;
     private volatile boolean registered;
     private long verifiedSessionId;
@@ -98,6 +100,11 @@ public final class NodeRegistry implements AutoCloseable {
         } catch (CompletionException e) {
             throw (UsageException) Objects.requireNonNull(e.getCause());
         }
+    }
+
+    /** {@code listener} gets the process at another address that holds this node's entry. It may have stopped. */
+    public void setConflictListener(Consumer<NodeDescriptor> listener) {
+        conflictListener = listener;
     }
 
     public void setMember(Member member) {
@@ -209,9 +216,11 @@ public final class NodeRegistry implements AutoCloseable {
         }
         if (existing != null) {
             // An entry with this node's address is from an earlier run, since this run holds the port.
-            String holder = readDescriptor(client, node.nodeId()).peerAddress();
-            if (!holder.equals(node.peerAddress())) {
-                throw new IOException("--node-id=%d is in use by the node at %s".formatted(node.nodeId(), holder));
+            NodeDescriptor holder = readDescriptor(client, node.nodeId());
+            if (!holder.peerAddress().equals(node.peerAddress())) {
+                conflictListener.accept(holder);
+                throw new IOException(
+                        "--node-id=%d is in use by the node at %s".formatted(node.nodeId(), holder.peerAddress()));
             }
             client.delete().withVersion(existing.getVersion()).forPath(path);
         }

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -36,6 +37,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class AdminApiTest {
     private static final NodeDescriptor NODE = new NodeDescriptor(1, 1, "domain", "", "ws://127.0.0.1:1", "", 3000);
+
+    private static final ProcessIdentity IDENTITY = new ProcessIdentity(42, 1, 1, "https://node-1", 1_000);
 
     private final RecordingControl control = new RecordingControl();
     private Credentials credentials;
@@ -128,7 +131,12 @@ class AdminApiTest {
     void startServer(@TempDir Path directory) throws IOException {
         credentials = Credentials.generate(directory.resolve("credentials"), List.of());
         tokens = new JwtTokens(credentials.readTokenKey(), InstantSource.system());
-        routes = new AdminApi(control, tokens, credentials).createRoutes(false);
+        routes = new AdminApi(
+                        control,
+                        new DuplicateProcessGuard(() -> IDENTITY, credentials, _ -> control.calls.add("halt")),
+                        tokens,
+                        credentials)
+                .createRoutes(false);
         server = AdminServer.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 TlsContexts.create(credentials).admin(),
@@ -206,6 +214,34 @@ class AdminApiTest {
 
         control.serving = false;
         assertThat(send("GET /ready", "", "").statusCode()).isEqualTo(503);
+    }
+
+    @Test
+    void onlyEarlierProcessOfSameNodeAndClusterFences() throws Exception {
+        for (ProcessIdentity other : List.of(
+                new ProcessIdentity(43, 1, 2, "", 999),
+                new ProcessIdentity(42, 2, 2, "", 999),
+                new ProcessIdentity(42, 1, 1, "", 999),
+                new ProcessIdentity(42, 1, 2, "", 1_000),
+                new ProcessIdentity(42, 1, 0, "", 1_001))) {
+            assertThat(sendAsAdmin("POST /api/peer/fence", Json.MAPPER.writeValueAsString(other))
+                            .statusCode())
+                    .isEqualTo(200);
+        }
+        assertThat(control.calls).isEmpty();
+
+        sendAsAdmin("POST /api/peer/fence", Json.MAPPER.writeValueAsString(new ProcessIdentity(42, 1, 2, "", 999)));
+        assertThat(control.calls).containsExactly("halt");
+    }
+
+    @Test
+    void disconnectedProcessStopsIfItsAddressLeadsToReplacement() {
+        var failure = new CompletableFuture<Throwable>();
+        var original = new ProcessIdentity(42, 1, 2, getAddress(), ProcessIdentity.NOT_CONNECTED);
+
+        new DuplicateProcessGuard(() -> original, credentials, failure::complete).checkOwnAddress(getAddress());
+
+        assertThat(failure).succeedsWithin(Duration.ofMinutes(1)).asString().contains("--node-id=1 is in use");
     }
 
     @Test

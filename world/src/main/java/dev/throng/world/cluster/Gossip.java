@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -67,9 +68,9 @@ public final class Gossip {
         return overlay.isConnected();
     }
 
-    /** Returns for how long this node has heard its peers without interruption, or 0 while it hears none. */
-    public long getConnectedDurationNs() {
-        return overlay.getConnectedDurationNs();
+    /** Returns since when this node has heard its peers without interruption, unless it hears none. */
+    public OptionalLong findConnectedSinceNs() {
+        return overlay.findConnectedSinceNs();
     }
 
     public void onMessage(int senderNodeId, WorldMessage.ForGossip message) {

@@ -5,6 +5,7 @@ import dev.throng.world.shard.NodeContext;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -63,8 +64,8 @@ final class Overlay {
         return context.nanoTime() - lastHeardNs < SILENCE_TIMEOUT_NS + Directory.REFUTATION_TIMEOUT_NS;
     }
 
-    long getConnectedDurationNs() {
-        return isConnected() ? context.nanoTime() - connectedSinceNs : 0;
+    OptionalLong findConnectedSinceNs() {
+        return isConnected() ? OptionalLong.of(connectedSinceNs) : OptionalLong.empty();
     }
 
     void onHeard(int nodeId) {

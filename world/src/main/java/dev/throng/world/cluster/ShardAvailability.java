@@ -57,8 +57,9 @@ public final class ShardAvailability {
     public WorldStatus.Health getHealth(List<WorldStatus.ShardStatus> ledShards) {
         List<Integer> unavailableIds =
                 listUnavailableShards().stream().map(UnavailableShard::shardId).toList();
+        long nowNs = context.nanoTime();
         boolean serving = unavailableIds.isEmpty()
-                || (gossip.getConnectedDurationNs() >= PARTIAL_SERVICE_DELAY_NS
+                || (nowNs - gossip.findConnectedSinceNs().orElse(nowNs) >= PARTIAL_SERVICE_DELAY_NS
                         && directory.getShards().stream().anyMatch(this::isAvailable));
         int ledCount = (int) ledShards.stream()
                 .filter(shard -> shard.healthyNodeIds().size() < ReplicaPlacement.REPLICA_COUNT
