@@ -65,7 +65,7 @@ final class OwnerSearch {
         if (regionId != 0) {
             context.link()
                     .sendRequest(new GatewayRequest.Attach(
-                            regionId, identity.avatarId(), sessionId, login == null, replacedSessionEpoch));
+                            regionId, identity, sessionId, login == null, replacedSessionEpoch));
         } else if (login != null) {
             long ageMs = TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - login.startNs);
             context.link()
@@ -134,7 +134,7 @@ final class OwnerSearch {
             regionId = 0;
             ownershipEpoch = -1;
         } else {
-            context.link().sendRequest(new GatewayRequest.Attach(homeId, identity.avatarId(), sessionId, true, 0));
+            context.link().sendRequest(new GatewayRequest.Attach(homeId, identity, sessionId, true, 0));
         }
     }
 

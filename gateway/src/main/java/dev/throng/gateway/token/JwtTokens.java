@@ -7,6 +7,7 @@ import com.nimbusds.jose.JWSSigner;
 import com.nimbusds.jose.JWSVerifier;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jwt.JWTClaimNames;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.throng.gateway.TokenVerifier;
@@ -20,6 +21,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Issues and verifies login tokens as JWTs signed with HS256. Any thread may call it. */
@@ -32,6 +34,9 @@ public final class JwtTokens implements TokenVerifier {
     private static final String PARTY_CLAIM = "party";
     private static final String MEMBERS_CLAIM = "members";
     private static final JWSHeader HEADER = new JWSHeader(JWSAlgorithm.HS256);
+
+    /** {@code json} keeps the fractions of seconds, which {@code claims} drops. */
+    private record VerifiedPayload(JWTClaimsSet claims, Map<String, Object> json) {}
 
     private final JWSSigner signer;
     private final JWSVerifier verifier;
@@ -48,11 +53,14 @@ public final class JwtTokens implements TokenVerifier {
         }
     }
 
+    /** Signs a token that is issued now, whatever the times in {@code identity} are. */
     public String issueToken(Identity identity, Duration lifetime) {
+        Instant now = wallClock.instant();
         var claims = new JWTClaimsSet.Builder()
                 .subject(Long.toString(identity.avatarId()))
                 .audience(AUDIENCE)
-                .expirationTime(Date.from(wallClock.instant().plus(lifetime)));
+                .issueTime(Date.from(now))
+                .expirationTime(Date.from(now.plus(lifetime)));
         if (identity.performer()) {
             claims.claim(PERFORMER_CLAIM, true);
         }
@@ -71,7 +79,8 @@ public final class JwtTokens implements TokenVerifier {
 
     @Override
     public Identity verifyToken(String token) throws InvalidTokenException {
-        JWTClaimsSet claims = verifySignature(token);
+        VerifiedPayload payload = verifySignature(token);
+        JWTClaimsSet claims = payload.claims;
         Instant now = wallClock.instant();
         Date expiry = claims.getExpirationTime();
         if (expiry == null || !now.isBefore(expiry.toInstant())) {
@@ -86,23 +95,38 @@ public final class JwtTokens implements TokenVerifier {
         }
         try {
             boolean performer = Boolean.TRUE.equals(claims.getBooleanClaim(PERFORMER_CLAIM));
-            return new Identity(Long.parseLong(claims.getSubject()), performer, readParty(claims));
+            return new Identity(
+                    Long.parseLong(claims.getSubject()),
+                    performer,
+                    readParty(claims),
+                    readIssuedAtMs(payload.json, expiry),
+                    expiry.getTime());
         } catch (ParseException | IllegalArgumentException e) {
             throw new InvalidTokenException("token has an invalid claim: " + e.getMessage());
         }
     }
 
-    private JWTClaimsSet verifySignature(String token) throws InvalidTokenException {
+    private VerifiedPayload verifySignature(String token) throws InvalidTokenException {
         try {
             SignedJWT parsed = SignedJWT.parse(token);
             if (!JWSAlgorithm.HS256.equals(parsed.getHeader().getAlgorithm()) || !parsed.verify(verifier)) {
                 throw new InvalidTokenException("token has no valid HS256 signature");
             }
-            return parsed.getJWTClaimsSet();
+            Map<String, Object> json = parsed.getPayload().toJSONObject();
+            return new VerifiedPayload(JWTClaimsSet.parse(json), json);
         } catch (ParseException | JOSEException | RuntimeException e) {
             // The header is parsed before it is authenticated, so an unchecked exception must not stop the node.
             throw new InvalidTokenException("token is not a signed JWT");
         }
+    }
+
+    /** An {@code iat} far in the future, such as one in milliseconds, would outrank every later token. */
+    private static long readIssuedAtMs(Map<String, Object> json, Date expiry) {
+        if (!(json.get(JWTClaimNames.ISSUED_AT) instanceof Number seconds)) {
+            return 0;
+        }
+        Limits.requireRange("iat", seconds.longValue(), 0, expiry.toInstant().getEpochSecond());
+        return Math.round(seconds.doubleValue() * 1000);
     }
 
     private static Roster readParty(JWTClaimsSet claims) throws ParseException {

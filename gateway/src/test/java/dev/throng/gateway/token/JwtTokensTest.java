@@ -32,7 +32,7 @@ class JwtTokensTest {
     @Test
     void tokenCarriesTheIdentityUntilItExpires() throws InvalidTokenException {
         now = now.plusSeconds(59);
-        assertThat(tokens.verifyToken(token)).isEqualTo(IDENTITY);
+        assertThat(tokens.verifyToken(token)).isEqualTo(new Identity(7, true, IDENTITY.party(), 1_000_000, 1_060_000));
 
         now = now.plusSeconds(1);
         assertRefused(token, "expired");
@@ -51,7 +51,12 @@ class JwtTokensTest {
     @Test
     void checksTheDocumentedClaims() throws JOSEException, InvalidTokenException {
         assertThat(tokens.verifyToken(sign("'sub':'7','aud':'throng','exp':2000")))
-                .isEqualTo(new Identity(7, false, Roster.NONE));
+                .isEqualTo(new Identity(7, false, Roster.NONE, 0, 2_000_000));
+        assertThat(tokens.verifyToken(sign("'sub':'7','aud':'throng','exp':2000,'iat':999.25"))
+                        .issuedAtMs())
+                .isEqualTo(999_250);
+        assertRefused(sign("'sub':'7','aud':'throng','exp':2000,'iat':999000"), "iat=999000");
+        assertRefused(sign("'sub':'7','aud':'throng','exp':2000,'iat':'999'"), "token");
         assertRefused(sign("'sub':'7','aud':'throng'"), "exp");
         assertRefused(sign("'sub':'7','aud':'throng','exp':2000,'nbf':1500"), "nbf");
         assertRefused(sign("'sub':'7','aud':'shop','exp':2000"), "aud=throng");

@@ -9,6 +9,7 @@ import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldStatus;
 import java.util.List;
@@ -80,8 +81,20 @@ public sealed interface HistoryRecord {
 
     /** {@code sessionId} is unique within one history. */
     @Tag(8)
-    record LoginStarted(int sessionId, Identity identity, String population, boolean slowReader, long dueUs)
-            implements HistoryRecord {}
+    record LoginStarted(int sessionId, Claims identity, String population, boolean slowReader, long dueUs)
+            implements HistoryRecord {
+        public LoginStarted(int sessionId, Identity identity, String population, boolean slowReader, long dueUs) {
+            this(
+                    sessionId,
+                    new Claims(identity.avatarId(), identity.performer(), identity.party()),
+                    population,
+                    slowReader,
+                    dueUs);
+        }
+    }
+
+    /** The part of an {@link Identity} that a history stores. */
+    record Claims(long avatarId, boolean performer, Roster party) {}
 
     @Tag(9)
     record LoginPending(int sessionId) implements HistoryRecord {}

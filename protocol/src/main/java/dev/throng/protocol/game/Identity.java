@@ -3,10 +3,16 @@ package dev.throng.protocol.game;
 /**
  * The claims of a login token.
  *
- * @param party a group that the studio's lobby formed, or {@link Roster#NONE}. The first member's login creates the
- *     group and reserves seats for all of it; from then on the world's roster counts.
+ * @param party a group that the studio's lobby formed, or {@link Roster#NONE}. It is admitted or refused whole.
+ * @param issuedAtMs the token's {@code iat} in Unix milliseconds, or 0 if it has none
+ * @param expiresAtMs the token's {@code exp} in Unix milliseconds
  */
-public record Identity(long avatarId, boolean performer, Roster party) {
+public record Identity(long avatarId, boolean performer, Roster party, long issuedAtMs, long expiresAtMs) {
+    /** Claims without times, as they are before a token is issued. */
+    public Identity(long avatarId, boolean performer, Roster party) {
+        this(avatarId, performer, party, 0, 0);
+    }
+
     public Identity {
         Limits.requireRange("avatarId", avatarId, 1, Ids.MAX_STUDIO_ID);
         Limits.requireRange("partyId", party.groupId(), 0, Ids.MAX_STUDIO_ID);

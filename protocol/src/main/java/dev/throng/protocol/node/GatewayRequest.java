@@ -41,13 +41,18 @@ public sealed interface GatewayRequest {
      * {@link WorldNotice.Attached}, {@link WorldNotice.Fenced}, {@link WorldNotice.LoginSuperseded} or {@link WorldNotice.Located}.
      * A home shard answers {@link WorldNotice.Offline} or {@link WorldNotice.Located}.
      *
+     * @param identity its claims take effect with the new session epoch
      * @param replacedSessionEpoch the epoch of the session that a login replaces, or 0 if unknown. If the avatar has a
      *     session with another epoch, nothing changes and the answer is {@link WorldNotice.Fenced} with that epoch. So a
      *     delayed request cannot fence a session that started after it was sent.
      */
     @Tag(2)
-    record Attach(int shardId, long avatarId, long sessionId, boolean resume, int replacedSessionEpoch)
-            implements GatewayRequest {}
+    record Attach(int shardId, Identity identity, long sessionId, boolean resume, int replacedSessionEpoch)
+            implements GatewayRequest {
+        public long avatarId() {
+            return identity.avatarId();
+        }
+    }
 
     /** Asks a home shard or a region where avatars are. Each gets a {@link WorldNotice.Located}. */
     @Tag(3)

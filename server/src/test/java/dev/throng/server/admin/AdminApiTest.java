@@ -248,7 +248,10 @@ class AdminApiTest {
     void issuesVerifiableToken() throws Exception {
         JsonNode answer = Json.MAPPER.readTree(sendAsAdmin("POST /api/tokens", "{\"avatarId\":9,\"performer\":true}")
                 .body());
-        assertThat(tokens.verifyToken(answer.get("token").asText())).isEqualTo(new Identity(9, true, Roster.NONE));
+        assertThat(tokens.verifyToken(answer.get("token").asText()))
+                .usingRecursiveComparison()
+                .ignoringFields("issuedAtMs", "expiresAtMs")
+                .isEqualTo(new Identity(9, true, Roster.NONE));
     }
 
     @Test

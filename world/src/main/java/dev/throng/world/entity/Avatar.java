@@ -7,6 +7,7 @@ import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
@@ -42,6 +43,10 @@ public final class Avatar extends Entity {
     private static final int MOVEMENT_BUDGET_PER_SECOND = 21 * Limits.MAX_STEP;
     private static final int MIN_INPUT_COST = 10;
     private static final int MAX_ENDED_SESSIONS = 8;
+    private static final int PERFORMER_FLAG = 1;
+
+    /** Format 2 never sets it, so its avatars, which can still be in a channel after an upgrade, need no conversion. */
+    private static final int HAS_CLAIMS_FLAG = 2;
 
     private int heading;
     private long lastInputSequence;
@@ -50,6 +55,10 @@ public final class Avatar extends Entity {
     private long sessionId;
     private int sessionEpoch;
     private boolean performer;
+
+    /** A token that was issued before this time is superseded. */
+    private long minIssuedAtMs;
+
     private byte[] customState = new byte[0];
     private final LongArrayList itemIds = new LongArrayList(0, -1);
     /** The newest sessions that a logout or another login has ended, oldest first. */
@@ -63,6 +72,9 @@ public final class Avatar extends Entity {
 
     /** While a group change is unanswered, the newest known roster of that group; otherwise {@link Roster#NONE}. */
     Roster pendingRoster = Roster.NONE;
+
+    /** The party that the newest token names, at its newest known version. It has members only until it is adopted. */
+    Roster claimedParty = Roster.NONE;
 
     public @Nullable PendingTeleport pendingTeleport;
 
@@ -130,13 +142,35 @@ public final class Avatar extends Entity {
         return endedSessionIds.containsLong(candidateId);
     }
 
-    /** Fences the current session, unless {@code newSessionId} has or has had the avatar. */
-    public void startSession(long newSessionId) {
-        if (newSessionId != sessionId && !isEndedSession(newSessionId)) {
-            endSession();
-            sessionId = newSessionId;
-            emit(new EntityEvent.SessionStarted(sessionEpoch));
+    /** Fences the current session, unless {@code newSessionId} has or has had the avatar. Returns whether it did. */
+    public boolean startSession(long newSessionId) {
+        if (newSessionId == sessionId || isEndedSession(newSessionId)) {
+            return false;
         }
+        endSession();
+        sessionId = newSessionId;
+        emit(new EntityEvent.SessionStarted(sessionEpoch));
+        return true;
+    }
+
+    /** Returns whether the avatar has logged in with a newer token. A token without an issue time counts as new. */
+    public boolean isSuperseded(Identity token) {
+        return token.issuedAtMs() != 0 && token.issuedAtMs() < minIssuedAtMs;
+    }
+
+    /** Returns the group that remains after a login whose token names no party. */
+    public Roster getRosterWithoutParty() {
+        return groupId() == claimedParty.groupId() ? Roster.NONE : roster;
+    }
+
+    /** Takes the role from {@code token}, which supersedes the tokens of earlier logins. */
+    void acceptToken(Identity token) {
+        minIssuedAtMs = token.issuedAtMs() != 0 ? token.issuedAtMs() : minIssuedAtMs + 1;
+        performer = token.performer();
+    }
+
+    void setPerformer(boolean performer) {
+        this.performer = performer;
     }
 
     /** Fences the current session for ever. */
@@ -158,9 +192,8 @@ public final class Avatar extends Entity {
     }
 
     /** Prepares an offline avatar for its handoff to a region. */
-    public void spawn(Position position, boolean asPerformer) {
+    public void spawn(Position position) {
         move(position.x() - x, position.y() - y, position.z() - z);
-        performer = asPerformer;
         movementBudget = MAX_MOVEMENT_BUDGET;
         idleMs = 0;
     }
@@ -250,7 +283,12 @@ public final class Avatar extends Entity {
         writer.writeVarint(idleMs);
         writer.writeVarint(sessionId);
         writer.writeVarint(sessionEpoch);
-        writer.writeByte(performer ? 1 : 0);
+        boolean hasClaims = minIssuedAtMs != 0;
+        writer.writeByte((performer ? PERFORMER_FLAG : 0) | (hasClaims ? HAS_CLAIMS_FLAG : 0));
+        if (hasClaims) {
+            writer.writeVarint(minIssuedAtMs);
+            ROSTER_CODEC.write(writer, claimedParty);
+        }
         writer.writeBytes(customState);
         LongLists.write(writer, itemIds);
         LongLists.write(writer, endedSessionIds);
@@ -278,7 +316,12 @@ public final class Avatar extends Entity {
         idleMs = (int) reader.readVarint();
         sessionId = reader.readVarint();
         sessionEpoch = (int) reader.readVarint();
-        performer = reader.readByte() == 1;
+        int flags = reader.readUnsignedByte();
+        performer = (flags & PERFORMER_FLAG) != 0;
+        if ((flags & HAS_CLAIMS_FLAG) != 0) {
+            minIssuedAtMs = reader.readVarint();
+            claimedParty = ROSTER_CODEC.read(reader);
+        }
         customState = reader.readBytes();
         LongLists.read(reader, itemIds);
         LongLists.read(reader, endedSessionIds);

@@ -79,8 +79,8 @@ public final class EntityTable {
         changedEntities.clear();
     }
 
-    /** Returns a hash of what clients can see, for comparison between replicas. */
-    public long computeHash() {
+    /** Returns the partial hash that entries of format 2 carry. */
+    public long computeFormat2Hash() {
         long hash = 0;
         for (Entity entity : entities) {
             hash = hash * 31 + entity.id;

@@ -2,6 +2,7 @@ package dev.throng.world.entity;
 
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Roster;
 import java.util.List;
 
@@ -15,10 +16,37 @@ public final class Memberships {
         this.sender = sender;
     }
 
-    /** Puts an offline avatar into the group that admitted its login, if the roster lists it. */
-    public void adoptAtLogin(Avatar avatar, Roster roster) {
+    /**
+     * Applies the claims of a login, unless the avatar has had a newer token.
+     *
+     * @param admittedRoster the group that admitted the login, or {@link Roster#NONE}
+     */
+    public void applyToken(Avatar avatar, Identity token, Roster admittedRoster) {
+        if (avatar.isSuperseded(token)) {
+            onRosterChanged(avatar, admittedRoster);
+            return;
+        }
+        avatar.acceptToken(token);
+        long partyId = token.party().groupId();
+        if (partyId != avatar.claimedParty.groupId()) {
+            withdraw(avatar, avatar.claimedParty.groupId());
+            avatar.claimedParty = new Roster(partyId, 0, List.of());
+        }
+        onRosterChanged(avatar, admittedRoster);
+        if (partyId != 0) {
+            sender.sendToGroup(new GroupMessage.Claim(token, avatar.ownershipEpoch, avatar.claimedParty.version()));
+        }
+    }
+
+    /** Replays a login of format 2, which joins the group that admitted it if {@code roster} lists the avatar. */
+    public void applyFormat2Token(Avatar avatar, boolean performer, Roster roster) {
+        avatar.setPerformer(performer);
         if (roster.groupId() == avatar.groupId()) {
-            onRosterChanged(avatar, roster);
+            if (roster.memberIds().contains(avatar.id)) {
+                onRosterChanged(avatar, roster);
+            } else if (isNewer(roster, avatar.pendingRoster)) {
+                avatar.pendingRoster = roster;
+            }
         } else if (avatar.pendingRoster.groupId() == 0 && roster.memberIds().contains(avatar.id)) {
             if (avatar.groupId() != 0) {
                 sender.sendToGroup(new GroupMessage.Leave(avatar.groupId(), avatar.id, 0));
@@ -70,11 +98,10 @@ public final class Memberships {
 
     void onReply(Avatar avatar, EntityMessage.GroupReply reply) {
         if (reply.status() == ActionStatus.OK) {
-            Roster roster = reply.roster();
-            if (!roster.memberIds().contains(avatar.id)) {
+            Roster roster = isNewer(avatar.pendingRoster, reply.roster()) ? avatar.pendingRoster : reply.roster();
+            if (!reply.roster().memberIds().contains(avatar.id)
+                    || !roster.memberIds().contains(avatar.id)) {
                 roster = Roster.NONE;
-            } else if (avatar.pendingRoster.version() > roster.version()) {
-                roster = avatar.pendingRoster;
             }
             avatar.invitedGroupIds.removeLong(roster.groupId());
             setRoster(avatar, roster);
@@ -85,14 +112,48 @@ public final class Memberships {
         }
         avatar.pendingRoster = Roster.NONE;
         avatar.complete(reply.sequence(), reply.status());
+        followParty(avatar, reply.roster());
     }
 
     void onRosterChanged(Avatar avatar, Roster roster) {
         if (isNewer(roster, avatar.roster) && roster.memberIds().contains(avatar.id)) {
             setRoster(avatar, roster);
+        } else if (isNewer(roster, avatar.roster)) {
+            // An unused invitation would let a removed member join again.
+            avatar.invitedGroupIds.removeLong(roster.groupId());
+            setRoster(avatar, Roster.NONE);
         } else if (isNewer(roster, avatar.pendingRoster)) {
             // It overtook the reply to the join on another route.
             avatar.pendingRoster = roster;
+        }
+        followParty(avatar, roster);
+    }
+
+    /** Moves the avatar into the party of its token, once that lists it and no change of group is unanswered. */
+    private void followParty(Avatar avatar, Roster received) {
+        if (isNewer(received, avatar.claimedParty)) {
+            avatar.claimedParty = received;
+        }
+        Roster party = avatar.claimedParty;
+        if (avatar.pendingRoster.groupId() != 0 || party.memberIds().isEmpty()) {
+            return;
+        }
+        avatar.claimedParty = new Roster(party.groupId(), party.version(), List.of());
+        if (avatar.groupId() != party.groupId() && party.memberIds().contains(avatar.id)) {
+            withdraw(avatar, avatar.groupId());
+            setRoster(avatar, party);
+            if (avatar.isOnline()) {
+                reportPresence(avatar, true);
+            }
+        }
+    }
+
+    private void withdraw(Avatar avatar, long groupId) {
+        if (groupId != 0) {
+            sender.sendToGroup(new GroupMessage.Withdraw(groupId, avatar.id, avatar.ownershipEpoch));
+            if (avatar.groupId() == groupId) {
+                setRoster(avatar, Roster.NONE);
+            }
         }
     }
 

@@ -73,7 +73,7 @@ final class GroupAdmissions {
         this.verdicts = verdicts;
         this.seats = seats;
         this.proposer = proposer;
-        verdicts.getGroupIds().forEach(groupId -> agesByGroupId.put(groupId, new Age(context.nanoTime(), 0)));
+        verdicts.listGroupIds().forEach(groupId -> agesByGroupId.put(groupId, new Age(context.nanoTime(), 0)));
     }
 
     void onRequest(AdmissionRequest request) {
@@ -189,6 +189,9 @@ final class GroupAdmissions {
         }
         if (regionId != 0) {
             if (first) {
+                decision.requestsByAvatarId.values().stream()
+                        .flatMap(request -> request.claims().stream())
+                        .forEach(claim -> proposer.accept(new Command.UpdateParty(claim)));
                 proposer.accept(new Command.AdmitGroup(decision.roster));
             }
             return;

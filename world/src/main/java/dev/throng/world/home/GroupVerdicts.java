@@ -2,14 +2,9 @@ package dev.throng.world.home;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
-import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.world.shard.Command;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,21 +30,23 @@ final class GroupVerdicts {
         }
     }
 
-    private static final RecordCodec<Verdict> CODEC = RecordCodec.of(Verdict.class);
-
-    private final Map<Long, Verdict> verdicts = new LinkedHashMap<>();
+    private final HashedTable<Verdict> verdicts = HashedTable.of(Verdict.class, Verdict::groupId);
 
     @Nullable
     Verdict find(long groupId) {
         return verdicts.get(groupId);
     }
 
-    Set<Long> getGroupIds() {
-        return Collections.unmodifiableSet(verdicts.keySet());
+    List<Long> listGroupIds() {
+        return verdicts.listKeys();
+    }
+
+    long getHash() {
+        return verdicts.getHash();
     }
 
     void admit(long groupId) {
-        verdicts.put(groupId, new Verdict(groupId, List.of()));
+        verdicts.put(new Verdict(groupId, List.of()));
     }
 
     void refuse(Command.RefuseGroup refusal) {
@@ -61,7 +58,7 @@ final class GroupVerdicts {
                 new ArrayList<>(known == null || refusal.newDecision() ? List.of() : known.refusedLogins);
         logins.removeIf(login -> login.avatarId == refusal.avatarId());
         logins.add(new RefusedLogin(refusal.avatarId(), refusal.sessionId()));
-        verdicts.put(refusal.groupId(), new Verdict(refusal.groupId(), List.copyOf(logins)));
+        verdicts.put(new Verdict(refusal.groupId(), List.copyOf(logins)));
     }
 
     void forget(long groupId) {
@@ -69,15 +66,10 @@ final class GroupVerdicts {
     }
 
     void write(ByteWriter writer) {
-        writer.writeVarint(verdicts.size());
-        verdicts.values().forEach(verdict -> CODEC.write(writer, verdict));
+        verdicts.write(writer);
     }
 
     void read(ByteReader reader) {
-        verdicts.clear();
-        for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-            Verdict verdict = CODEC.read(reader);
-            verdicts.put(verdict.groupId, verdict);
-        }
+        verdicts.read(reader);
     }
 }

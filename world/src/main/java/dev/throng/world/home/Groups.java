@@ -2,16 +2,14 @@ package dev.throng.world.home;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
-import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import dev.throng.world.entity.EntityMessage;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.entity.MessageSender;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class Groups {
     private record Group(Roster roster, List<Long> onlineMemberIds) {}
 
-    private static final RecordCodec<Group> CODEC = RecordCodec.of(Group.class);
+    private record ClaimOutcome(Party party, List<Long> memberIds) {}
 
     private final MessageSender sender;
-    private final Map<Long, Group> groups = new HashMap<>();
+    private final HashedTable<Group> groups = HashedTable.of(Group.class, group -> group.roster.groupId());
+    private final HashedTable<Party> parties = HashedTable.of(Party.class, Party::groupId);
 
     Groups(MessageSender sender) {
         this.sender = sender;
@@ -44,14 +43,26 @@ final class Groups {
         return groups.size();
     }
 
+    long getHash() {
+        return groups.getHash() * 31 + parties.getHash();
+    }
+
     void createParty(Roster party) {
-        List<Long> memberIds = party.memberIds().stream().distinct().sorted().toList();
-        groups.putIfAbsent(party.groupId(), new Group(new Roster(party.groupId(), 1, memberIds), List.of()));
+        if (groups.get(party.groupId()) == null) {
+            List<Long> memberIds =
+                    party.memberIds().stream().distinct().sorted().toList();
+            groups.put(new Group(new Roster(party.groupId(), 1, memberIds), List.of()));
+        }
+    }
+
+    /** Returns whether applying {@code claim} would change who is in an existing party. */
+    boolean changesRoster(GroupMessage.Claim claim) {
+        Roster roster = findRoster(claim.groupId());
+        return roster != null && !evaluateClaim(roster, claim).memberIds.equals(roster.memberIds());
     }
 
     void apply(GroupMessage message) {
-        Group group = groups.getOrDefault(
-                message.groupId(), new Group(new Roster(message.groupId(), 0, List.of()), List.of()));
+        Group group = getGroup(message.groupId());
         long avatarId = message.avatarId();
         boolean member = group.roster.memberIds().contains(avatarId);
         switch (message) {
@@ -73,13 +84,13 @@ final class Groups {
                             avatarId, 0, new EntityMessage.GroupReply(leave.sequence(), ActionStatus.OK, roster));
                 }
             }
+            case GroupMessage.Claim claim -> applyClaim(group, claim);
+            case GroupMessage.Withdraw withdraw -> applyWithdrawal(group, withdraw);
             case GroupMessage.Presence presence -> {
                 if (member) {
-                    groups.put(
-                            message.groupId(),
-                            new Group(group.roster, setMember(group.onlineMemberIds, avatarId, presence.online())));
+                    groups.put(new Group(group.roster, setMember(group.onlineMemberIds, avatarId, presence.online())));
                     if (presence.rosterVersion() < group.roster.version()) {
-                        sender.sendToEntity(avatarId, 0, new EntityMessage.RosterChanged(group.roster));
+                        sendRoster(avatarId, group.roster);
                     }
                 }
             }
@@ -87,34 +98,114 @@ final class Groups {
     }
 
     void write(ByteWriter writer) {
-        writer.writeVarint(groups.size());
-        groups.values().forEach(group -> CODEC.write(writer, group));
+        groups.write(writer);
+        parties.write(writer);
     }
 
-    void read(ByteReader reader) {
-        groups.clear();
-        for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-            Group group = CODEC.read(reader);
-            groups.put(group.roster.groupId(), group);
+    void read(ByteReader reader, int formatVersion) {
+        groups.read(reader);
+        if (formatVersion == 2) {
+            parties.clear();
+        } else {
+            parties.read(reader);
+        }
+    }
+
+    private Group getGroup(long groupId) {
+        Group group = groups.get(groupId);
+        return group != null ? group : new Group(new Roster(groupId, 0, List.of()), List.of());
+    }
+
+    /**
+     * A token with another member list removes everyone whom it does not list, and adds those whom the previous list
+     * lacked. The same list again changes nobody else, so it does not undo what the players did in the world.
+     */
+    private ClaimOutcome evaluateClaim(Roster roster, GroupMessage.Claim claim) {
+        Party known =
+                Objects.requireNonNullElseGet(parties.get(roster.groupId()), () -> Party.createWithoutToken(roster));
+        Party party = known.isNewerThan(claim.identity()) ? known : known.withToken(claim.identity());
+        List<Long> knownIds = known.listMemberIds();
+        List<Long> listedIds = party.listMemberIds();
+        List<Long> memberIds = listedIds.equals(knownIds)
+                ? roster.memberIds()
+                : listedIds.stream()
+                        .filter(id ->
+                                !knownIds.contains(id) || roster.memberIds().contains(id))
+                        .toList();
+        long avatarId = claim.avatarId();
+        if (!listedIds.contains(avatarId) || claim.ownershipEpoch() < party.findOwnershipEpoch(avatarId)) {
+            return new ClaimOutcome(party, memberIds);
+        }
+        // Invited avatars can have filled the group since this member left it.
+        boolean full = memberIds.size() == Limits.MAX_GROUP_SIZE;
+        return new ClaimOutcome(
+                party.withOwnershipEpoch(avatarId, claim.ownershipEpoch()),
+                full ? memberIds : setMember(memberIds, avatarId, true));
+    }
+
+    private void applyClaim(Group group, GroupMessage.Claim claim) {
+        ClaimOutcome outcome = evaluateClaim(group.roster, claim);
+        parties.put(outcome.party);
+        Roster roster = group.roster;
+        Set<Long> recipientIds = new TreeSet<>();
+        if (!outcome.memberIds.equals(roster.memberIds())) {
+            recipientIds.addAll(roster.memberIds());
+            recipientIds.addAll(outcome.memberIds);
+            List<Long> onlineIds = group.onlineMemberIds.stream()
+                    .filter(outcome.memberIds::contains)
+                    .toList();
+            roster = storeNextVersion(group, outcome.memberIds, onlineIds).roster;
+        }
+        if (claim.rosterVersion() < roster.version()) {
+            recipientIds.add(claim.avatarId());
+        }
+        for (long recipientId : recipientIds) {
+            sendRoster(recipientId, roster);
+        }
+    }
+
+    private void applyWithdrawal(Group group, GroupMessage.Withdraw withdraw) {
+        long avatarId = withdraw.avatarId();
+        Party party = parties.get(withdraw.groupId());
+        if (party != null) {
+            if (withdraw.ownershipEpoch() < party.findOwnershipEpoch(avatarId)) {
+                return;
+            }
+            parties.put(party.withOwnershipEpoch(avatarId, withdraw.ownershipEpoch()));
+        }
+        if (group.roster.memberIds().contains(avatarId)) {
+            // The avatar is told too, since a later join can have overtaken this message.
+            sendRoster(avatarId, changeMembership(group, avatarId, false).roster);
         }
     }
 
     private Group changeMembership(Group group, long avatarId, boolean member) {
-        long groupId = group.roster.groupId();
-        var roster =
-                new Roster(groupId, group.roster.version() + 1, setMember(group.roster.memberIds(), avatarId, member));
-        var changed = new Group(roster, setMember(group.onlineMemberIds, avatarId, member));
-        if (roster.memberIds().isEmpty()) {
-            groups.remove(groupId);
-        } else {
-            groups.put(groupId, changed);
-        }
-        for (long memberId : roster.memberIds()) {
+        Group changed = storeNextVersion(
+                group,
+                setMember(group.roster.memberIds(), avatarId, member),
+                setMember(group.onlineMemberIds, avatarId, member));
+        for (long memberId : changed.roster.memberIds()) {
             if (memberId != avatarId) {
-                sender.sendToEntity(memberId, 0, new EntityMessage.RosterChanged(roster));
+                sendRoster(memberId, changed.roster);
             }
         }
         return changed;
+    }
+
+    /** An empty party is kept, so that its versions still grow when a token fills it again. */
+    private Group storeNextVersion(Group group, List<Long> memberIds, List<Long> onlineMemberIds) {
+        long groupId = group.roster.groupId();
+        var changed = new Group(new Roster(groupId, group.roster.version() + 1, memberIds), onlineMemberIds);
+        if (memberIds.isEmpty() && parties.get(groupId) == null) {
+            groups.remove(groupId);
+        } else {
+            groups.put(changed);
+        }
+        return changed;
+    }
+
+    private void sendRoster(long avatarId, Roster roster) {
+        sender.sendToEntity(avatarId, 0, new EntityMessage.RosterChanged(roster));
     }
 
     /** Returns {@code ids} in ascending order, with or without {@code id}. */

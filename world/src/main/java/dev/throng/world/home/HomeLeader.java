@@ -62,7 +62,7 @@ public final class HomeLeader implements ShardLeader {
                 seats.onReply(reply);
                 answersArrived = true;
             }
-            case WorldMessage.AdmissionRequest request -> admissions.onRequest(request);
+            case WorldMessage.AdmissionRequest request -> onAdmissionRequest(request);
             case WorldMessage.AdmissionReply reply -> logins.onAdmission(reply);
             case WorldMessage.GrantRequest request -> onGrantRequest(senderNodeId, request);
             case WorldMessage.SpareRequest request -> onSpareRequest(senderNodeId, request.knownShardId());
@@ -144,6 +144,16 @@ public final class HomeLeader implements ShardLeader {
                     logins.sendLocation(gatewayNodeId, attach.avatarId());
                 }
             });
+        }
+    }
+
+    /** Commits a token's changes to its party first, so that the admission counts the current members. */
+    private void onAdmissionRequest(WorldMessage.AdmissionRequest request) {
+        if (request.claims().stream().noneMatch(state.getGroups()::changesRoster)) {
+            admissions.onRequest(request);
+        } else if (pendingReplies.size() < MAX_PENDING_REPLIES) {
+            request.claims().forEach(claim -> pendingCommands.add(new Command.UpdateParty(claim)));
+            pendingReplies.add(() -> admissions.onRequest(request));
         }
     }
 

@@ -2,7 +2,7 @@ package dev.throng.world.home;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
-import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.ShardIds;
@@ -12,7 +12,9 @@ import dev.throng.world.entity.Actions;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
 import dev.throng.world.entity.EntityMessage;
+import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.entity.Interactions;
+import dev.throng.world.entity.Memberships;
 import dev.throng.world.shard.ChannelMessage;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
@@ -21,11 +23,8 @@ import dev.throng.world.shard.ShardState;
 import dev.throng.world.shard.WorldMetrics;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +35,16 @@ public final class HomeState implements ShardState {
     /** {@code parked} messages have followed a newer epoch than this one, and wait until it is reported. */
     record Location(long avatarId, int regionId, long ownershipEpoch, List<ChannelMessage.ToEntity> parked) {}
 
-    private static final RecordCodec<Location> LOCATION_CODEC = RecordCodec.of(Location.class);
-    private static final RecordCodec<ShardDefinition> DEFINITION_CODEC = RecordCodec.of(ShardDefinition.class);
+    private record Grant(long itemId, long avatarId) {
+        static Grant read(ByteReader reader) {
+            return new Grant(reader.readVarint(), reader.readVarint());
+        }
+
+        static void write(ByteWriter writer, Grant grant) {
+            writer.writeVarint(grant.itemId);
+            writer.writeVarint(grant.avatarId);
+        }
+    }
 
     private final Outbox outbox;
     private final GameRules rules;
@@ -45,12 +52,17 @@ public final class HomeState implements ShardState {
     private final Interactions interactions;
     private final Groups groups;
     private final GroupVerdicts verdicts = new GroupVerdicts();
-    private final Long2ObjectHashMap<Avatar> offlineAvatars = new Long2ObjectHashMap<>();
-    private final Long2ObjectHashMap<Location> locations = new Long2ObjectHashMap<>();
-    private final Long2LongHashMap granteeByItemId = new Long2LongHashMap(0);
+    private final HashedTable<Avatar> offlineAvatars = new HashedTable<>(
+            Avatar::id, (writer, avatar) -> avatar.write(writer), reader -> (Avatar) Entity.read(reader));
+    private final HashedTable<Location> locations = HashedTable.of(Location.class, Location::avatarId);
+    private final HashedTable<Grant> grants = new HashedTable<>(Grant::itemId, Grant::write, Grant::read);
 
     /** The newest shard defined for each node. Only the first home shard has any. */
-    private final Map<Integer, ShardDefinition> definitionByNodeId = new TreeMap<>();
+    private final HashedTable<ShardDefinition> definitionByNodeId =
+            HashedTable.of(ShardDefinition.class, definition -> ShardIds.getPreferredNodeId(definition.shardId()));
+
+    /** In the order of the snapshot. */
+    private final List<HashedTable<?>> tables = List.of(offlineAvatars, locations, grants, definitionByNodeId);
 
     public HomeState(Outbox outbox, GameRules rules, WorldMetrics metrics) {
         this.outbox = outbox;
@@ -68,7 +80,6 @@ public final class HomeState implements ShardState {
                 Location location = locations.get(installed.avatarId());
                 if (location != null && installed.ownershipEpoch() > location.ownershipEpoch) {
                     locations.put(
-                            installed.avatarId(),
                             new Location(installed.avatarId(), sourceShardId, installed.ownershipEpoch(), List.of()));
                     location.parked.forEach(this::route);
                 }
@@ -85,9 +96,24 @@ public final class HomeState implements ShardState {
 
     @Override
     public void finishEntry(Entry entry) {
+        Memberships memberships = interactions.getMemberships();
         for (Command command : entry.commands()) {
             switch ((Command.ForHome) command) {
-                case Command.LogIn login -> logIn(login);
+                case Command.LogIn login ->
+                    logIn(
+                            login.identity().avatarId(),
+                            login.spawn(),
+                            login.regionId(),
+                            login.reservationKey(),
+                            avatar -> memberships.applyToken(avatar, login.identity(), login.roster()));
+                case Command.Format2LogIn login ->
+                    logIn(
+                            login.avatarId(),
+                            login.spawn(),
+                            login.regionId(),
+                            login.reservationKey(),
+                            avatar -> memberships.applyFormat2Token(avatar, login.performer(), login.roster()));
+                case Command.UpdateParty update -> groups.apply(update.claim());
                 case Command.AdmitGroup admit -> {
                     groups.createParty(admit.roster());
                     verdicts.admit(admit.roster().groupId());
@@ -95,60 +121,37 @@ public final class HomeState implements ShardState {
                 case Command.RefuseGroup refuse -> verdicts.refuse(refuse);
                 case Command.ForgetVerdict forget -> verdicts.forget(forget.groupId());
                 case Command.GrantItem grant -> grantItem(grant);
-                case Command.DefineShard define ->
-                    definitionByNodeId.merge(
-                            ShardIds.getPreferredNodeId(define.definition().shardId()),
-                            define.definition(),
-                            (known, defined) -> defined.shardId() > known.shardId() ? defined : known);
+                case Command.DefineShard define -> defineShard(define.definition());
             }
         }
     }
 
     @Override
     public long computeHash() {
-        return Objects.hash(offlineAvatars.size(), locations.size(), groups.size(), granteeByItemId.size());
+        long hash = groups.getHash() * 31 + verdicts.getHash();
+        for (HashedTable<?> table : tables) {
+            hash = hash * 31 + table.getHash();
+        }
+        return hash;
+    }
+
+    @Override
+    public long computeFormat2Hash() {
+        return Objects.hash(offlineAvatars.size(), locations.size(), groups.size(), grants.size());
     }
 
     @Override
     public List<byte[]> write(ByteWriter writer) {
-        writer.writeVarint(offlineAvatars.size());
-        offlineAvatars.values().forEach(avatar -> avatar.write(writer));
-        writer.writeVarint(locations.size());
-        locations.values().forEach(location -> LOCATION_CODEC.write(writer, location));
-        writer.writeVarint(granteeByItemId.size());
-        granteeByItemId.forEachLong((itemId, avatarId) -> {
-            writer.writeVarint(itemId);
-            writer.writeVarint(avatarId);
-        });
-        writer.writeVarint(definitionByNodeId.size());
-        definitionByNodeId.values().forEach(definition -> DEFINITION_CODEC.write(writer, definition));
+        tables.forEach(table -> table.write(writer));
         groups.write(writer);
         verdicts.write(writer);
         return List.of();
     }
 
     @Override
-    public void read(ByteReader reader, List<byte[]> chunks) {
-        offlineAvatars.clear();
-        for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-            var avatar = (Avatar) Entity.read(reader);
-            offlineAvatars.put(avatar.id(), avatar);
-        }
-        locations.clear();
-        for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-            Location location = LOCATION_CODEC.read(reader);
-            locations.put(location.avatarId, location);
-        }
-        granteeByItemId.clear();
-        for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-            granteeByItemId.put(reader.readVarint(), reader.readVarint());
-        }
-        definitionByNodeId.clear();
-        for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-            ShardDefinition definition = DEFINITION_CODEC.read(reader);
-            definitionByNodeId.put(ShardIds.getPreferredNodeId(definition.shardId()), definition);
-        }
-        groups.read(reader);
+    public void read(ByteReader reader, int formatVersion, List<byte[]> chunks) {
+        tables.forEach(table -> table.read(reader));
+        groups.read(reader, formatVersion);
         verdicts.read(reader);
     }
 
@@ -169,10 +172,25 @@ public final class HomeState implements ShardState {
         return locations.get(avatarId);
     }
 
-    /** Returns the group of an offline avatar, or {@link Roster#NONE}. */
-    Roster getStoredRoster(long avatarId) {
-        Avatar avatar = offlineAvatars.get(avatarId);
-        return avatar == null ? Roster.NONE : avatar.getRoster();
+    /** Returns the group that an offline avatar's login with {@code token} asks for, or {@link Roster#NONE}. */
+    Roster predictRoster(Identity token) {
+        Avatar avatar = offlineAvatars.get(token.avatarId());
+        if (avatar != null && avatar.isSuperseded(token)) {
+            return avatar.getRoster();
+        }
+        return avatar == null || token.party().groupId() != 0 ? token.party() : avatar.getRosterWithoutParty();
+    }
+
+    /** Returns the claim of a party that an offline avatar's login with {@code token} will make, if any. */
+    List<GroupMessage.Claim> listPartyClaims(Identity token) {
+        Avatar avatar = offlineAvatars.get(token.avatarId());
+        if (token.party().groupId() == 0 || (avatar != null && avatar.isSuperseded(token))) {
+            return List.of();
+        }
+        // The claim travels outside the channels, so it must rank below whatever the avatar sends from here.
+        long previousEpoch = avatar == null ? 0 : Math.max(0, avatar.ownershipEpoch() - 1);
+        // The admission's reply carries the roster, so the claim asks for none.
+        return List.of(new GroupMessage.Claim(token, previousEpoch, Long.MAX_VALUE));
     }
 
     /** Returns where an offline avatar logged out, or null if it has never been online. */
@@ -190,7 +208,8 @@ public final class HomeState implements ShardState {
 
     /** Returns the avatar that was granted the item, or 0. */
     long findGrantee(long itemId) {
-        return granteeByItemId.get(itemId);
+        Grant grant = grants.get(itemId);
+        return grant == null ? 0 : grant.avatarId;
     }
 
     @Nullable
@@ -198,17 +217,24 @@ public final class HomeState implements ShardState {
         return definitionByNodeId.get(nodeId);
     }
 
-    private void logIn(Command.LogIn login) {
-        if (locations.containsKey(login.avatarId())) {
+    private void defineShard(ShardDefinition definition) {
+        ShardDefinition known = findNewestDefinition(ShardIds.getPreferredNodeId(definition.shardId()));
+        if (known == null || definition.shardId() > known.shardId()) {
+            definitionByNodeId.put(definition);
+        }
+    }
+
+    private void logIn(
+            long avatarId, Position spawn, int regionId, long reservationKey, Consumer<Avatar> tokenApplier) {
+        if (locations.get(avatarId) != null) {
             return;
         }
-        Avatar avatar = getOrCreateAvatar(login.avatarId());
-        offlineAvatars.remove(login.avatarId());
-        avatar.spawn(login.spawn(), login.performer());
-        interactions.getMemberships().adoptAtLogin(avatar, login.roster());
+        Avatar avatar = removeOrCreateAvatar(avatarId);
+        avatar.spawn(spawn);
+        tokenApplier.accept(avatar);
         interactions.getMemberships().reportPresence(avatar, true);
-        outbox.send(login.regionId(), new ChannelMessage.Handoff(0, login.seatKey(), avatar.encodeForHandoff()));
-        locations.put(avatar.id(), new Location(avatar.id(), login.regionId(), avatar.ownershipEpoch() + 1, List.of()));
+        outbox.send(regionId, new ChannelMessage.Handoff(0, reservationKey, avatar.encodeForHandoff()));
+        locations.put(new Location(avatarId, regionId, avatar.ownershipEpoch() + 1, List.of()));
     }
 
     private void logOut(Avatar avatar) {
@@ -217,7 +243,7 @@ public final class HomeState implements ShardState {
             throw new IllegalStateException("avatarId=%d returned with ownershipEpoch=%d to location=%s"
                     .formatted(avatar.id(), avatar.ownershipEpoch(), location));
         }
-        offlineAvatars.put(avatar.id(), avatar);
+        offlineAvatars.put(avatar);
         interactions.getMemberships().reportPresence(avatar, false);
         location.parked.forEach(this::route);
     }
@@ -226,29 +252,31 @@ public final class HomeState implements ShardState {
         Location location = locations.get(routed.entityId());
         if (location == null) {
             boolean creates = routed.message() instanceof EntityMessage.ItemGrant;
-            Avatar avatar = creates ? getOrCreateAvatar(routed.entityId()) : offlineAvatars.get(routed.entityId());
+            Avatar avatar =
+                    creates ? removeOrCreateAvatar(routed.entityId()) : offlineAvatars.remove(routed.entityId());
             interactions.receive(avatar, routed.message(), routed.replyHint());
+            if (avatar != null) {
+                offlineAvatars.put(avatar);
+            }
         } else if (location.ownershipEpoch > routed.followedEpoch()) {
             outbox.send(location.regionId, routed.follow(location.ownershipEpoch));
         } else {
             List<ChannelMessage.ToEntity> parked = new ArrayList<>(location.parked);
             parked.add(routed);
-            locations.put(
-                    location.avatarId,
-                    new Location(location.avatarId, location.regionId, location.ownershipEpoch, parked));
+            locations.put(new Location(location.avatarId, location.regionId, location.ownershipEpoch, parked));
             metrics.increment("messagesParked");
         }
     }
 
     private void grantItem(Command.GrantItem grant) {
-        if (!granteeByItemId.containsKey(grant.itemId())) {
-            granteeByItemId.put(grant.itemId(), grant.avatarId());
+        if (grants.get(grant.itemId()) == null) {
+            grants.put(new Grant(grant.itemId(), grant.avatarId()));
             outbox.sendToEntity(grant.avatarId(), 0, new EntityMessage.ItemGrant(grant.itemId()));
         }
     }
 
-    private Avatar getOrCreateAvatar(long avatarId) {
-        return offlineAvatars.computeIfAbsent(
-                avatarId, (long id) -> Avatar.create(id, Actions.createCustomState(rules, id)));
+    private Avatar removeOrCreateAvatar(long avatarId) {
+        Avatar avatar = offlineAvatars.remove(avatarId);
+        return avatar != null ? avatar : Avatar.create(avatarId, Actions.createCustomState(rules, avatarId));
     }
 }

@@ -85,8 +85,7 @@ final class Logins {
             }
             Position savedPosition = request.preferSavedPosition() ? state.findSavedPosition(avatarId) : null;
             login = new Login(request, savedPosition == null ? request.spawn() : savedPosition, startNs);
-            Roster party = request.identity().party();
-            login.roster = party.groupId() != 0 ? party : state.getStoredRoster(avatarId);
+            login.roster = state.predictRoster(request.identity());
             login.admissionRequestNs = context.nanoTime() - ADMISSION_REPEAT_NS;
             if (login.roster.groupId() == 0) {
                 startSearch(login, Seat.Kind.ENTRY, true);
@@ -151,6 +150,7 @@ final class Logins {
                     login.getAvatarId(),
                     login.request.sessionId(),
                     login.roster,
+                    state.listPartyClaims(login.request.identity()),
                     login.spawn,
                     TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - login.startNs)));
         }
@@ -177,12 +177,6 @@ final class Logins {
 
     private void propose(Login login, int regionId, long seatKey) {
         login.proposed = true;
-        proposer.accept(new Command.LogIn(
-                login.getAvatarId(),
-                login.request.identity().performer(),
-                login.roster,
-                login.spawn,
-                regionId,
-                seatKey));
+        proposer.accept(new Command.LogIn(login.request.identity(), login.roster, login.spawn, regionId, seatKey));
     }
 }

@@ -72,7 +72,7 @@ final class Attachments {
         replacedAvatarIds.clear();
         for (Pending pending : unproposed) {
             if (canReplaceSession(pending.attach) && replacedAvatarIds.add(pending.attach.avatarId())) {
-                commands.add(new Command.ReplaceSession(pending.attach.avatarId(), pending.attach.sessionId()));
+                commands.add(new Command.ReplaceSession(pending.attach.identity(), pending.attach.sessionId()));
             }
         }
         proposed.addAll(unproposed);

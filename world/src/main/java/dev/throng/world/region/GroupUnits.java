@@ -38,11 +38,6 @@ final class GroupUnits {
         return listMembers(actor, member -> isNear(member, actor) || isNear(member, anchor));
     }
 
-    /** Returns {@code actor} and the members that stand with it. */
-    List<Avatar> listNearMembers(Avatar actor) {
-        return listMembers(actor, member -> isNear(member, actor));
-    }
-
     private Avatar findAnchorMember(Avatar avatar) {
         List<Avatar> anchors = new ArrayList<>(2);
         for (long memberId : avatar.getRoster().memberIds()) {

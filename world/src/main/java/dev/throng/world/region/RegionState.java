@@ -7,6 +7,7 @@ import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Input;
+import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.RegionStreams;
 import dev.throng.protocol.node.ShardIds;
@@ -22,6 +23,7 @@ import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.Outbox;
 import dev.throng.world.shard.ShardState;
+import dev.throng.world.shard.StateHash;
 import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -78,11 +80,12 @@ public final class RegionState implements ShardState {
 
     @Override
     public void finishEntry(Entry entry) {
-        teleports.setFormatVersion(entry.formatVersion());
         entities.prefetchEntities();
         nowMs += entry.elapsedMs();
         for (Command command : entry.commands()) {
-            if (command instanceof Command.ReplaceSession replace
+            if (command instanceof Command.ReplaceSession replace) {
+                replaceSession(replace);
+            } else if (command instanceof Command.Format2ReplaceSession replace
                     && entities.find(replace.avatarId()) instanceof Avatar avatar) {
                 avatar.startSession(replace.sessionId());
             }
@@ -101,29 +104,36 @@ public final class RegionState implements ShardState {
 
     @Override
     public long computeHash() {
-        return entities.computeHash() * 31 + frameNumber;
+        var hasher = new StateHash();
+        long hash = hasher.hashEncoding(this::writeWithoutEntities);
+        for (Entity entity : entities.getAll()) {
+            hash = hash * 31 + hasher.hashEncoding(entity::write);
+        }
+        return hash;
+    }
+
+    @Override
+    public long computeFormat2Hash() {
+        return entities.computeFormat2Hash() * 31 + frameNumber;
     }
 
     @Override
     public List<byte[]> write(ByteWriter writer) {
-        writer.writeVarint(frameNumber);
-        writer.writeVarint(nowMs);
-        writer.writeVarint(allocatedIdCount);
-        Area.CODEC.write(writer, territory.getArea());
-        hints.write(writer);
+        writeWithoutEntities(writer);
         entities.write(writer);
         return stream.exportFrames();
     }
 
     @Override
-    public void read(ByteReader reader, List<byte[]> chunks) {
+    public void read(ByteReader reader, int formatVersion, List<byte[]> chunks) {
         frameNumber = reader.readVarint();
         nowMs = reader.readVarint();
         allocatedIdCount = reader.readVarint();
         territory.setArea(Area.CODEC.read(reader));
         hints.read(reader);
         entities.read(reader);
-        stream.importFrames(chunks);
+        // Format 2 has another encoding of frames. A client that needs a dropped frame gets a reset.
+        stream.importFrames(formatVersion == 2 ? List.of() : chunks);
     }
 
     @Override
@@ -163,6 +173,21 @@ public final class RegionState implements ShardState {
     void setLeader(@Nullable RegionObserver leader) {
         observer = leader == null ? RegionObserver.NONE : leader;
         stream.setLeader(leader != null);
+    }
+
+    private void writeWithoutEntities(ByteWriter writer) {
+        writer.writeVarint(frameNumber);
+        writer.writeVarint(nowMs);
+        writer.writeVarint(allocatedIdCount);
+        Area.CODEC.write(writer, territory.getArea());
+        hints.write(writer);
+    }
+
+    private void replaceSession(Command.ReplaceSession replace) {
+        Avatar avatar = entities.findAvatar(replace.identity().avatarId());
+        if (avatar != null && avatar.startSession(replace.sessionId())) {
+            interactions.getMemberships().applyToken(avatar, replace.identity(), Roster.NONE);
+        }
     }
 
     private void install(int sourceShardId, ChannelMessage.Handoff handoff) {
@@ -235,7 +260,7 @@ public final class RegionState implements ShardState {
 
     private void applyCommand(Command.ForRegion command) {
         switch (command) {
-            case Command.ReplaceSession _ -> {}
+            case Command.ReplaceSession _, Command.Format2ReplaceSession _ -> {}
             case Command.Release release ->
                 release.entityIds().forEach(id -> release(entities.find(id), release.target(), release.seatKey()));
             case Command.LandTeleport land ->

@@ -6,7 +6,6 @@ import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Position;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.EntityTable;
-import dev.throng.world.shard.Entry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,16 +16,10 @@ final class Teleports {
 
     private final GroupUnits units;
     private final Territory territory;
-    private int formatVersion = Entry.FORMAT_VERSION;
 
     Teleports(EntityTable entities, Territory territory) {
         this.units = new GroupUnits(entities);
         this.territory = territory;
-    }
-
-    /** Takes the version of the entry that is being applied. */
-    void setFormatVersion(int formatVersion) {
-        this.formatVersion = formatVersion;
     }
 
     ActionStatus start(Avatar actor, Action.Teleport action, boolean straggler) {
@@ -79,8 +72,7 @@ final class Teleports {
                 destination.x() - actor.x(),
                 destination.y() - actor.y(),
                 destination.z() - actor.z());
-        List<Avatar> travellers =
-                formatVersion == 1 && action.withGroup() ? units.listNearMembers(actor) : listTravellers(actor, action);
+        List<Avatar> travellers = listTravellers(actor, action);
         for (Avatar traveller : travellers) {
             traveller.move(event.dx(), event.dy(), event.dz());
             traveller.emit(event);

@@ -1,12 +1,14 @@
 package dev.throng.world.shard;
 
 import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.replication.ShardDefinition;
+import dev.throng.world.entity.GroupMessage;
 import java.util.List;
 
 /** A leader's decision, which takes effect when its entry commits. Applying it checks again that it still holds. */
@@ -17,8 +19,9 @@ public sealed interface Command {
     /** A command of a home shard. */
     sealed interface ForHome extends Command {}
 
+    /** {@link ReplaceSession} as format 2 stored it, without claims. */
     @Tag(1)
-    record ReplaceSession(long avatarId, long sessionId) implements ForRegion {}
+    record Format2ReplaceSession(long avatarId, long sessionId) implements ForRegion {}
 
     /** Hands entities to the region of {@code target}, which granted {@code seatKey} at that frame. */
     @Tag(2)
@@ -38,9 +41,10 @@ public sealed interface Command {
     @Tag(6)
     record Merge(Leaf child) implements ForRegion {}
 
-    /** Hands an offline avatar to {@code regionId}. {@code roster} is the group that admitted it, or none. */
+    /** {@link LogIn} as format 2 stored it. */
     @Tag(7)
-    record LogIn(long avatarId, boolean performer, Roster roster, Position spawn, int regionId, long seatKey)
+    record Format2LogIn(
+            long avatarId, boolean performer, Roster roster, Position spawn, int regionId, long reservationKey)
             implements ForHome {}
 
     @Tag(8)
@@ -58,4 +62,16 @@ public sealed interface Command {
 
     @Tag(12)
     record ForgetVerdict(long groupId) implements ForHome {}
+
+    @Tag(13)
+    record ReplaceSession(Identity identity, long sessionId) implements ForRegion {}
+
+    /** Hands an offline avatar to {@code regionId}. {@code roster} is the group that admitted it, or none. */
+    @Tag(14)
+    record LogIn(Identity identity, Roster roster, Position spawn, int regionId, long reservationKey)
+            implements ForHome {}
+
+    /** Applies the token of a login that awaits its admission. */
+    @Tag(15)
+    record UpdateParty(GroupMessage.Claim claim) implements ForHome {}
 }

@@ -27,13 +27,12 @@ public record Entry(
         List<InputBatch> inputs) {
     /**
      * The version of entries and snapshots, and of the messages and entities within them. A restart replays entries, so a
-     * change to what applying one does needs a new version too. Version 1 has this layout, and another group teleport.
+     * change to what applying one does needs a new version too.
      */
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
 
-    static final int MIN_FORMAT_VERSION = 1;
+    static final int MIN_FORMAT_VERSION = 2;
 
-    /** Entries from before the header start with their format version, which is never 0. */
     private static final int HEADER_MARKER = 0;
 
     private static final RecordCodec<Changes> CHANGES_CODEC = RecordCodec.of(Changes.class);
@@ -47,14 +46,14 @@ public record Entry(
     /** {@link InputRecords} from a gateway; {@code gatewayNodeId} is 0 for inputs that are tried a second time. */
     public record InputBatch(int gatewayNodeId, byte[] records) {}
 
-    /** Decodes an entry. One without the header gets {@code defaultRulesId}. */
-    static Entry decode(byte[] bytes, long defaultRulesId) {
-        var reader = new ByteReader(bytes);
-        long rulesId = defaultRulesId;
-        if (bytes[0] == HEADER_MARKER) {
-            reader.skip(1 + Long.BYTES);
-            rulesId = Long.reverseBytes(ByteReader.getLong(bytes, 1));
+    static Entry decode(byte[] bytes) {
+        if (bytes[0] != HEADER_MARKER) {
+            throw new IllegalStateException(
+                    "entry starts with marker=%d, expected %d".formatted(bytes[0], HEADER_MARKER));
         }
+        var reader = new ByteReader(bytes);
+        reader.skip(1 + Long.BYTES);
+        long rulesId = Long.reverseBytes(ByteReader.getLong(bytes, 1));
         int formatVersion = Snapshots.readFormatVersion(reader);
         int ownerNodeId = reader.readSignedInt();
         int elapsedMs = reader.readSignedInt();

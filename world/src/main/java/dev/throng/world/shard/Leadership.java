@@ -165,7 +165,9 @@ public final class Leadership {
                         rulesId,
                         context.getNodeId(),
                         (int) Math.min(elapsedMs, maxElapsedMs),
-                        entryCount++ % HASH_INTERVAL_ENTRIES == 0 ? state.computeHash() : 0,
+                        entryCount++ % HASH_INTERVAL_ENTRIES == 0
+                                ? StateHash.hashShard(Entry.FORMAT_VERSION, channels, state)
+                                : 0,
                         pump.takeAcknowledgements(),
                         batches,
                         commands,

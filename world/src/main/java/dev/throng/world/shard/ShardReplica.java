@@ -64,9 +64,10 @@ public final class ShardReplica implements StateMachine {
     @Override
     public void apply(byte[] bytes) {
         lastApplyNs = context.nanoTime();
-        Entry entry = Entry.decode(bytes, rules.getNodeRulesId());
+        Entry entry = Entry.decode(bytes);
         rules.selectRules(entry.rulesId());
-        if (entry.stateHash() != 0 && entry.stateHash() != state.computeHash()) {
+        if (entry.stateHash() != 0
+                && entry.stateHash() != StateHash.hashShard(entry.formatVersion(), channels, state)) {
             reportDivergence(entry);
         }
         entry.acknowledgements().forEach(channels::acknowledge);

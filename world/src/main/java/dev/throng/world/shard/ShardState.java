@@ -12,12 +12,16 @@ public interface ShardState {
     /** Applies the rest of the entry. */
     void finishEntry(Entry entry);
 
+    /** Returns a hash of everything that {@link #write} writes, which replicas compare. */
     long computeHash();
+
+    /** Returns the partial hash that entries of format 2 carry. */
+    long computeFormat2Hash();
 
     /** Writes the state, and returns further immutable chunks that belong to the snapshot. */
     List<byte[]> write(ByteWriter writer);
 
-    void read(ByteReader reader, List<byte[]> chunks);
+    void read(ByteReader reader, int formatVersion, List<byte[]> chunks);
 
     default void close() {}
 }

@@ -30,13 +30,13 @@ final class Snapshots {
 
     static void read(List<byte[]> chunks, Channels channels, ShardState state) {
         var header = new ByteReader(chunks.getFirst());
-        readFormatVersion(header);
+        int formatVersion = readFormatVersion(header);
         int stateEndIndex = 1 + header.readBounded(chunks.size() - 1);
         var bytes = new ByteWriter();
         chunks.subList(1, stateEndIndex).forEach(chunk -> bytes.writeRaw(chunk, 0, chunk.length));
         var reader = new ByteReader(bytes.array(), 0, bytes.size());
         channels.read(reader);
-        state.read(reader, chunks.subList(stateEndIndex, chunks.size()));
+        state.read(reader, formatVersion, chunks.subList(stateEndIndex, chunks.size()));
         reader.requireEnd();
     }
 

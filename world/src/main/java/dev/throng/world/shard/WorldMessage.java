@@ -9,6 +9,7 @@ import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.channel.Channels;
+import dev.throng.world.entity.GroupMessage;
 import java.util.List;
 
 /** A message between world components. Any may be lost, so each request is repeated until it is answered. */
@@ -65,6 +66,7 @@ public sealed interface WorldMessage {
      * Asks a group's home shard whether a member may log in.
      *
      * @param group the roster that the asker knows
+     * @param claims the login's claim of a party, or none
      * @param loginAgeMs the time since the client's first attempt of this login
      */
     @Tag(6)
@@ -74,6 +76,7 @@ public sealed interface WorldMessage {
             long avatarId,
             long sessionId,
             Roster group,
+            List<GroupMessage.Claim> claims,
             Position spawn,
             long loginAgeMs)
             implements ForShard {}

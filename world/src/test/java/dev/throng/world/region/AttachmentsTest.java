@@ -2,8 +2,10 @@ package dev.throng.world.region;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.NodeDescriptor;
@@ -95,14 +97,15 @@ class AttachmentsTest {
     }
 
     private void installAvatar() {
-        avatar.spawn(new Position(100_000, 100_000, 0), false);
+        avatar.spawn(new Position(100_000, 100_000, 0));
         state.getEntities().add(avatar);
     }
 
     private void sendAttach(long sessionId, int replacedSessionEpoch) {
         attachments.onAttach(
                 GATEWAY_NODE_ID,
-                new GatewayRequest.Attach(REGION_ID, AVATAR_ID, sessionId, false, replacedSessionEpoch),
+                new GatewayRequest.Attach(
+                        REGION_ID, new Identity(AVATAR_ID, false, Roster.NONE), sessionId, false, replacedSessionEpoch),
                 false);
     }
 

@@ -3,6 +3,7 @@ package dev.throng.world.region;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
@@ -91,8 +92,10 @@ class MovePlannerTest {
         Roster roster = memberIds.size() == 1 ? Roster.NONE : new Roster(memberIds.getFirst(), 1, memberIds);
         for (long memberId : memberIds) {
             Avatar avatar = Avatar.create(memberId, new byte[0]);
-            avatar.spawn(SPAWN, false);
-            new Interactions(outbox).getMemberships().adoptAtLogin(avatar, roster);
+            avatar.spawn(SPAWN);
+            new Interactions(outbox)
+                    .getMemberships()
+                    .applyToken(avatar, new Identity(avatar.id(), false, roster), roster);
             state.getEntities().add(avatar);
         }
     }

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The bytes are those that earlier builds wrote. */
 class EntryTest {
-    private static final long NODE_RULES_ID = 5;
+
     private static final long JAR_RULES_ID = 0xF1020304_05060708L;
     private static final String HEADER = "00" + "f102030405060708";
 
@@ -33,7 +33,7 @@ class EntryTest {
     }
 
     private static Entry decodeHex(String hex) {
-        return Entry.decode(HexFormat.of().parseHex(hex), NODE_RULES_ID);
+        return Entry.decode(HexFormat.of().parseHex(hex));
     }
 
     @Test
@@ -43,10 +43,15 @@ class EntryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 02", "2, 04"})
-    void decodesEachVersionWithAndWithoutHeader(int formatVersion, String versionHex) {
+    @CsvSource({"2, 04", "3, 06"})
+    void decodesEachVersion(int formatVersion, String versionHex) {
         assertThat(decodeHex(HEADER + versionHex + BODY)).isEqualTo(createEntry(formatVersion, JAR_RULES_ID));
-        assertThat(decodeHex(versionHex + BODY)).isEqualTo(createEntry(formatVersion, NODE_RULES_ID));
+    }
+
+    @Test
+    void refusesUnreleasedFormats() {
+        assertThatThrownBy(() -> decodeHex(HEADER + "02" + BODY)).hasMessageContaining("formatVersion=1");
+        assertThatThrownBy(() -> decodeHex("04" + BODY)).hasMessageContaining("marker=4");
     }
 
     @Test

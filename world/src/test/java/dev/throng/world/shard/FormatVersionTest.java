@@ -13,15 +13,17 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Pins the effect of log entries to their format version, since a restart replays the entries of an older build. */
 class FormatVersionTest {
-    private static final Map<Integer, String> FRAME_DIGESTS_BY_VERSION = Map.of(1, "9cc7f08e", 2, "b73a97f7");
+    private static final Map<Integer, String> FRAME_DIGESTS_BY_VERSION = Map.of(2, "b73a97f7", 3, "cc341d70");
+    private static final Map<Integer, String> HASH_DIGESTS_BY_VERSION =
+            Map.of(2, "cf011b55bd71868b", 3, "58652b2e1c101d7c");
 
     /** Only the current version's snapshots are written, so older versions have no digest. */
-    private static final Map<Integer, String> SNAPSHOT_DIGESTS_BY_VERSION = Map.of(2, "cbf78219");
+    private static final Map<Integer, String> SNAPSHOT_DIGESTS_BY_VERSION = Map.of(3, "a176cdcb");
 
     private static final String FAILURE_MESSAGE = """
             formatVersion=%d has %s=%s, expected %s.
             If you changed what applying an entry does, or the layout of entries or snapshots: raise \
-            Entry.FORMAT_VERSION, keep the old rule for entries of older versions (as Teleports does), and add the new \
+            Entry.FORMAT_VERSION, keep the old rule for entries of older versions (as Memberships does), and add the new \
             version's digests to this test. Otherwise an upgraded node replays acknowledged entries to another state.
             Replace a pinned digest only if your commit changes no rule, but just \
             the entries that the script commits (ReplayScript, TestWorld, ChannelPump) or a client-facing encoding.""";
@@ -32,9 +34,10 @@ class FormatVersionTest {
 
     @ParameterizedTest
     @MethodSource("listReadableVersions")
-    void entriesOfEachVersionPublishPinnedFrames(int formatVersion) {
-        assertPinned(
-                formatVersion, "frameDigest", ReplayScript.run(formatVersion).frameDigest(), FRAME_DIGESTS_BY_VERSION);
+    void entriesOfEachVersionProducePinnedFramesAndStateHashes(int formatVersion) {
+        ReplayScript.Result result = ReplayScript.run(formatVersion);
+        assertPinned(formatVersion, "frameDigest", result.frameDigest(), FRAME_DIGESTS_BY_VERSION);
+        assertPinned(formatVersion, "hashDigest", result.hashDigest(), HASH_DIGESTS_BY_VERSION);
     }
 
     @Test

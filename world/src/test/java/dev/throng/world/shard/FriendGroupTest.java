@@ -76,13 +76,6 @@ class FriendGroupTest {
         assertThat(teleportRowFromItsEnd()).containsExactly(1L, 2L, 3L);
     }
 
-    @Test
-    void replaysGroupTeleportOfFormatVersion1AsItWasAcknowledged() {
-        world.getShard(REGION_A).setFormatVersion(1);
-
-        assertThat(teleportRowFromItsEnd()).containsExactly(1L, 2L);
-    }
-
     /** Returns the members that move. They stand in the order 2, 1, 3, 4, one group radius apart. */
     private List<Long> teleportRowFromItsEnd() {
         long groupId = createGroup();

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** A fixed pseudorandom sequence of inputs and commands. Any change to it changes {@link FormatVersionTest}'s digests. */
 final class ReplayScript {
     /** {@code frameDigest} covers what clients can see, independently of the snapshot layout. */
-    record Result(String frameDigest, String snapshotDigest, Set<Class<?>> successfulActionTypes) {}
+    record Result(String frameDigest, String snapshotDigest, String hashDigest, Set<Class<?>> successfulActionTypes) {}
 
     private record SentAction(long avatarId, long sequence, Action action) {}
 
@@ -56,6 +56,7 @@ final class ReplayScript {
     private final Random random = new Random(1);
 
     private long sessionCount;
+    private long hashDigest;
 
     private ReplayScript() {}
 
@@ -65,7 +66,7 @@ final class ReplayScript {
     }
 
     private Result runSteps(int formatVersion) {
-        world.listShardIds().forEach(shardId -> world.getShard(shardId).setFormatVersion(formatVersion));
+        world.setFormatVersion(formatVersion);
         world.setVersionListener(this::digestVersion);
         world.commitCommand(world.findHomeShardId(PARTY.groupId()), new Command.AdmitGroup(PARTY));
         LongStream.rangeClosed(1, AVATAR_COUNT)
@@ -86,6 +87,7 @@ final class ReplayScript {
         return new Result(
                 Long.toHexString(frameChecksum.getValue()),
                 Long.toHexString(snapshotChecksum.getValue()),
+                Long.toHexString(hashDigest),
                 sentActions.stream()
                         .filter(sent -> world.getResult(sent.avatarId, sent.sequence) == ActionStatus.OK)
                         .map(sent -> sent.action.getClass())
@@ -216,7 +218,9 @@ final class ReplayScript {
                     .forEach(writer::writeSigned);
         }
         frameChecksum.update(writer.toByteArray());
-        world.listShardIds()
-                .forEach(shardId -> world.getShard(shardId).takeSnapshot().forEach(snapshotChecksum::update));
+        for (int shardId : world.listShardIds()) {
+            world.getShard(shardId).takeSnapshot().forEach(snapshotChecksum::update);
+            hashDigest = hashDigest * 31 + world.getShard(shardId).computeHash();
+        }
     }
 }

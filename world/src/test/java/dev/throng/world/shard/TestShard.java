@@ -8,6 +8,7 @@ import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.UnretainedStreams;
+import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.Replica;
 import dev.throng.replication.channel.ChannelPump;
 import dev.throng.rules.GameRules;
@@ -62,6 +63,39 @@ final class TestShard {
         return leader.machine.takeSnapshot();
     }
 
+    long computeHash() {
+        return StateHash.hashShard(formatVersion, leader.outbox.getChannels(), leader.state);
+    }
+
+    Avatar getFollowerAvatar(long avatarId) {
+        return (Avatar) follower.entities.stream()
+                .filter(entity -> entity.id() == avatarId)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Replaces the follower by one restored from {@code snapshot}, and returns its own snapshot. */
+    List<byte[]> restoreFollower(List<byte[]> snapshot) {
+        follower = new TestReplica();
+        follower.machine.restoreSnapshot(snapshot);
+        return follower.machine.takeSnapshot();
+    }
+
+    /** Applies an empty entry with the leader's hash to the follower alone. */
+    void compareFollower() {
+        follower.machine.apply(new Entry(
+                        formatVersion,
+                        VersionedRules.NO_RULES_ID,
+                        1,
+                        0,
+                        computeHash(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of())
+                .encode());
+    }
+
     int countOutboxMessages() {
         return leader.outbox.getChannels().countOutboxMessages();
     }
@@ -73,7 +107,7 @@ final class TestShard {
                         VersionedRules.NO_RULES_ID,
                         1,
                         elapsedMs,
-                        0,
+                        computeHash(),
                         pump.takeAcknowledgements(),
                         pump.takeBatches(),
                         commands,
@@ -82,6 +116,8 @@ final class TestShard {
         leader.machine.apply(entry);
         follower.machine.apply(entry);
         assertThat(follower.encodeFrame()).as("frame of shardId=%d", shardId).isEqualTo(leader.encodeFrame());
+        assertThat(context.getMetrics().copyCounters().getOrDefault(WorldStatus.STATE_DIVERGENCES, 0L))
+                .isZero();
         pump.onCommitted(context.nanoTime());
         return leader.frame;
     }
@@ -97,12 +133,13 @@ final class TestShard {
     private final class TestReplica implements Replica, ShardReplica.Listener {
         final Outbox outbox = new Outbox(shardId, context.getCluster());
         final ShardReplica machine;
+        final ShardState state;
         Collection<? extends PublishedEntity> entities = List.of();
         List<Version> frame = List.of();
         private final ByteWriter encodedFrame = new ByteWriter();
 
         TestReplica() {
-            ShardState state = ShardIds.isHome(shardId)
+            state = ShardIds.isHome(shardId)
                     ? new HomeState(outbox, GameRules.NONE, context.getMetrics())
                     : new RegionState(
                             Area.createSpare(shardId),

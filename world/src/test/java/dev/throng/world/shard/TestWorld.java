@@ -7,6 +7,7 @@ import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
@@ -51,10 +52,12 @@ final class TestWorld {
     private final List<Packet> packets = new ArrayList<>();
     private final Set<List<Integer>> blockedLinks = new HashSet<>();
     private final Map<Long, AvatarState> states = new HashMap<>();
+    private final Map<Long, Roster> claimedParties = new HashMap<>();
     private final Map<Long, Long> versions = new HashMap<>();
     private final Map<Long, List<EntityEvent>> events = new HashMap<>();
     private final Map<List<Long>, ActionStatus> results = new HashMap<>();
     private Consumer<TestShard.Version> versionListener = _ -> {};
+    private int formatVersion = Entry.FORMAT_VERSION;
     private long nowNs;
     private long sessionCount;
 
@@ -76,6 +79,11 @@ final class TestWorld {
     /** Sets the listener that receives every published version. */
     void setVersionListener(Consumer<TestShard.Version> versionListener) {
         this.versionListener = versionListener;
+    }
+
+    void setFormatVersion(int formatVersion) {
+        this.formatVersion = formatVersion;
+        shards.values().forEach(shard -> shard.setFormatVersion(formatVersion));
     }
 
     List<Integer> listShardIds() {
@@ -135,7 +143,12 @@ final class TestWorld {
 
     /** Releases an offline avatar from its home shard. */
     void startLogin(long avatarId, int regionId, Roster party) {
-        commitCommand(findHomeShardId(avatarId), new Command.LogIn(avatarId, false, party, SPAWN, regionId, 0));
+        claimedParties.put(avatarId, party);
+        commitCommand(
+                findHomeShardId(avatarId),
+                formatVersion == 2
+                        ? new Command.Format2LogIn(avatarId, false, party, SPAWN, regionId, 0)
+                        : new Command.LogIn(new Identity(avatarId, false, party), party, SPAWN, regionId, 0));
     }
 
     /** Brings an avatar online, and returns its new session. */
@@ -147,7 +160,12 @@ final class TestWorld {
     }
 
     void attachSession(long avatarId, long sessionId) {
-        commitCommand(findRegionId(avatarId), new Command.ReplaceSession(avatarId, sessionId));
+        var identity = new Identity(avatarId, false, claimedParties.getOrDefault(avatarId, Roster.NONE));
+        commitCommand(
+                findRegionId(avatarId),
+                formatVersion == 2
+                        ? new Command.Format2ReplaceSession(avatarId, sessionId)
+                        : new Command.ReplaceSession(identity, sessionId));
     }
 
     void startHandoff(long entityId, int targetRegionId) {

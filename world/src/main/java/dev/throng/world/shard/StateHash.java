@@ -1,0 +1,32 @@
+package dev.throng.world.shard;
+
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.replication.channel.Channels;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/** Hashes state by its snapshot encoding, so that no stored field can be left out. Entries store the results. */
+public final class StateHash {
+    private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private final ByteWriter buffer = new ByteWriter();
+    private final CRC32C checksum = new CRC32C();
+
+    /** Returns the hash that an entry of {@code formatVersion} carries for this state. */
+    static long hashShard(int formatVersion, Channels channels, ShardState state) {
+        return formatVersion == 2
+                ? state.computeFormat2Hash()
+                : state.computeHash() * 31 + new StateHash().hashEncoding(channels::write);
+    }
+
+    /** Returns the hash of what {@code encoder} writes. The sum of such hashes is a hash of a set. */
+    public long hashEncoding(Consumer<ByteWriter> encoder) {
+        buffer.clear();
+        encoder.accept(buffer);
+        checksum.reset();
+        checksum.update(buffer.array(), 0, buffer.size());
+        // A CRC is linear, so without mixing, opposite changes to two values would often cancel in a sum.
+        long product = checksum.getValue() * ODD_MULTIPLIER;
+        return (product ^ (product >>> Integer.SIZE)) * ODD_MULTIPLIER;
+    }
+}
