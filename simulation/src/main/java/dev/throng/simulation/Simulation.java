@@ -37,7 +37,7 @@ public final class Simulation {
     /** Covers the longest backlog of inputs that a client can hold. */
     private static final long BACKLOG_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(5);
 
-    /** Random faults end this long before the scenario, since the checker excuses a stall for 20 s after an outage. */
+    /** Random faults end this long before the scenario, since nothing excuses a miss at the final audit. */
     private static final long FAULT_FREE_END_NS = TimeUnit.SECONDS.toNanos(20);
 
     private final SimulationSpec spec;

@@ -1,7 +1,9 @@
 package dev.throng.loadtest.bots;
 
+import dev.throng.loadtest.history.FaultKind;
 import dev.throng.loadtest.history.RunPlan;
 import dev.throng.loadtest.scenario.Area;
+import dev.throng.loadtest.scenario.Fault;
 import dev.throng.loadtest.scenario.Population;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.loadtest.scenario.Step;
@@ -30,7 +32,20 @@ public final class RunPlans {
                 clientRoundTripMs,
                 timingChecked,
                 findVenues(scenario),
-                findOscillations(scenario));
+                findOscillations(scenario),
+                scenario.faults().stream().map(RunPlans::toListedFault).toList());
+    }
+
+    public static FaultKind toFaultKind(Fault.Kind action) {
+        return FaultKind.valueOf(action.name());
+    }
+
+    private static RunPlan.Fault toListedFault(Fault fault) {
+        return new RunPlan.Fault(
+                toMillis(fault.atSeconds()),
+                toFaultKind(fault.action()),
+                fault.target() == Fault.Target.ALL ? RunPlan.Fault.ALL_NODES : fault.count(),
+                toMillis(fault.durationSeconds()));
     }
 
     private static List<RunPlan.Venue> findVenues(Scenario scenario) {

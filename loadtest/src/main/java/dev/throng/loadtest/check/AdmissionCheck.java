@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/** Checks logins and teleports: answered in time, refused only whole and for lack of room, and no eviction (P6). */
+/** Checks logins and teleports: answered in time, refused only whole and for lack of capacity, and no eviction (P6). */
 final class AdmissionCheck implements Check {
     private static final long MAX_FIRST_ANSWER_US = 1_000_000;
     private static final long MAX_FINAL_ANSWER_US = 5_000_000;
@@ -107,7 +107,7 @@ final class AdmissionCheck implements Check {
         if (request != null && answer.status() == ActionStatus.REFUSED) {
             AvatarRegistry.Group group = run.avatars.findGroup(request.avatar.groupId);
             onGroupRefused(request, group == null ? 1 : group.members.size(), timeUs);
-            String exemption = run.faults.isDuringFault(request.dueUs, timeUs)
+            String exemption = run.excuses.isRefusalExcused(new Interval(request.dueUs, timeUs))
                     ? null
                     : findExemption(request, destination, timeUs);
             if (exemption != null) {
@@ -133,9 +133,7 @@ final class AdmissionCheck implements Check {
                     ended.detail());
         } else if (ended.reason() == CloseReason.FENCED) {
             checkAnswerTime(request, timeUs);
-        } else if (request != null
-                && timeUs - request.dueUs > MAX_FINAL_ANSWER_US + FaultSchedule.RECOVERY_US
-                && !run.faults.isOutage(timeUs, timeUs)) {
+        } else if (request != null && timeUs - request.dueUs > MAX_FINAL_ANSWER_US + run.getRoundTripUs()) {
             run.findings.reportTiming(
                     Promise.P6, timeUs, "%s had no final answer after %d ms", request, (timeUs - request.dueUs) / 1000);
         }
@@ -155,10 +153,7 @@ final class AdmissionCheck implements Check {
                                 .anyMatch(other -> other.loggedInUs != Avatar.NEVER
                                         && (other.logoutSentUs <= timeUs
                                                 || Math.max(other.dueUs, other.currentUs) < expiredBeforeUs))
-                        || (login.currentUs < expiredBeforeUs
-                                && (!run.plan.timingChecked()
-                                        || login.avatar.wasAbsentSince(timeUs - timeoutUs)
-                                        || run.faults.isOutage(timeUs - timeoutUs, timeUs)));
+                        || run.excuses.isExpiryExcused(login, timeUs);
             case REFUSED, UNAUTHORIZED, PROTOCOL_ERROR -> false;
         };
     }
@@ -198,19 +193,19 @@ final class AdmissionCheck implements Check {
         }
     }
 
-    /** Avatars that land within the next seconds held reserved seats, so the peak around the refusal counts. */
-    private void onGroupRefused(Request request, int seatCount, long timeUs) {
+    /** Avatars that land within the next seconds held reservations, so the peak around the refusal counts. */
+    private void onGroupRefused(Request request, int memberCount, long timeUs) {
         run.series.add(Metric.REFUSED_GROUPS, timeUs, 1);
         long capacity = run.faults.findAvailableCapacity(timeUs);
         double avatarCount =
                 run.series.findMax(Metric.AVATARS, Run.toSecond(request.dueUs) - 1, Run.toSecond(timeUs) + 6);
-        if (avatarCount + seatCount < MIN_FILLED_FRACTION * capacity
+        if (avatarCount + memberCount < MIN_FILLED_FRACTION * capacity
                 && run.plan.timingChecked()
-                && !run.faults.isOutage(request.dueUs, timeUs)) {
+                && !run.excuses.isOutage(new Interval(request.dueUs, timeUs))) {
             run.findings.reportTiming(
                     Promise.P6,
                     timeUs,
-                    "%s was refused with only %.0f of %d seats filled",
+                    "%s was refused with only %.0f avatars online and a capacity of %d",
                     request,
                     avatarCount,
                     capacity);
@@ -247,22 +242,17 @@ final class AdmissionCheck implements Check {
         }
     }
 
-    /** A client cannot know the home shard or destination that answers, so any failover extends both deadlines. */
     private void checkAnswerTime(@Nullable Request request, long timeUs) {
-        if (request == null
-                || (request.destination != null && request.avatar.wasAbsentSince(request.dueUs - Run.SECOND_US))) {
+        if (request == null) {
             return;
         }
         long finalUs = Math.max(0, timeUs - request.dueUs);
         long firstUs = Math.min(request.pendingUs, timeUs) - request.dueUs;
-        (request.destination == null ? loginUs : teleportUs).recordValue(finalUs);
-        long allowanceUs = run.getRoundTripUs();
-        if (run.faults.isDuringFailover(request.dueUs, timeUs)
-                || run.faults.findHit(request.avatar, request.dueUs, timeUs) != null) {
-            allowanceUs += FaultSchedule.RECOVERY_US;
+        boolean login = request.destination == null;
+        if (login || !run.excuses.isAbsent(request.avatar, new Interval(request.dueUs, timeUs))) {
+            (login ? loginUs : teleportUs).recordValue(finalUs);
         }
-        if (run.isTimed(request.dueUs, timeUs)
-                && (firstUs > MAX_FIRST_ANSWER_US + allowanceUs || finalUs > MAX_FINAL_ANSWER_US + allowanceUs)) {
+        if (isOverdue(request, firstUs, MAX_FIRST_ANSWER_US) || isOverdue(request, finalUs, MAX_FINAL_ANSWER_US)) {
             run.findings.reportTiming(
                     Promise.P6,
                     timeUs,
@@ -271,5 +261,13 @@ final class AdmissionCheck implements Check {
                     firstUs / 1000,
                     finalUs / 1000);
         }
+    }
+
+    private boolean isOverdue(Request request, long waitUs, long limitUs) {
+        Interval wait = Interval.at(request.dueUs).extendBy(waitUs);
+        long allowedUs = limitUs + run.getRoundTripUs();
+        return request.destination == null
+                ? run.excuses.isLoginOverdue(wait, allowedUs)
+                : run.excuses.isRequestOverdue(wait, allowedUs, request.avatar);
     }
 }

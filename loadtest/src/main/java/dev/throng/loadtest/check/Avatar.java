@@ -9,10 +9,14 @@ import java.util.stream.Stream;
 final class Avatar {
     static final long NEVER = Long.MAX_VALUE;
 
-    private static final Route UNKNOWN_ROUTE = new Route(0, 0, -1, -1);
+    private static final Route UNKNOWN_ROUTE = new Route(0, 0, -1, -1, false);
 
-    /** The servers of the avatar and its session from {@code startUs} on. */
-    record Route(long startUs, int regionId, int ownerNodeId, int gatewayNodeId) {}
+    /**
+     * The servers of the avatar and its session from {@code startUs} on.
+     *
+     * @param newConnection whether the route starts with a login or a deliberate reconnect
+     */
+    record Route(long startUs, int regionId, int ownerNodeId, int gatewayNodeId, boolean newConnection) {}
 
     /** A teleport that moved the avatar, and when its client learnt of it. */
     record Teleport(long timeUs, ActionKey action) {}
@@ -49,10 +53,9 @@ final class Avatar {
     final List<Login> logins = new ArrayList<>();
     final List<Route> routes = new ArrayList<>();
     final List<Teleport> recentTeleports = new ArrayList<>();
+    final List<Interval> recentAbsences = new ArrayList<>();
     long lastResetUs = Long.MIN_VALUE;
     long groupId;
-    boolean absent;
-    long absenceChangedUs = Long.MIN_VALUE;
 
     /** Until when the avatar may be in the world, which can be long after its session. */
     long inWorldUntilUs = Long.MIN_VALUE;
@@ -66,9 +69,13 @@ final class Avatar {
         slowReader = login.slowReader();
     }
 
-    /** Returns whether the client may have been absent at some time after {@code timeUs}. */
-    boolean wasAbsentSince(long timeUs) {
-        return absent || absenceChangedUs > timeUs;
+    /** Returns when the session that was open at {@code timeUs} ended, or {@code timeUs} if none was. */
+    long findSessionEndUs(long timeUs) {
+        return logins.stream()
+                .filter(login -> login.loggedInUs <= timeUs && login.endedUs >= timeUs)
+                .mapToLong(login -> login.endedUs)
+                .min()
+                .orElse(timeUs);
     }
 
     boolean wasTeleported(long startUs, long endUs) {

@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The bots' avatars, with their sessions, routes and groups. */
 final class AvatarRegistry {
-    private static final long RETAINED_ROUTE_US = 60_000_000;
+    /** Routes and absences outlast the longest wait that is judged by them. */
+    private static final long RETAINED_US = 120_000_000;
+
+    /** A reconnected client records the end of its absence and then, within this time, its gateway. */
+    private static final long MAX_RECORD_GAP_US = 100_000;
 
     /** Longer than the 5 minutes for which an untimed run waits for an answer. */
     private static final long RETAINED_TELEPORT_US = 600_000_000;
@@ -107,7 +111,7 @@ final class AvatarRegistry {
                 login.loggedInUs = timeUs;
                 login.firstVersion = loggedIn.state().version();
                 login.avatar.inWorldUntilUs = Avatar.NEVER;
-                login.avatar.absent = false;
+                setAbsent(login.avatar, false, timeUs);
                 setGroup(login.avatar, loggedIn.state().roster(), timeUs);
                 series.raise(Metric.AVATARS, timeUs, ++onlineCount);
             }
@@ -117,10 +121,8 @@ final class AvatarRegistry {
                 get(state.avatarId()).lastResetUs = timeUs;
                 setGroup(get(state.avatarId()), state.roster(), timeUs);
             }
-            case HistoryRecord.AbsenceChanged(long avatarId, boolean absent) -> {
-                get(avatarId).absent = absent;
-                get(avatarId).absenceChangedUs = timeUs;
-            }
+            case HistoryRecord.AbsenceChanged(long avatarId, boolean absent) ->
+                setAbsent(get(avatarId), absent, timeUs);
             case HistoryRecord.RouteChanged route -> onRouteChanged(route, timeUs);
             case HistoryRecord.OwnEvent(long avatarId, long _, EntityEvent.Teleported event) ->
                 onTeleported(get(avatarId), event, timeUs);
@@ -171,18 +173,33 @@ final class AvatarRegistry {
         }
     }
 
+    private static void setAbsent(Avatar avatar, boolean absent, long timeUs) {
+        List<Interval> absences = avatar.recentAbsences;
+        absences.removeIf(absence -> absence.endUs() < timeUs - RETAINED_US);
+        if (!absences.isEmpty() && absences.getLast().endUs() == Interval.OPEN_US) {
+            absences.add(new Interval(absences.removeLast().startUs(), timeUs));
+        }
+        if (absent) {
+            absences.add(new Interval(timeUs, Interval.OPEN_US));
+        }
+    }
+
     private static void onTeleported(Avatar avatar, EntityEvent.Teleported event, long timeUs) {
         avatar.recentTeleports.removeIf(earlier -> earlier.timeUs() < timeUs - RETAINED_TELEPORT_US);
         avatar.recentTeleports.add(new Avatar.Teleport(timeUs, new ActionKey(event.actorId(), event.actorSequence())));
     }
 
     private void onRouteChanged(HistoryRecord.RouteChanged change, long timeUs) {
-        List<Avatar.Route> routes = get(change.avatarId()).routes;
+        Avatar avatar = get(change.avatarId());
+        List<Avatar.Route> routes = avatar.routes;
+        boolean newConnection = change.ownerNodeId() < 0
+                || new Interval(timeUs - MAX_RECORD_GAP_US, timeUs).overlapsAny(avatar.recentAbsences);
         if (!routes.isEmpty() && routes.getLast().regionId() != 0 && change.regionId() != 0) {
             series.add(Metric.HANDOFFS, timeUs, routes.getLast().regionId() != change.regionId() ? 1 : 0);
         }
-        routes.add(new Avatar.Route(timeUs, change.regionId(), change.ownerNodeId(), change.gatewayNodeId()));
-        while (routes.size() > 1 && routes.get(1).startUs() < timeUs - RETAINED_ROUTE_US) {
+        routes.add(new Avatar.Route(
+                timeUs, change.regionId(), change.ownerNodeId(), change.gatewayNodeId(), newConnection));
+        while (routes.size() > 1 && routes.get(1).startUs() < timeUs - RETAINED_US) {
             routes.removeFirst();
         }
     }

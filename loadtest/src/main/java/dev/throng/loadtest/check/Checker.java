@@ -38,12 +38,15 @@ public final class Checker {
                 new CrowdCheck(run),
                 new DeadlineCheck(run),
                 new TransferCheck(run),
+                new ActionDeadlineCheck(run, latency),
                 new PickupCheck(run),
                 new GroupCheck(run),
                 admission,
                 new ServerCheck(run),
                 partition,
-                latency);
+                latency,
+                new InjectionCheck(run),
+                new OverloadCheck(run, latency));
     }
 
     /**
@@ -90,6 +93,7 @@ public final class Checker {
                 run.firstJudgedSecond,
                 verdict,
                 findings.getCounts(),
+                Coverage.findUnchecked(run, load.isComplete(), latency.hasSamples()),
                 findings.getMessages(),
                 latency.getGoalMs(),
                 findings.isLatencyGoalMet(),

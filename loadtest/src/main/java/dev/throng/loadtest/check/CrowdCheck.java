@@ -35,8 +35,7 @@ final class CrowdCheck implements Check {
         Avatar observer = run.avatars.get(sample.observerId());
         long startUs = receivedUs - MAX_AGE_US;
         List<Snapshot> snapshots = run.positions.getSnapshots(startUs, receivedUs + ViewCheck.MAX_LEAD_US);
-        if (!run.isTimed(receivedUs, receivedUs)
-                || run.faults.isDuringFailover(startUs - Run.SECOND_US, receivedUs)
+        if (!run.excuses.isTimed(Interval.at(receivedUs))
                 || !snapshots.stream().allMatch(snapshot -> snapshot.isCurrent(observer))) {
             return;
         }
@@ -56,7 +55,9 @@ final class CrowdCheck implements Check {
         run.countEvidence("crowdSummaries", 1);
         double allowedCount = TOLERANCE * Arrays.stream(maxCounts).sum() + TOLERANCE_COUNT;
         int visibleCount = sample.firstTierIds().size() + sample.secondTierIds().size();
-        if (extraCount > allowedCount || missingCount > allowedCount + visibleCount) {
+        if ((extraCount > allowedCount || missingCount > allowedCount + visibleCount)
+                && !run.excuses.isVicinityHit(
+                        observer, getReach(cells), snapshots.getLast(), new Interval(startUs, receivedUs))) {
             run.findings.reportTiming(
                     Promise.P3,
                     receivedUs,
@@ -67,6 +68,10 @@ final class CrowdCheck implements Check {
         }
     }
 
+    private static int getReach(CrowdCells cells) {
+        return Math.max(RADIUS, cells.columnCount() * cells.cellSize());
+    }
+
     /** Lowers each cell's minimum to its avatars within the radius, and raises its maximum to all of its avatars. */
     private void countCells(Snapshot snapshot, Avatar observer, CrowdCells cells, int[] minCounts, int[] maxCounts) {
         int outsideIndex = cells.counts().size();
@@ -74,17 +79,17 @@ final class CrowdCheck implements Check {
         var counts = new int[outsideIndex + 1];
         int centerX = snapshot.getX(observer);
         int centerY = snapshot.getY(observer);
-        int reach = Math.max(RADIUS, cells.columnCount() * cells.cellSize());
-        snapshot.forEachInside(new Rectangle(centerX, centerY, centerX + 1, centerY + 1).expand(reach), (x, y) -> {
-            int column = Math.floorDiv(x - cells.minX(), cells.cellSize());
-            int index = Math.floorDiv(y - cells.minY(), cells.cellSize()) * cells.columnCount() + column;
-            if (column >= 0 && column < cells.columnCount() && index >= 0 && index < outsideIndex) {
-                counts[index]++;
-            } else {
-                index = outsideIndex;
-            }
-            requiredCounts[index] += Position.isWithin(x - centerX, y - centerY, RADIUS) ? 1 : 0;
-        });
+        snapshot.forEachInside(
+                new Rectangle(centerX, centerY, centerX + 1, centerY + 1).expand(getReach(cells)), (x, y) -> {
+                    int column = Math.floorDiv(x - cells.minX(), cells.cellSize());
+                    int index = Math.floorDiv(y - cells.minY(), cells.cellSize()) * cells.columnCount() + column;
+                    if (column >= 0 && column < cells.columnCount() && index >= 0 && index < outsideIndex) {
+                        counts[index]++;
+                    } else {
+                        index = outsideIndex;
+                    }
+                    requiredCounts[index] += Position.isWithin(x - centerX, y - centerY, RADIUS) ? 1 : 0;
+                });
         Arrays.setAll(minCounts, index -> Math.min(minCounts[index], requiredCounts[index]));
         Arrays.setAll(maxCounts, index -> Math.max(maxCounts[index], counts[index]));
     }

@@ -1,5 +1,6 @@
 package dev.throng.loadtest.check;
 
+import dev.throng.loadtest.history.HistoryRecord.DeadlineKind;
 import dev.throng.loadtest.history.HistoryRecord.MissedDeadline;
 import dev.throng.loadtest.history.Promise;
 
@@ -18,16 +19,12 @@ final class DeadlineCheck implements Check {
         }
         long startUs = entry.toRunTimeUs(missed.startUs());
         long endUs = entry.timeUs();
-        FaultSchedule faults = run.faults;
         boolean applies = switch (missed.kind()) {
             case UNMARKED_STALENESS -> run.plan.timingChecked(); // Marking must work best when servers fail.
-            case UNENTITLED_RESET -> run.plan.timingChecked() && !faults.isOutage(startUs, endUs);
-            case SECOND_TIER_RATE, CROWD_SUMMARY_RATE ->
-                run.isTimed(startUs, endUs)
-                        && !faults.isHit(missed.observerId(), startUs, endUs)
-                        && !faults.isHit(missed.subjectId(), startUs, endUs);
-            case INPUT_UNACKNOWLEDGED, ACTION_UNANSWERED ->
-                !faults.isOutage(endUs, endUs) && !faults.isDuringFailover(endUs, endUs);
+            case UNENTITLED_RESET -> run.plan.timingChecked() && !run.excuses.isOutage(Interval.at(endUs));
+            case SECOND_TIER_RATE -> isOverdue(missed, startUs, endUs, DeadlineKind.MAX_SECOND_TIER_AGE_US);
+            case CROWD_SUMMARY_RATE -> isOverdue(missed, startUs, endUs, DeadlineKind.MAX_SUMMARY_AGE_US);
+            case INPUT_UNACKNOWLEDGED, ACTION_UNANSWERED -> true; // Nothing excuses a miss at the final audit.
         };
         if (applies) {
             Promise promise = switch (missed.kind()) {
@@ -44,5 +41,13 @@ final class DeadlineCheck implements Check {
                     missed.detail(),
                     (endUs - startUs) / 1000);
         }
+    }
+
+    private boolean isOverdue(MissedDeadline missed, long startUs, long endUs, long limitUs) {
+        return run.excuses.isUpdateOverdue(
+                new Interval(startUs, endUs),
+                limitUs,
+                run.avatars.get(missed.observerId()),
+                run.avatars.find(missed.subjectId()));
     }
 }

@@ -46,7 +46,7 @@ final class GroupCheck implements Check {
         // A fault can delay the gathering. Members that already share a region move as a unit whatever the faults.
         List<Avatar> standing = group.members.stream()
                 .filter(member -> snapshots.stream().allMatch(snapshot -> isTogether(snapshot, anchor, member)))
-                .filter(member -> isGatheringDue(run, anchor, member, startUs, timeUs)
+                .filter(member -> !run.excuses.isGatheringExcused(anchor, member, new Interval(startUs, timeUs))
                         || member.findRegionId(endUs) == anchor.findRegionId(endUs))
                 .toList();
         if (!standing.contains(avatar) || wereSeparated(avatar, anchor, endUs, timeUs)) {
@@ -55,16 +55,6 @@ final class GroupCheck implements Check {
         return standing.stream()
                 .filter(member -> member != avatar && !wereSeparated(avatar, member, endUs, timeUs))
                 .toList();
-    }
-
-    /** In a timed run, only an outage or a fault that hit {@code anchor} or {@code member} may delay their gathering. */
-    private static boolean isGatheringDue(Run run, Avatar anchor, Avatar member, long startUs, long endUs) {
-        if (!run.plan.timingChecked()) {
-            return !run.faults.isDuringFault(startUs, endUs);
-        }
-        return !run.faults.isOutage(startUs, endUs)
-                && run.faults.findHit(anchor, startUs, endUs) == null
-                && run.faults.findHit(member, startUs, endUs) == null;
     }
 
     /** Returns whether an earlier teleport moved only one of the two, after {@code startUs} and before {@code actor}'s own. */
@@ -99,9 +89,9 @@ final class GroupCheck implements Check {
             member.mismatchSlotCount = 0;
             return;
         }
-        long startUs = timeUs - TOGETHER_US;
-        if (run.isTimed(startUs, timeUs)
-                && isGatheringDue(run, anchor, avatar, startUs, timeUs)
+        var together = new Interval(timeUs - TOGETHER_US, timeUs);
+        if (run.excuses.isTimed(together)
+                && !run.excuses.isGatheringExcused(anchor, avatar, together)
                 && ++member.mismatchSlotCount == MIN_MISMATCH_SLOTS) {
             run.findings.reportTiming(
                     Promise.P6,

@@ -4,11 +4,6 @@ import dev.throng.loadtest.history.HistoryRecord;
 import dev.throng.loadtest.history.HistoryRecord.Activity;
 import dev.throng.loadtest.history.HistoryRecord.LatencySample;
 import dev.throng.loadtest.history.Promise;
-import dev.throng.protocol.game.Action;
-import dev.throng.protocol.game.EntityEvent;
-import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.game.Trade;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
@@ -18,17 +13,13 @@ import org.agrona.collections.Int2IntCounterMap;
 final class LatencyCheck implements Check {
     private static final long GOAL_US = 100_000;
     private static final long MAX_VOICE_P99_US = 150_000;
-    private static final long MAX_INPUT_DELAY_US = 500_000;
+    static final long MAX_INPUT_DELAY_US = 500_000;
 
     /** The latency counted for a required avatar that is not in the first tier. */
     private static final long MISSING_US = 3_000_000;
 
     /** Samples are written up to this long after their input was due. */
     private static final int OPEN_SECONDS = 5;
-
-    private record TradeStep(long offererId, long offerSequence, boolean accepting) {}
-
-    private record SentStep(Avatar sender, long dueUs) {}
 
     final RecoveryTracker recovery;
     private final Run run;
@@ -39,7 +30,6 @@ final class LatencyCheck implements Check {
     private final WindowedLatency voice;
     private final WindowedLatency botLag;
     private final Map<String, WindowedLatency> populations = new TreeMap<>();
-    private final Map<TradeStep, SentStep> tradeSteps = new LinkedHashMap<>();
     private final Int2IntCounterMap requiredPairCounts = new Int2IntCounterMap(0);
     private final Int2IntCounterMap missingPairCounts = new Int2IntCounterMap(0);
     private int nextSecond;
@@ -88,6 +78,12 @@ final class LatencyCheck implements Check {
         missingPairCounts.addAndGet(Run.toSecond(timeUs), missingCount);
     }
 
+    void recordTradeStep(Avatar observer, Avatar sender, Interval wait) {
+        if (!run.excuses.isAbsent(observer, wait) && !run.excuses.isAbsent(sender, wait)) {
+            recordUnlessHit(trade, observer, sender, wait.startUs(), wait.getDurationUs());
+        }
+    }
+
     @Override
     public void onEntry(Entry entry) {
         switch (entry.record()) {
@@ -113,14 +109,6 @@ final class LatencyCheck implements Check {
                 recordUnlessHit(
                         handoff, avatar, avatar, entry.timeUs() - route.handoffDelayUs(), route.handoffDelayUs());
             }
-            case HistoryRecord.ActionSent sent -> onActionSent(entry, sent);
-            case HistoryRecord.OwnEvent(long avatarId, long _, EntityEvent.TradeOpened(Trade opened))
-            when avatarId == opened.receiverId() ->
-                onTradeStepVisible(
-                        new TradeStep(opened.offererId(), opened.offerSequence(), false), avatarId, entry.timeUs());
-            case HistoryRecord.OwnEvent(long avatarId, long _, EntityEvent.TradeClosed closed)
-            when avatarId == closed.offererId() ->
-                onTradeStepVisible(new TradeStep(avatarId, closed.offerSequence(), true), avatarId, entry.timeUs());
             default -> {}
         }
     }
@@ -130,7 +118,6 @@ final class LatencyCheck implements Check {
         if (snapshot.isStartOfSecond()) {
             latestSecond = Run.toSecond(snapshot.getTimeUs());
             closeSeconds(latestSecond - OPEN_SECONDS);
-            tradeSteps.values().removeIf(step -> step.dueUs < snapshot.getTimeUs() - Limits.TRADE_TIMEOUT_MS * 1000L);
         }
     }
 
@@ -160,26 +147,27 @@ final class LatencyCheck implements Check {
         Avatar observer = run.avatars.get(sample.observerId());
         Avatar subject = run.avatars.get(sample.subjectId());
         long endUs = dueUs + sample.latencyUs();
-        if ((!sample.related() && !isRequired(observer, subject, dueUs, endUs)) || run.faults.isOutage(dueUs, endUs)) {
+        Interval wait = run.excuses.removeOutages(new Interval(dueUs, endUs));
+        if (wait == null || !(sample.related() || isRequired(observer, subject, sample.pinned(), dueUs, endUs))) {
             return;
         }
-        boolean subjectHit = recovery.tryRecord(subject, dueUs, sample.latencyUs());
-        if (recovery.tryRecord(observer, dueUs, sample.latencyUs()) || subjectHit) {
+        boolean subjectHit = recovery.tryRecord(subject, wait);
+        if (recovery.tryRecord(observer, wait) || subjectHit) {
             return;
         }
         run.countEvidence("latencySamples", 1);
-        overall.record(dueUs, sample.latencyUs(), sample.weight());
+        overall.record(wait.startUs(), wait.getDurationUs(), sample.weight());
         populations
                 .computeIfAbsent(observer.population, _ -> new WindowedLatency(run))
-                .record(dueUs, sample.latencyUs(), sample.weight());
+                .record(wait.startUs(), wait.getDurationUs(), sample.weight());
         botLag.record(dueUs, sample.sendLagMs() * 1000L, sample.weight());
         if (sample.crossBorder()) {
-            crossBorder.record(dueUs, sample.latencyUs(), sample.weight());
+            crossBorder.record(wait.startUs(), wait.getDurationUs(), sample.weight());
         }
     }
 
     /** The server may put anyone in the first tier; only those who belong there count, until either one teleports. */
-    private boolean isRequired(Avatar observer, Avatar subject, long dueUs, long endUs) {
+    private boolean isRequired(Avatar observer, Avatar subject, boolean pinned, long dueUs, long endUs) {
         Snapshot before = run.positions.getSnapshot(Snapshot.toSlot(dueUs));
         Snapshot after = run.positions.getSnapshot(Snapshot.toSlot(Math.min(endUs, dueUs + MISSING_US)) + 1);
         if (!before.contains(observer)
@@ -189,55 +177,41 @@ final class LatencyCheck implements Check {
             return false;
         }
         double distance = before.getDistance(observer, subject);
-        if (Math.max(distance, after.getDistance(observer, subject))
-                > (subject.performer ? ViewCheck.PERFORMER_RADIUS : ViewCheck.VIEW_RADIUS)) {
+        int radius =
+                subject.performer ? ViewCheck.PERFORMER_RADIUS : pinned ? ViewCheck.PIN_RADIUS : ViewCheck.VIEW_RADIUS;
+        if (Math.max(distance, after.getDistance(observer, subject)) > radius) {
             return false;
         }
-        return subject.performer || before.countNeighbours(observer, distance) <= ViewCheck.FIRST_TIER_COUNT;
+        return subject.performer || pinned || before.countNeighbours(observer, distance) <= ViewCheck.FIRST_TIER_COUNT;
     }
 
+    /** A bot records only the oldest input of a stall, so its wait also stands for those of the later inputs. */
     private void onInputDelay(Avatar avatar, long dueUs, long delayUs) {
-        if (run.faults.isOutage(dueUs, dueUs + delayUs) || recovery.tryRecord(avatar, dueUs, delayUs)) {
+        Interval wait = run.excuses.removeOutages(new Interval(dueUs, dueUs + delayUs));
+        if (wait == null || recovery.tryRecord(avatar, wait)) {
             return;
         }
-        run.series.raise(Metric.MAX_INPUT_DELAY_MS, dueUs, delayUs / 1e3);
-        if (delayUs > MAX_INPUT_DELAY_US + run.getRoundTripUs() && run.isTimed(dueUs, dueUs + delayUs)) {
+        run.series.raise(Metric.MAX_INPUT_DELAY_MS, wait.startUs(), wait.getDurationUs() / 1e3);
+        Interval judged = run.excuses.removeWarmup(wait);
+        if (judged == null) {
+            return;
+        }
+        run.series.raise(Metric.MAX_INPUT_DELAY_MS, judged.startUs(), judged.getDurationUs() / 1e3);
+        if (run.plan.timingChecked() && judged.getDurationUs() > MAX_INPUT_DELAY_US + run.getRoundTripUs()) {
             run.findings.reportTiming(
                     Promise.P5,
-                    dueUs,
+                    judged.startUs(),
                     "an input of avatar %d, owned by node %d and hit by no fault, was acknowledged after %d ms; the limit is 500 ms",
                     avatar.id,
                     avatar.findOwnerNodeId(dueUs),
-                    delayUs / 1000);
-        }
-    }
-
-    private void onActionSent(Entry entry, HistoryRecord.ActionSent sent) {
-        var step = new SentStep(run.avatars.get(sent.avatarId()), entry.toRunTimeUs(sent.dueUs()));
-        if (sent.action() instanceof Action.OfferTrade) {
-            tradeSteps.put(new TradeStep(sent.avatarId(), sent.sequence(), false), step);
-        } else if (sent.action() instanceof Action.AcceptTrade accept) {
-            tradeSteps.put(new TradeStep(accept.offererId(), accept.offerSequence(), true), step);
-        }
-    }
-
-    private void onTradeStepVisible(TradeStep step, long observerId, long timeUs) {
-        SentStep sent = tradeSteps.remove(step);
-        Avatar observer = run.avatars.get(observerId);
-        if (sent != null
-                && sent.sender.historyIndex == observer.historyIndex
-                && !sent.sender.wasAbsentSince(sent.dueUs - Run.SECOND_US)
-                && !observer.wasAbsentSince(sent.dueUs - Run.SECOND_US)) {
-            recordUnlessHit(trade, observer, sent.sender, sent.dueUs, timeUs - sent.dueUs);
+                    judged.getDurationUs() / 1000);
         }
     }
 
     private void recordUnlessHit(WindowedLatency latency, Avatar observer, Avatar subject, long dueUs, long latencyUs) {
-        long endUs = dueUs + latencyUs;
-        if (!run.faults.isOutage(dueUs, endUs)
-                && run.faults.findHit(observer, dueUs, endUs) == null
-                && run.faults.findHit(subject, dueUs, endUs) == null) {
-            latency.record(dueUs, latencyUs, 1);
+        Interval wait = run.excuses.removeOutages(new Interval(dueUs, dueUs + latencyUs));
+        if (wait != null && !run.excuses.isHit(observer, wait) && !run.excuses.isHit(subject, wait)) {
+            latency.record(wait.startUs(), wait.getDurationUs(), 1);
         }
     }
 

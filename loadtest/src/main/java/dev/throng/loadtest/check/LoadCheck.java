@@ -114,12 +114,13 @@ final class LoadCheck implements Check {
         }
         judged.add(activity);
         populations.computeIfAbsent(avatar.population, _ -> new Totals()).add(activity);
-        if (!run.faults.isDuringFault(startUs - Run.SECOND_US, startUs + Run.SECOND_US)) {
+        var interval = new Interval(startUs - Run.SECOND_US, startUs + Run.SECOND_US);
+        if (!run.excuses.isStaleMarkExcused(interval)) {
             faultFree.add(activity);
-            if (avatar.wasOnline(startUs - Run.SECOND_US, startUs + 2 * Run.SECOND_US)) {
-                faultFree.expectedInputCount += INPUTS_PER_SECOND;
-                faultFree.inputCount += activity.inputCount();
-            }
+        }
+        if (avatar.wasOnline(interval.startUs(), interval.endUs() + Run.SECOND_US)) {
+            judged.expectedInputCount += INPUTS_PER_SECOND;
+            judged.inputCount += activity.inputCount();
         }
     }
 
@@ -166,9 +167,9 @@ final class LoadCheck implements Check {
                     "the bots fell behind: they sent %.1f%% of their inputs over 50 ms late in the 10 s from %d s",
                     100 * worstLateFraction, worstSecond);
         }
-        if (faultFree.inputCount < MIN_OFFERED_INPUT_FRACTION * faultFree.expectedInputCount) {
+        if (judged.inputCount < MIN_OFFERED_INPUT_FRACTION * judged.expectedInputCount) {
             run.findings.reportLoadMissed(
-                    "the bots sent only %d of %d due inputs", faultFree.inputCount, faultFree.expectedInputCount);
+                    "the bots sent only %d of %d due inputs", judged.inputCount, judged.expectedInputCount);
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Checks the split tree's history (P7): no thrashing, few repartition moves, and servers given back. */
 final class PartitionCheck implements Check {
@@ -45,7 +46,10 @@ final class PartitionCheck implements Check {
     }
 
     List<Report.Venue> getVenues() {
-        return venues.stream().map(VenueTracker::toReport).toList();
+        return venues.stream()
+                .sorted(Comparator.comparingDouble(VenueTracker::getPeakDensity).reversed())
+                .map(VenueTracker::toReport)
+                .toList();
     }
 
     @Override
@@ -71,12 +75,11 @@ final class PartitionCheck implements Check {
 
     @Override
     public void onSlot(Snapshot snapshot) {
-        if (snapshot.isStartOfSecond() && !leaderships.isEmpty()) {
+        if (snapshot.isStartOfSecond()) {
             int second = Run.toSecond(snapshot.getTimeUs());
             run.series.set(Metric.REGIONS, second, leaderships.size());
             run.series.set(Metric.ACTIVE_NODES, second, countNodes(Rectangle.WORLD));
-            venues.forEach(venue ->
-                    venue.onSecond(second, snapshot.countInside(venue.getBounds()), countNodes(venue.getBounds())));
+            venues.forEach(venue -> venue.onSecond(snapshot, countNodes(venue.getBounds())));
         }
     }
 
@@ -110,7 +113,8 @@ final class PartitionCheck implements Check {
         split.ifPresent(first -> changes.subList(mergeIndex + 1, changes.size()).stream()
                 .takeWhile(later -> later.timeUs <= first.timeUs + MIN_CYCLE_US)
                 .filter(later -> !later.change.merge() && later.change.bounds().intersects(merge.change.bounds()))
-                .filter(later -> run.plan.timingChecked() && !run.faults.isOutage(first.timeUs, later.timeUs))
+                .filter(later ->
+                        run.plan.timingChecked() && !run.excuses.isOutage(new Interval(first.timeUs, later.timeUs)))
                 .findFirst()
                 .ifPresent(second -> run.findings.reportTiming(
                         Promise.P7,
@@ -128,12 +132,15 @@ final class PartitionCheck implements Check {
                 (int) Math.ceilDiv(oscillation.startMs() + Math.max(MIN_SETTLING_MS, 2 * oscillation.periodMs()), 1000);
         int endSecond = (int) Math.min(run.endSecond, oscillation.endMs() / 1000);
         for (int start = settledSecond; start + MINUTE_SECONDS <= endSecond; start++) {
-            double moveCount = run.series.sum(Metric.REPARTITION_MOVES, start, start + MINUTE_SECONDS);
+            double moveCount = IntStream.range(start, start + MINUTE_SECONDS)
+                    .filter(second -> !run.excuses.isRepartitionExcused(
+                            Interval.at(second * Run.SECOND_US).extendBy(Run.SECOND_US)))
+                    .mapToDouble(second -> run.series.sum(Metric.REPARTITION_MOVES, second, second + 1))
+                    .sum();
             long endUs = (start + MINUTE_SECONDS) * Run.SECOND_US;
             if (moveCount > 0
                     && moveCount >= MAX_MOVED_FRACTION * oscillation.avatarCount()
-                    && run.plan.timingChecked()
-                    && !run.faults.isDuringFault(start * Run.SECOND_US, endUs)) {
+                    && run.plan.timingChecked()) {
                 run.findings.reportTiming(
                         Promise.P7,
                         endUs,

@@ -1,6 +1,5 @@
 package dev.throng.loadtest.check;
 
-import dev.throng.loadtest.check.FaultSchedule.Fault;
 import dev.throng.loadtest.history.Promise;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,7 +10,7 @@ import org.HdrHistogram.Histogram;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Checks recovery (P5). A hit avatar's recovery time is its longest wait in the 2 s after the hit: for an
+ * Checks recovery (P5). A hit avatar's recovery time is its longest wait that overlaps the hit: for an
  * acknowledgement, as an observer, or as seen by others. Each set of simultaneous faults is judged by itself.
  */
 final class RecoveryTracker {
@@ -28,21 +27,25 @@ final class RecoveryTracker {
     }
 
     /** Records a wait and returns true if a fault hit the avatar. */
-    boolean tryRecord(Avatar avatar, long dueUs, long waitUs) {
-        Fault fault = run.faults.findHit(avatar, dueUs, dueUs + waitUs);
-        if (fault != null) {
-            Long2LongHashMap waits = waitsUs.computeIfAbsent(fault.incidentUs, _ -> new Long2LongHashMap(-1));
-            waits.put(avatar.id, Math.max(waitUs, waits.get(avatar.id)));
-            run.series.raise(Metric.MAX_RECOVERY_MS, dueUs, waitUs / 1e3);
+    boolean tryRecord(Avatar avatar, Interval wait) {
+        Fault failure = run.excuses.findRecoveringFailure(avatar, wait);
+        if (failure == null) {
+            return false;
         }
-        return fault != null;
+        run.series.raise(Metric.MAX_RECOVERY_MS, wait.startUs(), wait.getDurationUs() / 1e3);
+        Interval judged = run.excuses.removeWarmup(wait);
+        if (judged != null) {
+            Long2LongHashMap waits = waitsUs.computeIfAbsent(failure.incidentUs, _ -> new Long2LongHashMap(-1));
+            waits.put(avatar.id, Math.max(judged.getDurationUs(), waits.get(avatar.id)));
+        }
+        return true;
     }
 
     void checkLimits() {
         waitsUs.forEach((incidentUs, waits) -> {
             Report.Distribution recovery = getDistribution(incidentUs);
             int allowanceMs = run.plan.clientRoundTripMs();
-            if (run.isTimed(incidentUs, incidentUs)
+            if (run.plan.timingChecked()
                     && (recovery.p99() > MAX_P99_MS + allowanceMs || recovery.max() > MAX_MS + allowanceMs)) {
                 long slowestId = Collections.max(
                         waits.keySet(), Comparator.comparingLong((Long id) -> waits.get(id.longValue())));
@@ -60,7 +63,6 @@ final class RecoveryTracker {
 
     Report.Distribution getWorstDistribution() {
         return waitsUs.keySet().stream()
-                .filter(incidentUs -> run.isJudgedSecond(Run.toSecond(incidentUs)))
                 .map(this::getDistribution)
                 .reduce(
                         new Report.Distribution(0, 0, 0),
@@ -75,8 +77,8 @@ final class RecoveryTracker {
                 .map(fault -> new Report.Fault(
                         fault.startUs / 1e6,
                         fault.kind,
-                        fault.nodeIds,
-                        run.faults.isOutage(fault.startUs, fault.startUs),
+                        fault.serverIds,
+                        run.excuses.isOutage(Interval.at(fault.startUs)),
                         getWaitsUs(fault.incidentUs).size(),
                         getDistribution(fault.incidentUs)))
                 .toList();

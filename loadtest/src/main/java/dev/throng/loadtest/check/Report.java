@@ -6,9 +6,11 @@ import dev.throng.loadtest.history.FaultKind;
 import dev.throng.loadtest.history.Promise;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The result of a check. docs/report.md describes each field. */
 public record Report(
@@ -18,6 +20,7 @@ public record Report(
         int warmupSeconds,
         Verdict verdict,
         Map<Promise, Long> violations,
+        Map<String, String> unchecked,
         List<String> findings,
         double latencyGoalMs,
         boolean latencyGoalMet,
@@ -51,6 +54,9 @@ public record Report(
         List<Fault> faults,
         Map<String, Long> evidence,
         List<Map<String, Number>> timeSeries) {
+    /** The key of the latency goal in {@link #unchecked}. The other keys are the names of promises. */
+    public static final String LATENCY = "latency";
+
     static final int FORMAT_VERSION = 1;
 
     /** Input-to-visible latency in milliseconds. */
@@ -71,8 +77,19 @@ public record Report(
     /** The figures of one population's clients as observers. */
     public record Population(double worstWindowP99Ms, double bytesPerClientPerSecond) {}
 
-    /** The avatars in a venue, and the nodes that lead a region whose area overlaps it. */
-    public record Venue(String name, int peakAvatars, int peakNodes, int finalNodes) {}
+    /**
+     * The avatars in a venue, and the nodes that lead a region whose area overlaps it.
+     *
+     * @param ownersAtPeak the nodes that owned its avatars, as their clients knew it, when the crowd reached its peak
+     * @param maxOwnerShareAtPeak the largest share of that crowd that one node owned
+     */
+    public record Venue(
+            String name,
+            int peakAvatars,
+            int ownersAtPeak,
+            double maxOwnerShareAtPeak,
+            int peakNodes,
+            int finalNodes) {}
 
     /** An injected fault. Faults that start within 2 s of each other share their recovery figures. */
     public record Fault(
@@ -122,8 +139,15 @@ public record Report(
                 latencyMs.p99));
         venues.stream()
                 .filter(venue -> venue.peakAvatars > 0)
-                .forEach(venue -> lines.add("venue       %s: %d avatars and %d nodes at peak, %d nodes at the end"
-                        .formatted(venue.name, venue.peakAvatars, venue.peakNodes, venue.finalNodes)));
+                .forEach(venue -> lines.add(String.format(
+                        Locale.ROOT,
+                        "venue       %s: %d avatars at peak on %d nodes, the busiest with %.1f%%; %d nodes at most, %d at the end",
+                        venue.name,
+                        venue.peakAvatars,
+                        venue.ownersAtPeak,
+                        100 * venue.maxOwnerShareAtPeak,
+                        venue.peakNodes,
+                        venue.finalNodes)));
         lines.add(String.format(
                 Locale.ROOT,
                 "p99 times   login %.0f ms, with its view %.0f; teleport %.0f, with its view %.0f; trade %.0f; reconnect %.0f",
@@ -148,10 +172,10 @@ public record Report(
                         Locale.ROOT,
                         "outage      more than two nodes had failed at %.1f s, so deadlines were suspended for a time",
                         fault.atSeconds())));
-        if (!evidence.containsKey(ServerCheck.SAMPLE_EVIDENCE)) {
-            lines.add(
-                    "unchecked   P7, P8 and the refusal threshold, which need status samples; give 'throng bots' --admin");
-        }
+        unchecked.keySet().stream()
+                .collect(Collectors.groupingBy(
+                        name -> unchecked.getOrDefault(name, ""), LinkedHashMap::new, Collectors.joining(", ")))
+                .forEach((reason, names) -> lines.add("unchecked   %s: %s".formatted(names, reason)));
         findings.forEach(finding -> lines.add("  " + finding));
         return String.join("\n", lines);
     }

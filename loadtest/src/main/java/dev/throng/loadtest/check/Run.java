@@ -14,7 +14,8 @@ final class Run {
     final AvatarRegistry avatars = new AvatarRegistry(series);
     final GroundObjects objects = new GroundObjects();
     final PositionHistory positions = new PositionHistory(avatars);
-    final FaultSchedule faults = new FaultSchedule(avatars);
+    final Excuses excuses;
+    final FaultSchedule faults;
 
     /** Latency and deadlines are judged in the seconds from {@code firstJudgedSecond} until {@code endSecond}. */
     final int firstJudgedSecond;
@@ -26,6 +27,8 @@ final class Run {
         this.plan = plan;
         firstJudgedSecond = (int) Math.ceilDiv(plan.warmupMs(), 1000);
         endSecond = (int) Math.ceilDiv(plan.durationMs(), 1000);
+        excuses = new Excuses(plan, avatars, new Interval(firstJudgedSecond * SECOND_US, endSecond * SECOND_US));
+        faults = new FaultSchedule(avatars, excuses);
     }
 
     static int toSecond(long timeUs) {
@@ -41,11 +44,6 @@ final class Run {
 
     boolean isJudgedSecond(int second) {
         return second >= firstJudgedSecond && second < endSecond;
-    }
-
-    /** Returns whether a deadline applies to a wait from {@code startUs} to {@code endUs}, if no fault hit it. */
-    boolean isTimed(long startUs, long endUs) {
-        return plan.timingChecked() && isJudgedSecond(toSecond(startUs)) && !faults.isOutage(startUs, endUs);
     }
 
     /** Returns the allowance for the two client network legs. */

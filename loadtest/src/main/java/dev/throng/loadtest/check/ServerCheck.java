@@ -2,7 +2,9 @@ package dev.throng.loadtest.check;
 
 import dev.throng.loadtest.history.HistoryRecord.ServerSample;
 import dev.throng.loadtest.history.Promise;
+import dev.throng.protocol.node.Rectangle;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +14,6 @@ final class ServerCheck implements Check {
     static final String SAMPLE_EVIDENCE = "serverSamples";
 
     private static final long MAX_SKEW_US = 5_000;
-
-    /** A node reports the maximum of its recent past, so a report may describe this much time before the last one. */
-    private static final long REPORT_MEMORY_US = 5_000_000;
 
     private record TimedSample(long timeUs, ServerSample sample) {}
 
@@ -47,23 +46,27 @@ final class ServerCheck implements Check {
             run.findings.reportSafety(
                     Promise.P1, timeUs, "node %d reports that replicas computed different states", sample.nodeId());
         }
-        if (!run.isTimed(previous.timeUs, timeUs)
-                || run.faults.isNodeFailed(sample.nodeId(), previous.timeUs, timeUs)) {
+        var interval = new Interval(previous.timeUs, timeUs);
+        if (!run.excuses.isTimed(interval) || run.excuses.isNodeUnavailable(sample.nodeId(), interval)) {
             return;
         }
         checkTicks(sample, getIncrease(baseline, sample, ServerSample::tickOverrunCount), previous.timeUs, timeUs);
-        if (!run.faults.isNodeFailed(sample.nodeId(), previous.timeUs - REPORT_MEMORY_US, timeUs)) {
+        if (!run.excuses.isReportExcused(sample.nodeId(), interval)) {
             run.series.raise(Metric.MAX_TICK_MS, timeUs, sample.maxTickUs() / 1e3);
-            checkSkew(sample, timeUs);
+            List<Rectangle> area = sample.regions().stream()
+                    .flatMap(region -> region.area().stream())
+                    .toList();
+            if (!run.excuses.isSkewExcused(area, interval)) {
+                checkSkew(sample, timeUs);
+            }
         }
     }
 
     private void checkTicks(ServerSample sample, long overrunCount, long startUs, long timeUs) {
         run.series.add(Metric.TICK_OVERRUNS, timeUs, overrunCount);
-        // A region that loses a follower or a quorum waits for its commit, which is recovery and not a move.
         if (overrunCount > 0
                 && run.series.sum(Metric.HANDOFFS, Run.toSecond(startUs) - 1, Run.toSecond(timeUs) + 2) > 0
-                && !run.faults.isDuringFailover(startUs, timeUs)) {
+                && !run.excuses.isOverrunExcused(new Interval(startUs, timeUs))) {
             run.findings.reportTiming(
                     Promise.P7,
                     timeUs,

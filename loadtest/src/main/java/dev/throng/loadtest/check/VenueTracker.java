@@ -3,6 +3,9 @@ package dev.throng.loadtest.check;
 import dev.throng.loadtest.history.Promise;
 import dev.throng.loadtest.history.RunPlan;
 import dev.throng.protocol.node.Rectangle;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Follows one venue's crowd and servers, and checks that 80% of the servers are given back within 120 s (P7). */
 final class VenueTracker {
@@ -15,6 +18,9 @@ final class VenueTracker {
     private int peakAvatarCount;
     private int peakNodeCount;
     private int nodeCount;
+
+    /** By owner, as their clients knew it, the avatars inside when the crowd first reached its peak. */
+    private Map<Integer, Long> peakOwnedCounts = Map.of();
 
     /** The fewest nodes seen: a venue that lies on a cut of the initial partition cannot have fewer. */
     private int baselineNodeCount = Integer.MAX_VALUE;
@@ -35,12 +41,26 @@ final class VenueTracker {
     }
 
     Report.Venue toReport() {
-        return new Report.Venue(venue.name(), peakAvatarCount, peakNodeCount, nodeCount);
+        long maxOwnedCount = peakOwnedCounts.values().stream().reduce(0L, Math::max);
+        double maxOwnerShare = TimeSeries.round(maxOwnedCount / (double) Math.max(1, peakAvatarCount));
+        return new Report.Venue(
+                venue.name(), peakAvatarCount, peakOwnedCounts.size(), maxOwnerShare, peakNodeCount, nodeCount);
     }
 
-    void onSecond(int second, int avatarCount, int servingNodeCount) {
+    double getPeakDensity() {
+        Rectangle bounds = getBounds();
+        return peakAvatarCount / ((double) (bounds.maxX() - bounds.minX()) * (bounds.maxY() - bounds.minY()));
+    }
+
+    void onSecond(Snapshot snapshot, int servingNodeCount) {
+        long timeUs = snapshot.getTimeUs();
+        int second = Run.toSecond(timeUs);
+        int avatarCount = snapshot.countInside(getBounds());
         nodeCount = servingNodeCount;
-        peakAvatarCount = Math.max(peakAvatarCount, avatarCount);
+        if (avatarCount > peakAvatarCount) {
+            peakAvatarCount = avatarCount;
+            peakOwnedCounts = countByOwner(snapshot);
+        }
         peakNodeCount = Math.max(peakNodeCount, nodeCount);
         visitAvatarCount = Math.max(visitAvatarCount, avatarCount);
         visitNodeCount = Math.max(visitNodeCount, nodeCount);
@@ -52,11 +72,10 @@ final class VenueTracker {
             return;
         }
         int allowedNodeCount = Math.max(baselineNodeCount, (int) (MAX_KEPT_FRACTION * visitNodeCount));
-        boolean overdue = emptySecondCount++ >= MAX_RELEASE_SECONDS;
-        long timeUs = second * Run.SECOND_US;
-        if (overdue
-                && nodeCount > allowedNodeCount
-                && run.isTimed(timeUs - MAX_RELEASE_SECONDS * Run.SECOND_US, timeUs)) {
+        boolean overdue = !run.excuses.isOutage(Interval.at(timeUs))
+                && emptySecondCount++ >= MAX_RELEASE_SECONDS
+                && run.excuses.isTimed(Interval.at(timeUs));
+        if (overdue && nodeCount > allowedNodeCount) {
             run.findings.reportTiming(
                     Promise.P7,
                     timeUs,
@@ -70,5 +89,18 @@ final class VenueTracker {
             visitAvatarCount = 0;
             visitNodeCount = 0;
         }
+    }
+
+    /** A snapshot holds an avatar from the start of the second of its login, so that one counts with its first owner. */
+    private Map<Integer, Long> countByOwner(Snapshot snapshot) {
+        return run.avatars.getAll().stream()
+                .filter(avatar ->
+                        snapshot.contains(avatar) && getBounds().contains(snapshot.getX(avatar), snapshot.getY(avatar)))
+                .map(avatar -> {
+                    int nodeId = avatar.findOwnerNodeId(snapshot.getTimeUs());
+                    return nodeId >= 0 ? nodeId : avatar.findOwnerNodeId(snapshot.getTimeUs() + Run.SECOND_US);
+                })
+                .filter(nodeId -> nodeId >= 0)
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
     }
 }

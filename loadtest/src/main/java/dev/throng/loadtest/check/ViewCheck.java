@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -16,9 +17,11 @@ import org.agrona.collections.LongHashSet;
  * it qualified throughout that second, by more than the error of the sampled positions.
  */
 final class ViewCheck implements Check {
+    static final String SAMPLE_EVIDENCE = "viewSamples";
     static final int FIRST_TIER_COUNT = 100;
     static final int VIEW_RADIUS = 10_000;
     static final int PERFORMER_RADIUS = 100_000;
+    static final int PIN_RADIUS = 50_000;
     static final int SECOND_TIER_COUNT = 1_000;
 
     /** One second, and the latency goal for the frame that reports the change. */
@@ -28,6 +31,9 @@ final class ViewCheck implements Check {
     static final long MAX_LEAD_US = 250_000;
 
     private static final double MIN_MARGIN = 25;
+
+    /** An avatar may leave a view this much farther out than it enters, so that it does not flicker at the limit. */
+    private static final double MAX_EXIT_FACTOR = 1.1;
 
     private final Run run;
     private final LatencyCheck latency;
@@ -46,10 +52,11 @@ final class ViewCheck implements Check {
             run.avatars.noteForeignAvatar();
         }
         var view = new SampledView(sample, entry.timeUs());
-        if (run.isTimed(view.startUs, view.timeUs) && view.isKnown(view.observer)) {
-            run.countEvidence("viewSamples", 1);
+        if (run.excuses.isTimed(view.interval) && view.isKnown(view.observer)) {
+            run.countEvidence(SAMPLE_EVIDENCE, 1);
             view.checkFirstTier();
             view.checkSecondTier();
+            view.checkDistantPins();
         }
     }
 
@@ -58,7 +65,7 @@ final class ViewCheck implements Check {
         final ViewSample sample;
         final Avatar observer;
         final long timeUs;
-        final long startUs;
+        final Interval interval;
         final List<Snapshot> snapshots;
         final LongHashSet firstTierIds = new LongHashSet();
 
@@ -66,8 +73,8 @@ final class ViewCheck implements Check {
             this.sample = sample;
             this.timeUs = timeUs;
             observer = run.avatars.get(sample.observerId());
-            startUs = timeUs - MAX_LAG_US - run.getRoundTripUs();
-            snapshots = run.positions.getSnapshots(startUs, timeUs + MAX_LEAD_US);
+            interval = new Interval(timeUs - MAX_LAG_US - run.getRoundTripUs(), timeUs);
+            snapshots = run.positions.getSnapshots(interval.startUs(), timeUs + MAX_LEAD_US);
             firstTierIds.addAll(sample.firstTierIds());
         }
 
@@ -78,7 +85,7 @@ final class ViewCheck implements Check {
                     return false;
                 }
             }
-            return run.faults.findHit(avatar, startUs, timeUs) == null;
+            return !run.excuses.isHit(avatar, interval);
         }
 
         void checkFirstTier() {
@@ -88,9 +95,12 @@ final class ViewCheck implements Check {
             for (long relatedId : sample.relatedIds()) {
                 Avatar related = run.avatars.find(relatedId);
                 if (related != null && isKnown(related)) {
-                    required.putIfAbsent(related, "a group member, trade partner or pin");
+                    required.putIfAbsent(related, "a group member or trade partner");
                 }
             }
+            streamPinned()
+                    .filter(pinned -> isAlwaysWithin(pinned, _ -> PIN_RADIUS))
+                    .forEach(pinned -> required.putIfAbsent(pinned, "pinned within 500 m"));
             for (Avatar performer : run.avatars.getPerformers()) {
                 if (isAlwaysWithin(performer, _ -> PERFORMER_RADIUS)) {
                     required.putIfAbsent(performer, "a performer within 1 km");
@@ -112,7 +122,8 @@ final class ViewCheck implements Check {
         }
 
         void checkSecondTier() {
-            var visibleIds = new LongHashSet(2 * SECOND_TIER_COUNT);
+            var visibleIds = new LongHashSet(
+                    2 * (firstTierIds.size() + sample.secondTierIds().size()));
             visibleIds.addAll(firstTierIds);
             visibleIds.addAll(sample.secondTierIds());
             IntToDoubleFunction radii = createRadii(SECOND_TIER_COUNT);
@@ -123,8 +134,33 @@ final class ViewCheck implements Check {
             });
         }
 
+        /** A pin must not reveal an avatar that is out of its range. */
+        void checkDistantPins() {
+            streamPinned()
+                    .filter(pinned -> firstTierIds.contains(pinned.id)
+                            || sample.secondTierIds().contains(pinned.id))
+                    .filter(pinned -> isAlwaysBeyond(
+                            pinned, MAX_EXIT_FACTOR * (pinned.performer ? PERFORMER_RADIUS : PIN_RADIUS)))
+                    .forEach(pinned -> run.findings.reportTiming(
+                            Promise.P3,
+                            timeUs,
+                            "the view of client %d holds pinned avatar %d, %.0f m away; a pin reaches 500 m",
+                            observer.id,
+                            pinned.id,
+                            snapshots.getLast().getDistance(observer, pinned) / 100));
+        }
+
+        private Stream<Avatar> streamPinned() {
+            return sample.pinnedIds().stream().flatMap(id -> Stream.ofNullable(run.avatars.find(id)));
+        }
+
+        private boolean isAlwaysBeyond(Avatar avatar, double radius) {
+            return isKnown(avatar)
+                    && snapshots.stream().allMatch(snapshot -> snapshot.getDistance(observer, avatar) > radius);
+        }
+
         private void checkObjects(IntToDoubleFunction radii) {
-            if (run.faults.isDuringFailover(startUs, timeUs) || run.avatars.hasForeignAvatar()) {
+            if (run.avatars.hasForeignAvatar()) {
                 return;
             }
             Snapshot last = snapshots.getLast();
@@ -135,12 +171,14 @@ final class ViewCheck implements Check {
                     (int) radii.applyAsDouble(snapshots.size() - 1),
                     object -> {
                         HistoryRecord.ObjectSeen seen = object.sighting;
-                        if (object.seenUs < startUs
+                        if (object.seenUs < interval.startUs()
+                                && sample.slice().contains(seen.objectId())
                                 && !firstTierIds.contains(seen.objectId())
                                 && IntStream.range(0, snapshots.size())
                                         .allMatch(index ->
                                                 snapshots.get(index).getDistance(observer, seen.x(), seen.y()) + margin
-                                                        <= radii.applyAsDouble(index))) {
+                                                        <= radii.applyAsDouble(index))
+                                && !run.excuses.isVicinityHit(observer, VIEW_RADIUS, last, interval)) {
                             run.findings.reportTiming(
                                     Promise.P3,
                                     timeUs,
@@ -154,7 +192,10 @@ final class ViewCheck implements Check {
         private void forEachCandidate(IntToDoubleFunction radii, Consumer<Avatar> consumer) {
             int lastIndex = snapshots.size() - 1;
             for (int avatarIndex : snapshots.getLast().findWithin(observer, radii.applyAsDouble(lastIndex))) {
-                consumer.accept(run.avatars.getAll().get(avatarIndex));
+                Avatar avatar = run.avatars.getAll().get(avatarIndex);
+                if (sample.slice().contains(avatar.id)) {
+                    consumer.accept(avatar);
+                }
             }
         }
 

@@ -28,9 +28,18 @@ final class WindowedLatency {
                 getPercentileMs(histogram, 50), getPercentileMs(histogram, 99), getPercentileMs(histogram, 100));
     }
 
-    /** Records a sample in the second in which it was due, or in the oldest one that is still open. */
+    /**
+     * Records a sample in the second in which it was due, or in the oldest one that is still open. Whether it counts
+     * in the total depends only on when it was due.
+     */
     void record(long dueUs, long latencyUs, long weight) {
-        getSecond(Math.max(closedSecond + 1, Run.toSecond(dueUs))).recordValueWithCount(Math.max(0, latencyUs), weight);
+        int dueSecond = Run.toSecond(dueUs);
+        int second = Math.max(closedSecond + 1, dueSecond);
+        if (run.isJudgedSecond(second) == run.isJudgedSecond(dueSecond)) {
+            getSecond(second).recordValueWithCount(Math.max(0, latencyUs), weight);
+        } else if (run.isJudgedSecond(dueSecond)) {
+            totalUs.recordValueWithCount(Math.max(0, latencyUs), weight);
+        }
     }
 
     long getWeight(int second) {

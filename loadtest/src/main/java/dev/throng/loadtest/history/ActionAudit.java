@@ -147,7 +147,7 @@ final class ActionAudit {
                     Promise.P2, "ends with items %s, but its events add up to %s", state.itemIds(), itemIds);
         }
         unresolvedActions.forEach((sequence, unresolved) -> {
-            if (nowUs - unresolved.dueUs > MAX_FINAL_AGE_US && !session.wasAbsentSince(nowUs - MAX_FINAL_AGE_US)) {
+            if (nowUs - unresolved.dueUs > MAX_FINAL_AGE_US) {
                 session.reportMissedDeadline(
                         DeadlineKind.ACTION_UNANSWERED,
                         session.avatarId,

@@ -32,6 +32,7 @@ public final class BotRecorder implements ClientListener {
     private final ArrivalSampler arrivals;
     private long frameTimeUs = NO_TIME;
     private boolean reconnecting;
+    private long reconnectDeadlineUs;
     private boolean reading = true;
     private boolean ended;
     private int regionId;
@@ -63,6 +64,9 @@ public final class BotRecorder implements ClientListener {
         long dueUs = history.toTimeUs(dueNs);
         frameTimeUs = NO_TIME;
         session.onTick(dueUs, nowUs);
+        if (reconnecting) {
+            updateAbsence();
+        }
         boolean current = inputs.isCurrent(nowUs);
         activity.advance(nowUs, current);
         activity.countInput(nowUs - dueUs);
@@ -96,9 +100,10 @@ public final class BotRecorder implements ClientListener {
         relations.setPinned(avatarId, pinned, history.getTimeUs());
     }
 
-    /** Records a deliberate reconnect. The client is absent until its next {@link #onGatewayChange}. */
+    /** Records a deliberate reconnect. The client is absent until its next {@link #onGatewayChange}, if that is timely. */
     public void onReconnect(long delayMs) {
         reconnecting = true;
+        reconnectDeadlineUs = history.getTimeUs() + delayMs * 1000 + Allowances.MAX_RECONNECT_US;
         view.onReconnect(delayMs);
         arrivals.onReconnect(history.getTimeUs() + delayMs * 1000);
         updateAbsence();
@@ -292,7 +297,8 @@ public final class BotRecorder implements ClientListener {
     }
 
     private void updateAbsence() {
-        session.setAbsent(reconnecting || !reading, history.getTimeUs());
+        long nowUs = history.getTimeUs();
+        session.setAbsent((reconnecting && nowUs < reconnectDeadlineUs) || !reading, nowUs);
     }
 
     private void recordRoute(long handoffDelayUs) {

@@ -13,5 +13,8 @@ public enum FaultKind {
     /** The listed servers cannot reach each other. The list names both ends, also if one is a gateway. */
     CUT_LINK,
     SLOW_CPU,
-    SLOW_NETWORK
+    SLOW_NETWORK,
+    /** An operation that clients must not notice. Like {@code RESTART} and {@code CLOCK_SKEW}, it excuses nothing. */
+    DRAIN,
+    RESTART
 }

@@ -76,7 +76,13 @@ public sealed interface HistoryRecord {
         CROWD_SUMMARY_RATE,
         UNENTITLED_RESET,
         INPUT_UNACKNOWLEDGED,
-        ACTION_UNANSWERED
+        ACTION_UNANSWERED;
+
+        /** Two updates a second, each of which may take as long as the latency goal. */
+        public static final long MAX_SECOND_TIER_AGE_US = 600_000;
+
+        /** One second, and the time that a frame may take. */
+        public static final long MAX_SUMMARY_AGE_US = 1_250_000;
     }
 
     /** {@code sessionId} is unique within one history. */
@@ -199,7 +205,8 @@ public sealed interface HistoryRecord {
      *
      * @param sendLagMs the part of the latency by which the subject's bot sent the input late, rounded down
      * @param weight the number of observer and subject pairs that the sample stands for
-     * @param related whether the observer is required at any distance: itself, its group, trade partners and pins
+     * @param related whether the observer is required at any distance: itself, its group and trade partners
+     * @param pinned whether the observer has pinned the subject, and so is required within 500 m
      */
     @Tag(21)
     record LatencySample(
@@ -210,6 +217,7 @@ public sealed interface HistoryRecord {
             int sendLagMs,
             int weight,
             boolean related,
+            boolean pinned,
             boolean crossBorder)
             implements HistoryRecord {}
 
@@ -218,22 +226,31 @@ public sealed interface HistoryRecord {
     record VoiceSample(long listenerId, long speakerId, int latencyMs) implements HistoryRecord {}
 
     /**
-     * A client's whole view at the record's time.
+     * A client's view at the record's time: the entities in {@code slice}, and its own avatar, relations, pins and performers.
      *
-     * @param relatedIds the group members, trade partners and pins of at least the last second
+     * @param relatedIds the group members and trade partners of at least the last second
+     * @param pinnedIds the avatars that have been pinned, and not related, for at least the last second
      * @param crowd the latest crowd summary, in some samples only
      */
     @Tag(23)
     record ViewSample(
             long observerId,
+            ViewSlice slice,
             List<Long> firstTierIds,
             List<Long> secondTierIds,
             List<Long> relatedIds,
+            List<Long> pinnedIds,
             List<CrowdCells> crowd)
             implements HistoryRecord {
         ViewSample mapIds(UnaryOperator<List<Long>> mapper) {
             return new ViewSample(
-                    observerId, mapper.apply(firstTierIds), mapper.apply(secondTierIds), relatedIds, crowd);
+                    observerId,
+                    slice,
+                    mapper.apply(firstTierIds),
+                    mapper.apply(secondTierIds),
+                    relatedIds,
+                    pinnedIds,
+                    crowd);
         }
     }
 

@@ -147,9 +147,7 @@ final class InputAudit {
 
     void audit(long nowUs) {
         PendingInput oldest = pendingInputs.peek();
-        if (oldest != null
-                && nowUs - oldest.dueUs > MAX_FINAL_AGE_US
-                && !session.wasAbsentSince(nowUs - MAX_FINAL_AGE_US)) {
+        if (oldest != null && nowUs - oldest.dueUs > MAX_FINAL_AGE_US) {
             session.reportMissedDeadline(
                     DeadlineKind.INPUT_UNACKNOWLEDGED,
                     session.avatarId,

@@ -115,6 +115,7 @@ final class LatencySampler {
                 (int) (probe.sendLagUs / 1000),
                 probe.weight,
                 probe.related && relations.isRelated(probe.subject.avatarId),
+                relations.isPinnedSince(probe.subject.avatarId, probe.createdUs),
                 probe.subjectRegionId != 0 && probe.subjectRegionId != ownRegionId));
         return true;
     }

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** One avatar's group members, trade partners and pins. It also checks that group traffic reaches only members. */
 final class Relations {
@@ -24,7 +23,7 @@ final class Relations {
 
     private final Session session;
     private final List<Trade> openTrades = new ArrayList<>();
-    private final Set<Long> pinnedIds = new HashSet<>();
+    private final Map<Long, Long> pinnedSinceUs = new HashMap<>();
     private final Map<Long, Long> relatedSinceUs = new HashMap<>();
     private final Map<Long, Long> formerMemberLeftUs = new HashMap<>();
     private final Map<Long, Long> formerGroupLeftUs = new HashMap<>();
@@ -44,7 +43,22 @@ final class Relations {
 
     /** Returns the avatars that have been related without interruption since {@code timeUs}. */
     List<Long> findRelatedSince(long timeUs) {
-        return relatedSinceUs.entrySet().stream()
+        return findKeysSince(relatedSinceUs, timeUs);
+    }
+
+    boolean isPinnedSince(long avatarId, long timeUs) {
+        return pinnedSinceUs.getOrDefault(avatarId, Long.MAX_VALUE) <= timeUs;
+    }
+
+    /** Returns the avatars that have been pinned, and not related, since {@code timeUs}. */
+    List<Long> findPinnedSince(long timeUs) {
+        return findKeysSince(pinnedSinceUs, timeUs).stream()
+                .filter(avatarId -> !isRelated(avatarId))
+                .toList();
+    }
+
+    private static List<Long> findKeysSince(Map<Long, Long> timesUs, long timeUs) {
+        return timesUs.entrySet().stream()
                 .filter(entry -> entry.getValue() <= timeUs)
                 .map(Map.Entry::getKey)
                 .sorted()
@@ -59,8 +73,10 @@ final class Relations {
     }
 
     void setPinned(long avatarId, boolean pinned, long nowUs) {
-        if (pinned ? pinnedIds.add(avatarId) : pinnedIds.remove(avatarId)) {
-            updateRelated(nowUs);
+        if (pinned) {
+            pinnedSinceUs.putIfAbsent(avatarId, nowUs);
+        } else {
+            pinnedSinceUs.remove(avatarId);
         }
     }
 
@@ -127,11 +143,11 @@ final class Relations {
     }
 
     private void updateRelated(long nowUs) {
-        var relatedIds = new HashSet<>(pinnedIds);
-        relatedIds.addAll(session.roster.memberIds());
+        var relatedIds = new HashSet<>(session.roster.memberIds());
         for (Trade trade : openTrades) {
             relatedIds.add(trade.offererId() == session.avatarId ? trade.receiverId() : trade.offererId());
         }
+        pinnedSinceUs.replaceAll((avatarId, sinceUs) -> isRelated(avatarId) ? nowUs : sinceUs);
         relatedSinceUs.keySet().retainAll(relatedIds);
         relatedIds.forEach(avatarId -> relatedSinceUs.putIfAbsent(avatarId, nowUs));
     }

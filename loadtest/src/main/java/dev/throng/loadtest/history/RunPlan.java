@@ -23,13 +23,21 @@ public record RunPlan(
         int clientRoundTripMs,
         boolean timingChecked,
         List<Venue> venues,
-        List<Oscillation> oscillations) {
+        List<Oscillation> oscillations,
+        List<Fault> faults) {
 
     public RunPlan {
         Limits.requireRange("shardCount", shardCount, 1, Integer.MAX_VALUE);
         Limits.requireRange("shardIndex", shardIndex, -1, shardCount - 1);
         venues = List.copyOf(venues);
         oscillations = List.copyOf(oscillations);
+        faults = List.copyOf(faults);
+    }
+
+    /** A fault that the scenario lists, for at least {@code serverCount} servers. */
+    public record Fault(long startMs, FaultKind kind, int serverCount, long durationMs) {
+        /** The {@code serverCount} of a fault of every node. */
+        public static final int ALL_NODES = 0;
     }
 
     /** An area that a crowd may fill and leave. */

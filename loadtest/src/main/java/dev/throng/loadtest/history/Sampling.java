@@ -10,6 +10,9 @@ import org.agrona.collections.Hashing;
  * @param compareMask observers compare one in {@code compareMask + 1} versions within their process
  * @param publishMask one in {@code publishMask + 1} versions is compared between processes in full
  * @param batching whether one in {@link #BATCHED_VERSION_INTERVAL} others is compared by owner and an 8-bit digest
+ * @param viewIntervalUs the mean time between two samples of one view; none is over 1.5 times as long
+ * @param viewMask a view sample covers one in {@code viewMask + 1} entities
+ * @param crowdSampleInterval one in this many view samples includes the crowd summary
  */
 record Sampling(
         int secondTierMask,
@@ -18,7 +21,8 @@ record Sampling(
         boolean batching,
         long latencyIntervalUs,
         long viewIntervalUs,
-
+        int viewMask,
+        int crowdSampleInterval,
         int voiceFrameInterval,
         int arrivalInterval) {
     static final int BATCHED_VERSION_INTERVAL = 64;
@@ -26,15 +30,34 @@ record Sampling(
     private static final int MAX_FULLY_CHECKED_AVATARS = 1_000;
     private static final int LATENCY_SAMPLES_PER_SECOND = 5_000;
     private static final int VIEW_SAMPLES_PER_SECOND = 50;
+    private static final long MAX_VIEW_INTERVAL_US = 40_000_000;
+    private static final int MAX_VIEW_SLICE_COUNT = 16;
+    private static final int WHOLE_VIEWS_PER_CROWD_SAMPLE = 10;
     private static final int AVATARS_WITH_SAMPLED_ARRIVALS = 300;
 
     static Sampling create(int avatarCount) {
         long latencyIntervalUs = Math.max(200_000, avatarCount * 1_000_000L / LATENCY_SAMPLES_PER_SECOND);
-        long viewIntervalUs = Math.max(1_000_000, avatarCount * 1_000_000L / VIEW_SAMPLES_PER_SECOND);
+        // Where whole views would be too far apart, each sample covers a slice, so the cost per avatar stays bounded.
+        long wholeViewIntervalUs = Math.max(1_000_000, avatarCount * 1_000_000L / VIEW_SAMPLES_PER_SECOND);
+        long viewIntervalUs = Math.min(MAX_VIEW_INTERVAL_US, wholeViewIntervalUs);
+        int samplesPerWholeView = (int) (wholeViewIntervalUs / viewIntervalUs);
+        int viewMask = Integer.highestOneBit(Math.min(MAX_VIEW_SLICE_COUNT, samplesPerWholeView)) - 1;
+        int crowdInterval = WHOLE_VIEWS_PER_CROWD_SAMPLE * samplesPerWholeView;
         int arrivalInterval = Math.max(1, avatarCount / AVATARS_WITH_SAMPLED_ARRIVALS);
         return avatarCount <= MAX_FULLY_CHECKED_AVATARS
-                ? new Sampling(0, 0, 3, false, latencyIntervalUs, viewIntervalUs, 4, arrivalInterval)
-                : new Sampling(7, 15, 4095, true, latencyIntervalUs, viewIntervalUs, 20, arrivalInterval);
+                ? new Sampling(
+                        0, 0, 3, false, latencyIntervalUs, viewIntervalUs, viewMask, crowdInterval, 4, arrivalInterval)
+                : new Sampling(
+                        7,
+                        15,
+                        4095,
+                        true,
+                        latencyIntervalUs,
+                        viewIntervalUs,
+                        viewMask,
+                        crowdInterval,
+                        20,
+                        arrivalInterval);
     }
 
     boolean isPairFollowed(long observerId, long entityId) {

@@ -14,9 +14,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class Session {
     static final long TICK_US = Limits.TICK_MS * 1000L;
 
-    /** How long a client that was absent may take to catch up. */
-    private static final long CATCH_UP_US = 1_000_000;
-
     private static final int RETAINED_VERSIONS = 64;
     private static final int MAX_MISSED_DEADLINES_PER_SECOND = 8;
 
@@ -82,7 +79,7 @@ final class Session {
 
     void setAbsent(boolean absent, long nowUs) {
         if (absent != (absentUntilUs == Long.MAX_VALUE)) {
-            absentUntilUs = absent ? Long.MAX_VALUE : nowUs + CATCH_UP_US;
+            absentUntilUs = absent ? Long.MAX_VALUE : nowUs + Allowances.CATCH_UP_US;
             history.append(new HistoryRecord.AbsenceChanged(avatarId, absent));
         }
     }
@@ -103,8 +100,7 @@ final class Session {
 
     /** Returns how long the bot's own thread may have stalled in the last second, which is not the server's delay. */
     long getStallUs(long nowUs) {
-        long recentLagUs = Math.max(lagUs, nowUs - lastDueUs - TICK_US);
-        return recentLagUs > 0 ? recentLagUs + Math.min(recentLagUs, TICK_US) : 0;
+        return Allowances.getStallAllowanceUs(Math.max(lagUs, nowUs - lastDueUs - TICK_US));
     }
 
     @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency.

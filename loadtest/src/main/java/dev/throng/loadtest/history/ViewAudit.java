@@ -15,11 +15,6 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class ViewAudit {
     private static final long MAX_UNMARKED_US = 250_000;
 
-    /** Two updates a second, each of which may take as long as the latency goal. */
-    private static final long MAX_SECOND_TIER_AGE_US = 600_000;
-
-    private static final long MAX_RESUME_US = 5_000_000;
-    private static final long SLOW_READER_RESET_US = 10_000_000;
     private static final long MAX_SELECTION_LAG_US = 1_250_000;
     private static final int VIEW_RADIUS = 10_000;
     private static final int RETAINED_DEPARTURES = 128;
@@ -164,7 +159,7 @@ final class ViewAudit {
     }
 
     void onReconnect(long delayMs) {
-        longReconnect = delayMs * 1000 >= MAX_RESUME_US;
+        longReconnect = delayMs * 1000 >= Allowances.MAX_RESUME_US;
     }
 
     void onReadingChange(long nowUs) {
@@ -172,8 +167,8 @@ final class ViewAudit {
     }
 
     void onReset(boolean reading, long nowUs) {
-        boolean slow = !reading || readingChangedUs > nowUs - SLOW_READER_RESET_US;
-        if (!slow && !longReconnect && nowUs - frameUs <= MAX_RESUME_US) {
+        boolean slow = !reading || readingChangedUs > nowUs - Allowances.SLOW_READER_RESET_US;
+        if (!slow && !longReconnect && nowUs - frameUs <= Allowances.MAX_RESUME_US) {
             session.reportMissedDeadline(
                     DeadlineKind.UNENTITLED_RESET,
                     session.avatarId,
@@ -330,22 +325,22 @@ final class ViewAudit {
         }
     }
 
+    /** Reports an overdue update each time, since a failure may excuse the start of the wait and not the rest. */
     private void checkSecondTierRate(int index, long nowUs) {
-        if (nowUs - table.getUpdatedUs(index) <= MAX_SECOND_TIER_AGE_US) {
+        if (nowUs - table.getUpdatedUs(index) <= DeadlineKind.MAX_SECOND_TIER_AGE_US) {
             return;
         }
         Observation observation = table.get(index);
         long version = table.getVersion(index);
         Session subject = observation.entity.session;
-        if (subject == null || observation.reportedVersion == version) {
+        if (subject == null) {
             return;
         }
         long supersededUs = subject.findSupersededTimeUs(version);
-        if (supersededUs < nowUs - MAX_SECOND_TIER_AGE_US - session.getStallUs(nowUs)
+        if (supersededUs < nowUs - DeadlineKind.MAX_SECOND_TIER_AGE_US - session.getStallUs(nowUs)
                 && !session.wasAbsentSince(supersededUs)
                 && Math.max(session.teleportedUs, subject.teleportedUs) < supersededUs - MAX_SELECTION_LAG_US
                 && Position.isWithin(subject.x - session.x, subject.y - session.y, VIEW_RADIUS)) {
-            observation.reportedVersion = version;
             session.reportMissedDeadline(
                     DeadlineKind.SECOND_TIER_RATE,
                     subject.avatarId,

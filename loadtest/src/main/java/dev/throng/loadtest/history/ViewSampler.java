@@ -11,12 +11,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Records whole views at random times, for comparison with the bots' own positions, and times the crowd summary. */
+/** Records views at random times, for comparison with the bots' own positions, and times the crowd summary. */
 final class ViewSampler {
-    /** One second, and the time that a frame may take. A new view has as long to fill. */
+    /** The time that a new view has to fill, and a new relation to show. */
     private static final long MAX_LAG_US = 1_250_000;
-
-    private static final int SAMPLES_PER_CROWD_SAMPLE = 10;
 
     private final Session session;
     private final Relations relations;
@@ -24,7 +22,8 @@ final class ViewSampler {
     private final SplittableRandom random;
     private long nextSampleUs;
     private long summaryUs;
-    private boolean summaryOverdue;
+    private long summaryReportedUs = Long.MIN_VALUE;
+    private int sliceSalt;
     private @Nullable CrowdSummary summary;
 
     ViewSampler(Session session, Relations relations, ViewAudit view, SplittableRandom random) {
@@ -32,20 +31,22 @@ final class ViewSampler {
         this.relations = relations;
         this.view = view;
         this.random = random;
+        sliceSalt = (int) (session.avatarId & session.history.sampling.viewMask());
     }
 
     /** Notes that the view starts empty. */
     void start(long nowUs) {
         nextSampleUs = nowUs + MAX_LAG_US + random.nextLong(session.history.sampling.viewIntervalUs());
         summaryUs = nowUs;
-        summaryOverdue = false;
         summary = null;
     }
 
     void onCrowdSummary(CrowdSummary newSummary, long nowUs) {
+        if (summaryReportedUs > summaryUs) {
+            reportOverdueSummary(nowUs);
+        }
         summary = newSummary;
         summaryUs = nowUs;
-        summaryOverdue = false;
     }
 
     void poll(long nowUs) {
@@ -54,27 +55,40 @@ final class ViewSampler {
             summary = null;
             return;
         }
-        if (!summaryOverdue && nowUs - summaryUs > MAX_LAG_US + session.getStallUs(nowUs)) {
-            summaryOverdue = true;
-            session.reportMissedDeadline(
-                    DeadlineKind.CROWD_SUMMARY_RATE, session.avatarId, summaryUs, "got no crowd summary");
+        if (nowUs - Math.max(summaryUs, summaryReportedUs)
+                > DeadlineKind.MAX_SUMMARY_AGE_US + session.getStallUs(nowUs)) {
+            reportOverdueSummary(nowUs);
         }
-        if (nowUs >= nextSampleUs) {
-            nextSampleUs = nowUs + random.nextLong(2 * session.history.sampling.viewIntervalUs());
+        if (nowUs >= nextSampleUs && session.getStallUs(nowUs) <= 2 * Session.TICK_US) {
+            long intervalUs = session.history.sampling.viewIntervalUs();
+            nextSampleUs = nowUs + intervalUs / 2 + random.nextLong(intervalUs);
             view.checkAll(nowUs);
-            if (session.getStallUs(nowUs) <= 2 * Session.TICK_US) {
-                recordView(nowUs);
-            }
+            recordView(nowUs);
         }
     }
 
+    /** A wait is reported again as it grows, since a failure may excuse its start and not the rest. */
+    private void reportOverdueSummary(long nowUs) {
+        summaryReportedUs = nowUs;
+        session.reportMissedDeadline(
+                DeadlineKind.CROWD_SUMMARY_RATE, session.avatarId, summaryUs, "got no crowd summary");
+    }
+
+    /** Successive samples cover successive slices. */
     private void recordView(long nowUs) {
+        Sampling sampling = session.history.sampling;
+        var slice = new ViewSlice(sampling.viewMask(), sliceSalt++ & sampling.viewMask());
+        List<Long> relatedIds = relations.findRelatedSince(nowUs - MAX_LAG_US);
+        List<Long> pinnedIds = relations.findPinnedSince(nowUs - MAX_LAG_US);
         var firstTierIds = new ArrayList<Long>();
         var secondTierIds = new ArrayList<Long>();
         for (EntityView entity : view.getEntities()) {
-            (entity.tier() == Tier.FIRST ? firstTierIds : secondTierIds).add(entity.id());
+            long id = entity.id();
+            if (slice.contains(id) || entity.performer() || relations.isRelated(id) || pinnedIds.contains(id)) {
+                (entity.tier() == Tier.FIRST ? firstTierIds : secondTierIds).add(id);
+            }
         }
-        List<CrowdCells> crowd = summary == null || random.nextInt(SAMPLES_PER_CROWD_SAMPLE) != 0
+        List<CrowdCells> crowd = summary == null || random.nextInt(sampling.crowdSampleInterval()) != 0
                 ? List.of()
                 : List.of(new CrowdCells(
                         summaryUs,
@@ -84,6 +98,6 @@ final class ViewSampler {
                         Math.max(1, summary.columnCount()),
                         Arrays.stream(summary.counts()).boxed().toList()));
         session.history.append(new HistoryRecord.ViewSample(
-                session.avatarId, firstTierIds, secondTierIds, relations.findRelatedSince(nowUs - MAX_LAG_US), crowd));
+                session.avatarId, slice, firstTierIds, secondTierIds, relatedIds, pinnedIds, crowd));
     }
 }

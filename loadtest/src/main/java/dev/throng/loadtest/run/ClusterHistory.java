@@ -62,7 +62,7 @@ final class ClusterHistory {
     }
 
     static FaultKind toFaultKind(Fault.Kind failure) {
-        return FaultKind.valueOf(failure.name());
+        return RunPlans.toFaultKind(failure);
     }
 
     /** Returns the plan of {@code history} without its shard. */
@@ -81,7 +81,8 @@ final class ClusterHistory {
                         plan.clientRoundTripMs(),
                         plan.timingChecked(),
                         plan.venues(),
-                        plan.oscillations());
+                        plan.oscillations(),
+                        plan.faults());
             }
             throw new HistoryException("history=%s does not begin with its plan".formatted(history.getName()));
         }

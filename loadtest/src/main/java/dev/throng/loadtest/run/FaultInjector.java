@@ -2,6 +2,7 @@ package dev.throng.loadtest.run;
 
 import dev.throng.loadtest.cluster.LocalCluster;
 import dev.throng.loadtest.cluster.Polling;
+import dev.throng.loadtest.history.FaultKind;
 import dev.throng.loadtest.history.HistoryRecorder;
 import dev.throng.loadtest.scenario.Fault;
 import dev.throng.loadtest.scenario.Plan;
@@ -141,7 +142,6 @@ final class FaultInjector implements AutoCloseable {
         }
     }
 
-    /** Injects a failure, of which the checker is told. A drain and a restart must be invisible, so it is not told. */
     private void failNodes(Fault fault, List<Integer> nodeIds, RandomGenerator random)
             throws IOException, InterruptedException {
         int faultId = recorder.recordFaultStart(ClusterHistory.toFaultKind(fault.action()), nodeIds);
@@ -224,13 +224,16 @@ final class FaultInjector implements AutoCloseable {
     }
 
     private void drainNodes(List<Integer> nodeIds, double durationSeconds) throws IOException, InterruptedException {
+        int faultId = recorder.recordFaultStart(FaultKind.DRAIN, nodeIds);
         applyToAll(nodeIds, nodeId -> cluster.getAdminClient().setDraining(cluster.getAdminAddress(nodeId), true));
         clock.sleepUntil(clock.getSeconds() + durationSeconds);
         applyToAll(nodeIds, nodeId -> cluster.getAdminClient().setDraining(cluster.getAdminAddress(nodeId), false));
+        recorder.recordFaultEnd(faultId);
         releaseNodes(nodeIds);
     }
 
     private void restartInTurn(List<Integer> nodeIds, double downSeconds) throws IOException, InterruptedException {
+        int faultId = recorder.recordFaultStart(FaultKind.RESTART, nodeIds);
         for (int nodeId : nodeIds) {
             cluster.drain(nodeId);
             clock.sleepUntil(clock.getSeconds() + downSeconds);
@@ -244,6 +247,7 @@ final class FaultInjector implements AutoCloseable {
             journal.addEvent("node %d restarted".formatted(nodeId));
             releaseNodes(List.of(nodeId));
         }
+        recorder.recordFaultEnd(faultId);
     }
 
     private boolean isCaughtUp(int nodeId) {

@@ -3,12 +3,15 @@ package dev.throng.loadtest.run;
 import static dev.throng.loadtest.run.SvgPlot.escape;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.throng.loadtest.check.Report;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -54,14 +57,31 @@ final class HtmlReport {
             new Plot("Server CPU (cores)", new Line("serverCpuSeconds", "all nodes")),
             new Plot("Lag of the bots behind their schedule (ms)", new Line("botLagP99Ms", "p99")));
     private static final Set<String> NON_FIGURE_FIELD_NAMES =
-            Set.of("formatVersion", "scenario", "verdict", "findings", "timeSeries", "events");
+            Set.of("formatVersion", "scenario", "verdict", "unchecked", "findings", "timeSeries", "events");
+
+    /** By key of the report's {@code unchecked}, the paths of the figures that depend on it, besides its violations. */
+    private static final Map<String, List<String>> DEPENDENT_PATHS = Map.of(
+            "P7",
+            List.of("repartitionMoves", "splits", "merges", "peakRegions", "finalRegions", "tickOverruns", "maxTickMs"),
+            "P8",
+            List.of("maxNeighbourSkewMs"),
+            Report.LATENCY,
+            List.of("latencyGoalMet", "latencyMs.worstWindowP99"));
 
     private final StringBuilder html = new StringBuilder();
+    private final Map<String, String> uncheckedReasonsByPath = new HashMap<>();
 
-    private HtmlReport() {}
+    private HtmlReport(JsonNode unchecked) {
+        unchecked.forEachEntry((name, reason) -> {
+            uncheckedReasonsByPath.put("violations." + name, reason.asText());
+            DEPENDENT_PATHS
+                    .getOrDefault(name, List.of())
+                    .forEach(path -> uncheckedReasonsByPath.put(path, reason.asText()));
+        });
+    }
 
     static String render(JsonNode report, List<RunJournal.Event> events) throws IOException {
-        var page = new HtmlReport();
+        var page = new HtmlReport(report.path("unchecked"));
         page.html.append("""
                 <!doctype html>
                 <html lang="en">
@@ -77,6 +97,12 @@ final class HtmlReport {
         page.appendList(
                 "Findings",
                 report.path("findings").valueStream().map(JsonNode::asText).toList());
+        page.appendList(
+                "Unchecked",
+                report.path("unchecked")
+                        .propertyStream()
+                        .map(field -> field.getKey() + ": " + field.getValue().asText())
+                        .toList());
         List<Plot> venuePlots = report.path("venues")
                 .valueStream()
                 .flatMap(HtmlReport::listVenuePlots)
@@ -139,6 +165,10 @@ final class HtmlReport {
             }
         } else {
             String text = value.isTextual() ? value.asText() : value.toString();
+            String reason = uncheckedReasonsByPath.get(path);
+            if (reason != null && value.doubleValue() == 0) {
+                text = "unchecked: " + reason;
+            }
             html.append("<tr><td>%s</td><td>%s</td></tr>\n".formatted(escape(path), escape(text)));
         }
     }

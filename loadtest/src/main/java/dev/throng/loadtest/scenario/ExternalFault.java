@@ -4,7 +4,7 @@ import dev.throng.protocol.node.ShardIds;
 import java.nio.file.Path;
 import java.util.List;
 
-/** A failure that someone else injected into a remote cluster. Times are seconds from the start of the scenario. */
+/** A fault that someone else injected into a remote cluster. Times are seconds from the start of the scenario. */
 public record ExternalFault(double atSeconds, Fault.Kind action, List<Integer> nodeIds, double durationSeconds) {
     /** Reads {@code {"faults": [...]}}. Throws {@link ScenarioException} if the file is unreadable or invalid. */
     public static List<ExternalFault> readAll(Path file) {
@@ -14,9 +14,6 @@ public record ExternalFault(double atSeconds, Fault.Kind action, List<Integer> n
 
     private static ExternalFault readFault(JsonFields fields) {
         Fault.Kind action = fields.getConstant("action", Fault.Kind.class);
-        if (action == Fault.Kind.DRAIN || action == Fault.Kind.RESTART) {
-            throw fields.createMismatch("action", "a failure; the checker allows no recovery time for an operation");
-        }
         return new ExternalFault(
                 fields.getNumber("atSeconds", 0, ScenarioReader.MAX_SECONDS),
                 action,

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 
 class DurabilityTest extends SyntheticRunTestBase {
     private static final long ITEM_ID = Ids.getStarterItemId(3, 0);
-    private static final long OBJECT_ID = Ids.MIN_ALLOCATED_ID + 1;
 
     @Test
     void rejectsVersionThatGoesBack() {
@@ -100,6 +99,7 @@ class DurabilityTest extends SyntheticRunTestBase {
 
     @Test
     void acceptsGrantedItemAndItemInOpenOffer() {
+        run.timingChecked = false;
         run.emit(4, 100, new ItemAdded(Ids.MIN_GRANTED_ITEM_ID));
         run.send(3, 290, new Action.OfferTrade(4, ITEM_ID, 0));
         run.emit(3, 290, new ItemRemoved(ITEM_ID));
@@ -108,6 +108,7 @@ class DurabilityTest extends SyntheticRunTestBase {
 
     @Test
     void acceptsItemWhoseReceiverLearnedOfTradeAtLoginAndAwaitsItsResult() {
+        run.timingChecked = false;
         offerBeforeLogin();
         run.send(4, 290, new Action.AcceptTrade(3, 280, 0));
         run.emit(3, 291, new ActionResult(280, ActionStatus.OK));
@@ -124,6 +125,7 @@ class DurabilityTest extends SyntheticRunTestBase {
 
     @Test
     void acceptsPaymentThatIsOrderedBeforeItsUnansweredOffer() {
+        run.timingChecked = false;
         payBeforeOffer();
         run.send(3, 290, new Action.OfferTrade(4, ITEM_ID, 0));
         assertPasses();

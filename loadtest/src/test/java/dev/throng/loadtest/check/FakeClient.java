@@ -23,10 +23,12 @@ final class FakeClient {
     List<Trade> openTrades = List.of();
 
     private final long avatarId;
+    private final int gatewayId;
     private final List<Long> itemIds = new ArrayList<>();
     private Version own;
 
-    FakeClient(long avatarId, BotRecorder recorder) {
+    FakeClient(long avatarId, int gatewayId, BotRecorder recorder) {
+        this.gatewayId = gatewayId;
         this.avatarId = avatarId;
         this.recorder = recorder;
         IntStream.range(0, Ids.STARTER_ITEM_COUNT).forEach(index -> itemIds.add(Ids.getStarterItemId(avatarId, index)));
@@ -39,7 +41,7 @@ final class FakeClient {
     void logIn(Version version) {
         own = version;
         recorder.onLoggedIn(getState());
-        recorder.onGatewayChange(version.ownerNodeId());
+        recorder.onGatewayChange(gatewayId);
         receive(version, Tier.FIRST);
     }
 

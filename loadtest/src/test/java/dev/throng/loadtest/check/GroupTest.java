@@ -135,9 +135,9 @@ class GroupTest extends SyntheticRunTestBase {
     }
 
     @Test
-    void rejectsRefusalWhileSeatsAreFree() {
+    void rejectsRefusalWhileCapacityIsFree() {
         run.admitted = avatarId -> avatarId > 2;
-        assertViolates(Promise.P6, "only 2 of 500 seats filled");
+        assertViolates(Promise.P6, "only 2 avatars online and a capacity of 500");
     }
 
     @Test
@@ -216,6 +216,24 @@ class GroupTest extends SyntheticRunTestBase {
         assertThat(run.check().findings())
                 .filteredOn(finding -> finding.contains("ended the session"))
                 .hasSize(logoutBeforeExpiry ? 0 : 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, false", "22, true"})
+    void requiresLatencyGoalTenSecondsAfterCauseOfOverloadEnds(int recoveredSecond, boolean violated) {
+        run.durationSeconds = 35;
+        run.injectFault(FaultKind.SLOW_CPU, 5_000, 10_000, 1, 2, 3, 4, 5);
+        run.delayMs = delivery -> delivery.tick() > 100 && delivery.tick() < 20 * recoveredSecond - 2 ? 150 : 20;
+        assertFinding(violated, Promise.P6, "still missed 10 s after the fault SLOW_CPU");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"16400, false", "16600, true"})
+    void requiresDeadlinesTenSecondsAfterOutageEnds(int recoveredMs, boolean violated) {
+        run.durationSeconds = 20;
+        run.injectFault(FaultKind.POWER_CUT, 5_000, 6_000, 1, 2, 3, 4, 5);
+        run.stall(_ -> true, 5_000, recoveredMs, true);
+        assertFinding(violated, Promise.P6, "still missed 10 s after the fault POWER_CUT");
     }
 
     @Test

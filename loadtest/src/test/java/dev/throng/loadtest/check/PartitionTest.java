@@ -14,6 +14,8 @@ import dev.throng.protocol.node.WorldStatus;
 import dev.throng.protocol.node.WorldStatus.TreeChange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PartitionTest extends SyntheticRunTestBase {
     private static final Rectangle VENUE = new Rectangle(990_000, 990_000, 1_010_000, 1_010_000);
@@ -60,7 +62,25 @@ class PartitionTest extends SyntheticRunTestBase {
     @Test
     void acceptsEmptyVenueThatReleasesItsServers() {
         emptyVenue(125);
-        assertThat(assertPasses().venues()).containsExactly(new Report.Venue("field", 1, 5, 1));
+        assertThat(assertPasses().venues()).containsExactly(new Report.Venue("field", 1, 1, 1, 5, 1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"141, false", "145, true"})
+    void outagePostponesReleaseOfVenueByItsDuration(int releaseSecond, boolean violated) {
+        emptyVenue(releaseSecond);
+        run.durationSeconds = 150;
+        run.injectFault(FaultKind.PAUSE, 50_000, 51_000, 3, 4, 5);
+        assertFinding(violated, Promise.P7, "still serve it");
+    }
+
+    @Test
+    void reportsOwnersOfDensestVenueFirst() {
+        run.venues = List.of(new RunPlan.Venue("world", Rectangle.WORLD), new RunPlan.Venue("field", VENUE));
+        run.ownerByAvatarAndTick = (avatarId, tick) -> avatarId == 4 && tick < 100 ? 2 : 1;
+        Report report = assertPasses();
+        assertThat(report.venues().getFirst()).isEqualTo(new Report.Venue("field", 4, 2, 0.75, 1, 1));
+        assertThat(report.formatSummary()).contains("field: 4 avatars at peak on 2 nodes, the busiest with 75.0%");
     }
 
     @Test

@@ -53,6 +53,7 @@ class ReportTest extends SyntheticRunTestBase {
         assertThat(json.get("verdict").asText()).isEqualTo("pass");
         assertThat(json.get("quotable").asBoolean()).isTrue();
         assertThat(json.get("violations")).hasSize(8);
+        assertThat(json.get("unchecked")).isEmpty();
         assertThat(json.get("peakAvatars").asInt()).isEqualTo(4);
         assertThat(json.get("handoffs").asInt()).isEqualTo(2);
         assertThat(json.get("serverCpuSeconds").asDouble()).isEqualTo(8);

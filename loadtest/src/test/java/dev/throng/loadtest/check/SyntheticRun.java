@@ -47,6 +47,8 @@ final class SyntheticRun {
     /** One version on its way to one client. */
     record Delivery(int observerId, int subjectId, int tick) {}
 
+    private record Failover(List<Integer> nodeIds, long startMs, long endMs) {}
+
     private record Task(long timeMs, int order, Runnable action) {}
 
     int avatarCount = 4;
@@ -60,6 +62,11 @@ final class SyntheticRun {
     boolean timingChecked = true;
     List<RunPlan.Venue> venues = List.of();
     List<RunPlan.Oscillation> oscillations = List.of();
+    List<RunPlan.Fault> listedFaults = List.of();
+    List<Integer> sampledGatewayIds = List.of();
+
+    /** Whether another node owns the avatars of a stopped one, from 1 s after the stop until its end. */
+    boolean failingOver = true;
 
     /** How far the second process's idea of the scenario's start is off. */
     long secondShardOffsetMs;
@@ -68,6 +75,7 @@ final class SyntheticRun {
     IntPredicate admitted = _ -> true;
     IntFunction<List<Trade>> tradesAtLogin = _ -> List.of();
     IntBinaryOperator ownerByAvatarAndTick = (avatarId, _) -> avatarId <= 2 ? 1 : 2;
+    IntUnaryOperator gatewayByAvatar = avatarId -> ownerByAvatarAndTick.applyAsInt(avatarId, 0);
     IntBinaryOperator sendLagMsByAvatarAndTick = (_, _) -> 0;
     IntFunction<Integer> crowdTotalByTick = _ -> avatarCount;
     Function<Delivery, Integer> delayMs = _ -> 20;
@@ -89,6 +97,7 @@ final class SyntheticRun {
     private final Map<List<Integer>, List<EntityEvent>> events = new HashMap<>();
     private final Map<Integer, Long> lastDeliveryMs = new HashMap<>();
     private final Map<Integer, Version> versions = new TreeMap<>();
+    private final List<Failover> failovers = new ArrayList<>();
     private int taskCount;
     private long nowMs;
 
@@ -117,6 +126,10 @@ final class SyntheticRun {
     }
 
     void injectFault(FaultKind kind, long startMs, long endMs, Integer... nodeIds) {
+        if (failingOver
+                && List.of(FaultKind.KILL, FaultKind.POWER_CUT, FaultKind.PAUSE).contains(kind)) {
+            failovers.add(new Failover(List.of(nodeIds), startMs + 1_000, endMs));
+        }
         schedule(startMs, () -> {
             int faultId = recorders.getFirst().recordFaultStart(kind, List.of(nodeIds));
             schedule(endMs, () -> recorders.getFirst().recordFaultEnd(faultId));
@@ -146,6 +159,7 @@ final class SyntheticRun {
         HistoryRecorder history = recorders.get((avatarId - 1) / 2 % shardCount);
         return new FakeClient(
                 avatarId,
+                gatewayByAvatar.applyAsInt(avatarId),
                 history.startSession(
                         identity,
                         avatarId <= 2 ? "friends" : "strangers",
@@ -175,7 +189,8 @@ final class SyntheticRun {
                     roundTripMs,
                     timingChecked,
                     venues,
-                    oscillations);
+                    oscillations,
+                    listedFaults);
             histories.add(new MemoryHistory());
             long startNs = shardIndex == 1 ? secondShardOffsetMs * 1_000_000 : 0;
             recorders.add(new HistoryRecorder(() -> nowMs * 1_000_000, startNs, plan, histories.getLast()));
@@ -249,13 +264,21 @@ final class SyntheticRun {
         return new Version(
                 avatarId,
                 tick + 1,
-                ownerByAvatarAndTick.applyAsInt(avatarId, tick),
+                findOwnerNodeId(avatarId, tick),
                 x,
                 ORIGIN,
                 previous.groupId(),
                 0,
                 tick,
                 tickEvents);
+    }
+
+    private int findOwnerNodeId(int avatarId, int tick) {
+        int nodeId = ownerByAvatarAndTick.applyAsInt(avatarId, tick);
+        boolean replaced = failovers.stream()
+                .anyMatch(failover ->
+                        failover.nodeIds.contains(nodeId) && nowMs >= failover.startMs && nowMs < failover.endMs);
+        return replaced ? nodeId + NODE_COUNT : nodeId;
     }
 
     private void deliver(Delivery delivery, Version version) {
@@ -283,6 +306,8 @@ final class SyntheticRun {
     }
 
     private void reportStatus(int second) {
+        sampledGatewayIds.forEach(
+                gatewayId -> recorders.getFirst().recordGatewayStatus(gatewayId, 1, second * 0.1, 1 << 20));
         for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
             var status = new FakeStatus(nodeId);
             statusDoctorBySecond.accept(second, status);

@@ -15,6 +15,8 @@ import dev.throng.protocol.game.Trade;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ViewTest extends SyntheticRunTestBase {
     @Test
@@ -84,15 +86,50 @@ class ViewTest extends SyntheticRunTestBase {
     void rejectsMissingDistantGroupMember() {
         run.spawnX = avatarId -> SyntheticRun.ORIGIN + 500_000 * avatarId;
         hideFrom(1, 2);
-        assertViolates(Promise.P3, "a group member, trade partner or pin");
+        assertViolates(Promise.P3, "a group member or trade partner");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"499, true", "501, false"})
+    void requiresPinnedAvatarWithin500Metres(int distanceMetres, boolean violated) {
+        pinAt(distanceMetres);
+        hideFrom(3, 4);
+        assertFinding(violated, Promise.P3, "client 3 lacks avatar 4");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"549, false", "551, true"})
+    void rejectsPinThatRevealsDistantAvatar(int distanceMetres, boolean violated) {
+        pinAt(distanceMetres);
+        assertFinding(violated, Promise.P3, "client 3 holds pinned avatar 4");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"499, false", "501, true"})
+    void countsLatencyOfPinnedAvatarWithin500Metres(int distanceMetres, boolean goalMet) {
+        pinAt(distanceMetres);
+        run.delayMs = delivery -> matchPair(3, 4).test(delivery) ? 200 : 20;
+        assertThat(run.check().latencyGoalMet()).isEqualTo(goalMet);
     }
 
     @Test
-    void rejectsMissingPin() {
+    void acceptsPinOfDistantGroupMember() {
         run.spawnX = avatarId -> SyntheticRun.ORIGIN + 500_000 * avatarId;
-        run.schedule(3_000, 3, client -> client.recorder.onPinChange(4, true));
+        run.schedule(3_000, 1, client -> client.recorder.onPinChange(2, true));
+        assertPasses();
+    }
+
+    @Test
+    void samplesEachViewEveryMinuteAndEachSliceInTurnAtFullSize() {
+        run.plannedAvatarCount = 460_000;
+        run.durationSeconds = 17 * 60;
         hideFrom(3, 4);
-        assertViolates(Promise.P3, "client 3 lacks avatar 4");
+        Report report = run.check();
+        assertThat(report.evidence().get("viewSamples")).isGreaterThanOrEqualTo(4 * 17);
+        assertThat(report.findings())
+                .filteredOn(finding -> finding.startsWith("P3"))
+                .isNotEmpty()
+                .allMatch(finding -> finding.contains("client 3 lacks avatar 4"));
     }
 
     @Test
@@ -279,6 +316,11 @@ class ViewTest extends SyntheticRunTestBase {
                 run.schedule(arrivalMs, listenerId, listener -> listener.recorder.onVoice(1, frame));
             });
         }
+    }
+
+    private void pinAt(int distanceMetres) {
+        run.spawnX = avatarId -> SyntheticRun.ORIGIN + 100 * distanceMetres * avatarId;
+        run.schedule(3_000, 3, client -> client.recorder.onPinChange(4, true));
     }
 
     private void hideFrom(int observerId, int subjectId) {

@@ -72,7 +72,7 @@ class HistoryFileTest {
     @Test
     void refusesUnknownVersion() throws IOException {
         flipBit(6);
-        assertRefused("formatVersion=257");
+        assertRefused("formatVersion=258");
     }
 
     @Test
@@ -99,7 +99,7 @@ class HistoryFileTest {
     }
 
     private HistoryRecorder createRecorder(String name, long seed) {
-        var plan = new RunPlan("empty", seed, 0, 1_000, 0, 0, 1, 0, true, List.of(), List.of());
+        var plan = new RunPlan("empty", seed, 0, 1_000, 0, 0, 1, 0, true, List.of(), List.of(), List.of());
         return new HistoryRecorder(System::nanoTime, System.nanoTime(), plan, HistoryFile.create(directory, name));
     }
 

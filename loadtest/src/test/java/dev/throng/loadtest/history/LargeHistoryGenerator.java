@@ -56,7 +56,18 @@ public final class LargeHistoryGenerator {
         IntStream.range(0, shardCount)
                 .parallel()
                 .mapToObj(index -> new RunPlan(
-                        "large", 1, 5_000, durationMs, avatarCount, index, shardCount, 0, true, List.of(), List.of()))
+                        "large",
+                        1,
+                        5_000,
+                        durationMs,
+                        avatarCount,
+                        index,
+                        shardCount,
+                        0,
+                        true,
+                        List.of(),
+                        List.of(),
+                        List.of()))
                 .forEach(plan -> new LargeHistoryGenerator(Path.of(arguments[0]), plan).writeHistory());
     }
 
@@ -112,7 +123,7 @@ public final class LargeHistoryGenerator {
         for (int count = 0; count < 5_000 / plan.shardCount(); count++) {
             long id = drawAvatarId();
             writer.append(new HistoryRecord.LatencySample(
-                    id, getRoster(id).groupId(), timeUs.get(), 60_000, 0, 1, false, false));
+                    id, getRoster(id).groupId(), timeUs.get(), 60_000, 0, 1, false, false, false));
         }
         for (int count = 0; count < avatarIds.length * 0.4; count++) {
             long id = drawAvatarId();
@@ -127,14 +138,24 @@ public final class LargeHistoryGenerator {
                     new HistoryRecord.OwnEvent(push.targetId(), sequence, new EntityEvent.Pushed(id, sequence, 0, 0)));
             writer.append(new HistoryRecord.ActionAnswered(id, sequence, push, ActionStatus.OK));
         }
-        for (int index = plan.shardIndex(); index < 50; index += plan.shardCount()) {
+        Sampling sampling = Sampling.create(plan.avatarCount());
+        for (int index = plan.shardIndex();
+                index < plan.avatarCount() * 1e6 / sampling.viewIntervalUs();
+                index += plan.shardCount()) {
             long id = drawAvatarId();
             List<Long> nearestIds = listNearestIds(id);
             int firstTierCount = Math.min(101, nearestIds.size());
+            var slice = new ViewSlice(sampling.viewMask(), second & sampling.viewMask());
             writer.append(new HistoryRecord.ViewSample(
                     id,
-                    nearestIds.subList(0, firstTierCount),
-                    nearestIds.subList(firstTierCount, nearestIds.size()),
+                    slice,
+                    nearestIds.subList(0, firstTierCount).stream()
+                            .filter(other -> other == id || slice.contains(other))
+                            .toList(),
+                    nearestIds.subList(firstTierCount, nearestIds.size()).stream()
+                            .filter(slice::contains)
+                            .toList(),
+                    List.of(),
                     List.of(),
                     List.of()));
         }
@@ -150,9 +171,9 @@ public final class LargeHistoryGenerator {
     }
 
     private List<Long> listNearestIds(long observerId) {
-        return IntStream.rangeClosed(-40, 40)
+        return IntStream.rangeClosed(-36, 36)
                 .boxed()
-                .flatMap(row -> LongStream.rangeClosed(-40, 40)
+                .flatMap(row -> LongStream.rangeClosed(-36, 36)
                         .mapToObj(column -> observerId + (long) row * columnCount + column))
                 .filter(id -> id >= 1 && id <= plan.avatarCount())
                 .sorted(Comparator.comparingDouble(

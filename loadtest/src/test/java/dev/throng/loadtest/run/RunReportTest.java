@@ -58,6 +58,19 @@ class RunReportTest {
     }
 
     @Test
+    void pageShowsUncheckedPromisesAsUnchecked() throws IOException {
+        Path htmlFile = RunReport.check(directory, List.of()).writeFiles(directory.resolve("report.json"));
+
+        assertThat(Files.readString(htmlFile))
+                .contains(
+                        "<td>violations.P1</td><td>unchecked: no avatar logged in",
+                        "<td>violations.P7</td><td>unchecked: no status sample",
+                        "<td>maxNeighbourSkewMs</td><td>unchecked",
+                        "<td>latencyGoalMet</td><td>unchecked",
+                        "<td>handoffs</td><td>0</td>");
+    }
+
+    @Test
     void passesExternalFaultsToChecker() throws IOException {
         Path file = Files.writeString(directory.resolve("faults.json"), """
                 {"faults": [{"atSeconds": 12.5, "action": "powerCut", "nodeIds": [3, 7], "durationSeconds": 4}]}""");

@@ -26,11 +26,11 @@ public enum FaultType {
     CUT_LINK(FaultKind.CUT_LINK),
     SLOW_CPU(FaultKind.SLOW_CPU),
     SLOW_NETWORK(FaultKind.SLOW_NETWORK),
-    SLOW_DISK(FaultKind.PAUSE),
+    SLOW_DISK(FaultKind.SLOW_CPU),
     CLOCK_SKEW(FaultKind.CLOCK_SKEW),
-    DRAIN(null),
+    DRAIN(FaultKind.DRAIN),
     /** Drain, stop and start the nodes, one after another. */
-    RESTART(null),
+    RESTART(FaultKind.RESTART),
     /** Start nodes that are new to the cluster. */
     ADD_NODE(null);
 

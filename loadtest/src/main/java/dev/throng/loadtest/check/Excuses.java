@@ -1,0 +1,345 @@
+package dev.throng.loadtest.check;
+
+import dev.throng.loadtest.check.Avatar.Route;
+import dev.throng.loadtest.check.Fault.Effect;
+import dev.throng.loadtest.history.Allowances;
+import dev.throng.loadtest.history.RunPlan;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Rectangle;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every reason for which the checker does not judge a wait, or extends its deadline: an untimed run, the warm-up, a
+ * deliberate absence, a failure and an outage. docs/guarantees.md lists them, and {@code ExcusesTest} has a violation
+ * just outside each. An excuse covers a bounded interval, and the rest of a wait that outlasts it is judged.
+ */
+final class Excuses {
+    /** How long a failure hits an avatar, and by how much it extends the deadline of an answer. */
+    private static final long RECOVERY_US = 2_000_000;
+
+    /** Every deadline holds again this long after the cause of an overload or an outage has ended (P6). */
+    static final long SETTLING_US = 10_000_000;
+
+    private static final long SLOW_RECOVERY_US = 5_000_000;
+    private static final int TOLERATED_FAILURE_COUNT = 2;
+
+    /** A node reports the maximum of its recent past, so a report may describe this much time before the last one. */
+    private static final long REPORT_MEMORY_US = 5_000_000;
+
+    /** The time for which a refused request may have been pending. */
+    private static final long MAX_PENDING_US = 5_000_000;
+
+    /** A failure, and the interval for which it hits one avatar. */
+    private record Hit(Fault failure, Interval interval) {}
+
+    private final RunPlan plan;
+    private final AvatarRegistry avatars;
+    private final List<Interval> warmup;
+    private final long scenarioEndUs;
+    private final List<Fault> failures = new ArrayList<>();
+
+    /** From when more than two nodes are stopped or isolated, until {@link #SETTLING_US} after at most two are. */
+    private final List<Interval> outages = new ArrayList<>();
+
+    Excuses(RunPlan plan, AvatarRegistry avatars, Interval judged) {
+        this.plan = plan;
+        this.avatars = avatars;
+        warmup = List.of(new Interval(-Interval.OPEN_US, judged.startUs()));
+        scenarioEndUs = judged.endUs();
+    }
+
+    void onFaultStarted(Fault fault) {
+        if (fault.effect == Effect.NONE) {
+            return;
+        }
+        if (!failures.isEmpty() && fault.startUs - failures.getLast().incidentUs <= RECOVERY_US) {
+            fault.incidentUs = failures.getLast().incidentUs;
+        }
+        failures.add(fault);
+        if (!isOutageOpen()
+                && countsTowardOutage(fault)
+                && exceedsTolerance(fault.startUs, Excuses::getUnavailableInterval)) {
+            outages.add(new Interval(fault.startUs, Interval.OPEN_US));
+            tryCloseOutage(fault.startUs);
+        }
+    }
+
+    void onFaultEnded(Fault fault) {
+        tryCloseOutage(fault.endUs);
+    }
+
+    boolean isOutage(Interval interval) {
+        return interval.overlapsAny(outages);
+    }
+
+    /** Returns the part of {@code wait} that is measured: the longest one outside the outages. */
+    @Nullable
+    Interval removeOutages(Interval wait) {
+        return wait.findLongestPartOutside(outages);
+    }
+
+    /** Returns the part of {@code wait} after the warm-up, or null if it does not start within the scenario. */
+    @Nullable
+    Interval removeWarmup(Interval wait) {
+        Interval part = wait.findLongestPartOutside(warmup);
+        return part != null && part.startUs() < scenarioEndUs ? part : null;
+    }
+
+    /** Returns whether a state that takes all of {@code interval} to establish is required at its end. */
+    boolean isTimed(Interval interval) {
+        return plan.timingChecked()
+                && interval.startUs() >= warmup.getFirst().endUs()
+                && interval.startUs() < scenarioEndUs
+                && !isOutage(interval);
+    }
+
+    /** Judges the longest part of a wait for a periodic update in which no failure hit either avatar. */
+    boolean isUpdateOverdue(Interval wait, long limitUs, Avatar observer, @Nullable Avatar subject) {
+        Stream<Hit> hits = Stream.concat(findHits(observer, wait).stream(), findHits(subject, wait).stream());
+        return isOverdue(wait, limitUs, hits.map(Hit::interval), _ -> false);
+    }
+
+    /** Judges a wait of {@code observer} in which only the servers of {@code actor} and {@code target} take part. */
+    boolean isActionOverdue(Interval wait, long limitUs, Avatar actor, Avatar target, Avatar observer) {
+        return isOverdue(
+                wait,
+                limitUs,
+                Stream.of(actor, observer).flatMap(Excuses::streamAbsences),
+                part -> isHit(actor, part) || isHit(target, part));
+    }
+
+    /** Judges a wait in which a node takes part that clients cannot know: a destination or the owner of an object. */
+    boolean isRequestOverdue(Interval wait, long limitUs, Avatar actor) {
+        return isOverdue(wait, limitUs, streamAbsences(actor), part -> isHit(actor, part) || isNodeRecovering(part));
+    }
+
+    /** Judges a login, of which neither the gateway nor the home shard is known. */
+    boolean isLoginOverdue(Interval wait, long limitUs) {
+        return isOverdue(wait, limitUs, Stream.empty(), part -> isRecovering(part, _ -> true));
+    }
+
+    /** Returns the failure under whose recovery {@code wait} counts. A wait that was overdue before a hit has none. */
+    @Nullable
+    Fault findRecoveringFailure(Avatar avatar, Interval wait) {
+        long deadlineUs = wait.startUs() + LatencyCheck.MAX_INPUT_DELAY_US + plan.clientRoundTripMs() * 1000L;
+        List<Hit> hits = findHits(avatar, new Interval(wait.startUs(), Math.min(wait.endUs(), deadlineUs)));
+        return hits.isEmpty() ? null : hits.getFirst().failure;
+    }
+
+    /** Returns whether the client was away on purpose, or catching up, at some time in {@code interval}. */
+    boolean isAbsent(Avatar avatar, Interval interval) {
+        return streamAbsences(avatar).anyMatch(interval::overlaps);
+    }
+
+    boolean isHit(Avatar avatar, Interval interval) {
+        return !findHits(avatar, interval).isEmpty();
+    }
+
+    /** Returns whether a failure hit an area or an avatar within {@code radius} of {@code observer}. */
+    boolean isVicinityHit(Avatar observer, int radius, Snapshot snapshot, Interval interval) {
+        int x = snapshot.getX(observer);
+        int y = snapshot.getY(observer);
+        Rectangle bounds = new Rectangle(x, y, x + 1, y + 1).expand(radius);
+        return isHit(observer, interval)
+                || isRecovering(
+                        interval,
+                        failure -> failure.areas.stream().anyMatch(bounds::intersects)
+                                || Arrays.stream(snapshot.findWithin(observer, radius))
+                                        .mapToObj(avatars.getAll()::get)
+                                        .anyMatch(avatar ->
+                                                failure.nodeIds.contains(avatar.findOwnerNodeId(failure.startUs))));
+    }
+
+    /** Returns whether two members that stood together throughout {@code interval} may still have two owners. */
+    boolean isGatheringExcused(Avatar anchor, Avatar member, Interval interval) {
+        return isOutage(interval)
+                || (plan.timingChecked() ? isHit(anchor, interval) || isHit(member, interval) : isFailing(interval));
+    }
+
+    /** Returns whether a teleport that is no new entry may be refused, since its destination may have been lost. */
+    boolean isRefusalExcused(Interval wait) {
+        return isOutage(wait) || (plan.timingChecked() ? isNodeRecovering(wait) : isFailing(wait));
+    }
+
+    /** Returns whether the client stayed away, or an outage lasted, for all of the timeout that ended its session. */
+    boolean isExpiryExcused(Avatar.Login login, long expiredUs) {
+        long minAwayUs = Limits.LOGOUT_TIMEOUT_MS * 1000L - Run.SECOND_US;
+        long currentUs = Math.max(login.dueUs, login.currentUs);
+        return Stream.concat(outages.stream(), streamAbsences(login.avatar))
+                .anyMatch(away -> Math.min(away.endUs(), expiredUs) - Math.max(away.startUs(), currentUs) >= minAwayUs);
+    }
+
+    /** Returns whether stale marks do not count. A stopped server can cause none once its clients have recovered. */
+    boolean isStaleMarkExcused(Interval interval) {
+        return isOutage(interval)
+                || failures.stream()
+                        .map(failure -> failure.isStop()
+                                ? getRecoveryInterval(failure)
+                                : failure.getInterval().extendBy(RECOVERY_US))
+                        .anyMatch(interval::overlaps);
+    }
+
+    /** Returns whether the node's own counters for {@code interval} do not count. */
+    boolean isNodeUnavailable(int nodeId, Interval interval) {
+        return failures.stream()
+                .anyMatch(failure ->
+                        getUnavailableInterval(failure).overlaps(interval) && failure.nodeIds.contains(nodeId));
+    }
+
+    /** Returns whether the maxima that the node reported after {@code interval} do not count. */
+    boolean isReportExcused(int nodeId, Interval interval) {
+        return isNodeUnavailable(nodeId, addReportMemory(interval));
+    }
+
+    boolean isCapacityExcused(int nodeId, long refusedUs) {
+        return isNodeUnavailable(nodeId, new Interval(refusedUs - MAX_PENDING_US, refusedUs));
+    }
+
+    /** A region that loses a follower waits for its commit, which is recovery and not a move. */
+    boolean isOverrunExcused(Interval interval) {
+        return isNodeRecovering(interval);
+    }
+
+    /** The skew of a slow node also shows in the reports of its neighbours, until its regions have left it. */
+    boolean isSkewExcused(List<Rectangle> area, Interval interval) {
+        return isRecovering(
+                addReportMemory(interval),
+                failure -> failure.effect == Effect.SLOWED
+                        && failure.areas.stream()
+                                .anyMatch(slow ->
+                                        area.stream().anyMatch(slow.expand(ViewCheck.VIEW_RADIUS)::intersects)));
+    }
+
+    /** Returns whether repartition moves may be due to a node that has just failed or returned. */
+    boolean isRepartitionExcused(Interval interval) {
+        return isOutage(interval)
+                || failures.stream()
+                        .filter(failure -> !failure.nodeIds.isEmpty())
+                        .flatMap(failure -> Stream.of(failure.startUs, failure.endUs))
+                        .anyMatch(timeUs ->
+                                Interval.at(timeUs).extendBy(SETTLING_US).overlaps(interval));
+    }
+
+    /** Judges the longest unexcused part of {@code wait}. A {@code hit} before its deadline extends that by 2 s. */
+    private boolean isOverdue(Interval wait, long limitUs, Stream<Interval> excused, Predicate<Interval> hit) {
+        Interval judged = plan.timingChecked() && wait.getDurationUs() > limitUs ? removeWarmup(wait) : null;
+        Interval part = judged == null
+                ? null
+                : judged.findLongestPartOutside(
+                        Stream.concat(outages.stream(), excused).toList());
+        return part != null
+                && part.getDurationUs()
+                        > limitUs + (hit.test(Interval.at(part.startUs()).extendBy(limitUs)) ? RECOVERY_US : 0);
+    }
+
+    private static Stream<Interval> streamAbsences(Avatar avatar) {
+        return avatar.recentAbsences.stream().map(absence -> absence.extendBy(Allowances.CATCH_UP_US));
+    }
+
+    private static Interval addReportMemory(Interval interval) {
+        return new Interval(interval.startUs() - REPORT_MEMORY_US, interval.endUs());
+    }
+
+    private boolean isFailing(Interval interval) {
+        return failures.stream()
+                .anyMatch(failure -> failure.getInterval().extendBy(RECOVERY_US).overlaps(interval));
+    }
+
+    private boolean isNodeRecovering(Interval interval) {
+        return isRecovering(interval, failure -> !failure.nodeIds.isEmpty());
+    }
+
+    private boolean isRecovering(Interval interval, Predicate<Fault> relevant) {
+        return failures.stream()
+                .anyMatch(failure -> getRecoveryInterval(failure).overlaps(interval) && relevant.test(failure));
+    }
+
+    private List<Hit> findHits(@Nullable Avatar avatar, Interval interval) {
+        var hits = new ArrayList<Hit>();
+        for (Fault failure : failures) {
+            if (avatar == null || failure.startUs > interval.endUs()) {
+                break;
+            }
+            Interval recovery = getRecoveryInterval(failure);
+            if (recovery.overlaps(interval) && isHitAtStart(failure, avatar.routes)) {
+                hits.add(new Hit(failure, recovery));
+            }
+            if (failure.effect == Effect.ISOLATED && interval.startUs() <= failure.endUs + RECOVERY_US) {
+                avatar.routes.stream()
+                        .filter(route -> isConnectedTo(failure, route))
+                        .map(route -> Interval.at(route.startUs()).extendBy(RECOVERY_US))
+                        .filter(interval::overlaps)
+                        .forEach(later -> hits.add(new Hit(failure, later)));
+            }
+        }
+        return hits;
+    }
+
+    /** A failure hits the avatars whose owner or gateway it affects, and those on their way to one of its regions. */
+    private static boolean isHitAtStart(Fault failure, List<Route> routes) {
+        long recoveredUs = getRecoveryInterval(failure).endUs();
+        for (Route route : routes.reversed()) {
+            boolean affected = failure.regionIds.contains(route.regionId())
+                    || (route.startUs() <= failure.endUs
+                            && (failure.serverIds.contains(route.ownerNodeId())
+                                    || failure.serverIds.contains(route.gatewayNodeId())));
+            if (affected && route.startUs() <= recoveredUs) {
+                return true;
+            }
+            if (route.startUs() < failure.startUs) {
+                break;
+            }
+        }
+        return false;
+    }
+
+    /** A client that logs in or reconnects cannot know that the gateway which accepts it is isolated. */
+    private static boolean isConnectedTo(Fault failure, Route route) {
+        return route.newConnection()
+                && failure.getInterval().overlaps(Interval.at(route.startUs()))
+                && failure.serverIds.contains(route.gatewayNodeId());
+    }
+
+    private static Interval getRecoveryInterval(Fault failure) {
+        return Interval.at(failure.startUs).extendBy(failure.effect == Effect.SLOWED ? SLOW_RECOVERY_US : RECOVERY_US);
+    }
+
+    /** A restarted node must catch up before it votes. The ends of a cut link are healthy once they have a relay. */
+    private static Interval getUnavailableInterval(Fault failure) {
+        return switch (failure.effect) {
+            case KILLED -> failure.getInterval().extendBy(SETTLING_US);
+            case LINK_CUT -> getRecoveryInterval(failure);
+            default -> failure.getInterval().extendBy(RECOVERY_US);
+        };
+    }
+
+    private static boolean countsTowardOutage(Fault failure) {
+        return (failure.isStop() || failure.effect == Effect.ISOLATED) && !failure.nodeIds.isEmpty();
+    }
+
+    private boolean exceedsTolerance(long timeUs, Function<Fault, Interval> intervalOf) {
+        return failures.stream()
+                        .filter(failure -> countsTowardOutage(failure)
+                                && intervalOf.apply(failure).endUs() > timeUs)
+                        .flatMap(failure -> failure.nodeIds.stream())
+                        .distinct()
+                        .count()
+                > TOLERATED_FAILURE_COUNT;
+    }
+
+    private boolean isOutageOpen() {
+        return !outages.isEmpty() && outages.getLast().endUs() == Interval.OPEN_US;
+    }
+
+    private void tryCloseOutage(long timeUs) {
+        if (isOutageOpen() && !exceedsTolerance(timeUs, Fault::getInterval)) {
+            outages.add(new Interval(outages.removeLast().startUs(), timeUs + SETTLING_US));
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package dev.throng.loadtest.check;
+
+import dev.throng.loadtest.history.FaultKind;
+import dev.throng.protocol.node.Rectangle;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.IntHashSet;
+
+/** One injected fault, and what its servers did when it started. */
+final class Fault {
+    /** What a fault does to its servers. Every effect but {@code NONE} makes it a failure. */
+    enum Effect {
+        NONE,
+        KILLED,
+        PAUSED,
+        ISOLATED,
+        LINK_CUT,
+        SLOWED
+    }
+
+    final FaultKind kind;
+    final Effect effect;
+    final List<Integer> serverIds;
+
+    /** The servers that are not dedicated gateways. */
+    final List<Integer> nodeIds;
+
+    final long startUs;
+
+    /** The regions that the nodes led. */
+    final IntHashSet regionIds = new IntHashSet();
+
+    /** The areas of those regions; the whole world for a node without a status sample. */
+    final List<Rectangle> areas = new ArrayList<>();
+
+    /** The nodes of the whole cluster that clients had seen as owners. */
+    final IntHashSet knownOwnerIds = new IntHashSet();
+
+    /** The start of the first failure that is simultaneous with this one. */
+    long incidentUs;
+
+    long endUs = Interval.OPEN_US;
+
+    Fault(FaultKind kind, List<Integer> serverIds, List<Integer> nodeIds, long startUs) {
+        this.kind = kind;
+        this.serverIds = serverIds;
+        this.nodeIds = nodeIds;
+        this.startUs = startUs;
+        incidentUs = startUs;
+        effect = switch (kind) {
+            case CLOCK_SKEW, DRAIN, RESTART -> Effect.NONE;
+            case KILL, WIPE, ROLLBACK, POWER_CUT -> Effect.KILLED;
+            case PAUSE -> Effect.PAUSED;
+            case PARTITION, PARTITION_ONE_WAY -> Effect.ISOLATED;
+            case CUT_LINK -> Effect.LINK_CUT;
+            case SLOW_CPU, SLOW_NETWORK -> Effect.SLOWED;
+        };
+    }
+
+    Interval getInterval() {
+        return new Interval(startUs, endUs);
+    }
+
+    boolean isStop() {
+        return effect == Effect.KILLED || effect == Effect.PAUSED;
+    }
+}

@@ -1,0 +1,464 @@
+package dev.throng.loadtest.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.client.ClientListener.CloseReason;
+import dev.throng.loadtest.history.FaultKind;
+import dev.throng.loadtest.history.Promise;
+import dev.throng.loadtest.history.RunPlan;
+import dev.throng.protocol.client.Tier;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent.ActionResult;
+import dev.throng.protocol.game.EntityEvent.Pushed;
+import dev.throng.protocol.game.EntityEvent.Teleported;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.node.WorldStatus.TreeChange;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** For each excuse, a miss just inside it and the same miss just outside it. */
+class ExcusesTest extends SyntheticRunTestBase {
+    private static final String LATE_INPUT = "hit by no fault";
+    private static final Rectangle DISTANT_AREA = new Rectangle(3_000_000, 3_000_000, 3_100_000, 3_100_000);
+    private static final Action.Teleport TELEPORT =
+            new Action.Teleport(new Position(2_000_000, SyntheticRun.ORIGIN, 0), false);
+
+    @BeforeEach
+    void extendRun() {
+        run.durationSeconds = 35;
+    }
+
+    @Test
+    void rejectsClusterThatHangsAfterBriefOutage() {
+        run.durationSeconds = 95;
+        run.injectFault(FaultKind.KILL, 10_000, 500_000, 5);
+        run.injectFault(FaultKind.PAUSE, 42_000, 42_100, 3, 4);
+        run.doctor = (delivery, version) -> delivery.tick() >= 67 * 20 ? null : version;
+        assertThat(assertViolates(Promise.P5, "no acknowledgement of input 1340")
+                        .latencyGoalMet())
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void outageExcusesNothingAtFinalAudit(boolean timingChecked) {
+        run.timingChecked = timingChecked;
+        run.injectFault(FaultKind.POWER_CUT, 10_000, 500_000, 1, 2, 3, 4, 5);
+        run.doctor = (delivery, version) -> delivery.tick() >= 200 ? null : version;
+        run.send(3, 210, new Action.Push(4, 10, 0));
+        run.schedule(20_000, () -> {
+            FakeClient client = run.startSession(9);
+            run.schedule(36_000, () -> client.recorder.audit(null));
+        });
+        assertThat(assertViolates(Promise.P5, "no acknowledgement of input 200").findings())
+                .anyMatch(finding -> finding.contains("no final result for input 210"))
+                .anyMatch(finding -> finding.contains("login of avatar 9 had no final answer"));
+    }
+
+    @Test
+    void absenceAndFailoverExcuseNothingAtFinalAudit() {
+        run.schedule(32_000, 3, client -> client.recorder.onReconnect(1_000));
+        run.injectFault(FaultKind.KILL, 35_500, 500_000, 2);
+        run.doctor = (delivery, version) -> delivery.observerId() == 3 && delivery.tick() >= 640 ? null : version;
+        assertViolates(Promise.P5, "client 3 had no acknowledgement of input 640");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000, 16450, false", "5000, 16550, true", "16050, 16650, true", "4550, 9000, false", "4450, 9000, true"
+    })
+    void outageLastsUntilTenSecondsAfterAtMostTwoNodesAreFailed(int startMs, int endMs, boolean violated) {
+        run.injectFault(FaultKind.KILL, 3_000, 500_000, 4, 5);
+        run.injectFault(FaultKind.KILL, 5_000, 6_000, 3);
+        stallAvatar(1, startMs, endMs);
+        assertFinding(violated, Promise.P5, LATE_INPUT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"KILL, 13900, false", "KILL, 14100, true", "PAUSE, 5900, false", "PAUSE, 6100, true"})
+    void returnedNodesCountTowardOutageWhileTheyCatchUp(FaultKind kind, int thirdFailureMs, boolean violated) {
+        run.injectFault(kind, 3_000, 4_000, 4, 5);
+        run.injectFault(FaultKind.KILL, thirdFailureMs, 500_000, 3);
+        stallAvatar(1, thirdFailureMs, thirdFailureMs + 3_000);
+        assertFinding(violated, Promise.P5, LATE_INPUT);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CUT_LINK", "SLOW_CPU", "SLOW_NETWORK", "CLOCK_SKEW", "DRAIN", "RESTART"})
+    void onlyStoppedOrIsolatedNodesCountTowardOutage(FaultKind kind) {
+        run.injectFault(FaultKind.PARTITION, 5_000, 9_000, 4, 5);
+        run.injectFault(kind, 5_000, 9_000, 2, 3);
+        stallAvatar(1, 5_000, 5_600);
+        assertViolates(Promise.P5, LATE_INPUT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stoppedGatewaysDoNotCountTowardOutage(boolean statusSampled) {
+        run.gatewayByAvatar = avatarId -> statusSampled ? 1 : 10 + avatarId;
+        run.sampledGatewayIds = statusSampled ? List.of(12, 13, 14) : List.of();
+        run.injectFault(FaultKind.KILL, 5_000, 9_000, 12, 13, 14);
+        stallAvatar(1, 5_000, 5_600);
+        assertViolates(Promise.P5, LATE_INPUT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, false", "13, false", "14, true", "1, true"})
+    void failureHitsAvatarThroughItsOwnerOrGateway(int serverId, boolean violated) {
+        run.gatewayByAvatar = avatarId -> 10 + avatarId;
+        run.injectFault(FaultKind.KILL, 5_000, 9_000, serverId);
+        stallAvatar(3, 5_000, 5_600);
+        assertFinding(violated, Promise.P5, LATE_INPUT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "PARTITION, 7000, false",
+        "PARTITION, 7050, true",
+        "CUT_LINK, 7000, false",
+        "CUT_LINK, 7050, true",
+        "SLOW_CPU, 10000, false",
+        "SLOW_CPU, 10050, true",
+        "SLOW_NETWORK, 10000, false",
+        "SLOW_NETWORK, 10050, true",
+        "PARTITION, 4550, false",
+        "PARTITION, 4450, true"
+    })
+    void hitLastsTwoSecondsOrFiveForSlowServer(FaultKind kind, int startMs, boolean violated) {
+        run.injectFault(kind, 5_000, 30_000, 2, 5);
+        stallAvatar(3, startMs, startMs + 600);
+        assertFinding(violated, Promise.P5, LATE_INPUT);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CUT_LINK", "SLOW_CPU", "SLOW_NETWORK"})
+    void cutLinkAndSlowServerHaveRecoveryDeadline(FaultKind kind) {
+        run.injectFault(kind, 5_000, 30_000, 2, 5);
+        stallAvatar(3, 5_000, 5_500);
+        assertViolates(Promise.P5, "resumed in 510 ms");
+    }
+
+    @Test
+    void handoffToSlowServerDoesNotRenewHit() {
+        run.injectFault(FaultKind.SLOW_CPU, 5_000, 30_000, 5);
+        run.ownerByAvatarAndTick = (avatarId, tick) -> avatarId == 3 && tick >= 180 ? 5 : 1;
+        stallAvatar(3, 10_050, 10_650);
+        assertViolates(Promise.P5, LATE_INPUT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 12000, false", "true, 12050, true", "false, 12000, true"})
+    void isolatedGatewayHitsOnlyClientThatConnectsByItself(boolean deliberate, int startMs, boolean violated) {
+        run.injectFault(FaultKind.PARTITION, 5_000, 30_000, 5);
+        if (deliberate) {
+            run.schedule(9_900, 3, client -> client.recorder.onReconnect(0));
+        }
+        run.schedule(10_000, 3, client -> client.recorder.onGatewayChange(5));
+        stallAvatar(3, startMs, startMs + 600);
+        assertFinding(violated, Promise.P5, LATE_INPUT);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CLOCK_SKEW", "DRAIN", "RESTART"})
+    void faultThatIsNoFailureChangesNoFinding(FaultKind kind) {
+        var faultFree = new SyntheticRun();
+        faultFree.durationSeconds = run.durationSeconds;
+        run.injectFault(kind, 5_000, 30_000, 1, 2);
+        for (SyntheticRun stalled : List.of(run, faultFree)) {
+            stalled.stall(_ -> true, 5_000, 5_400, true);
+        }
+        Report expected = faultFree.check();
+        assertThat(expected.latencyGoalMet()).isFalse();
+        assertThat(run.check())
+                .usingRecursiveComparison()
+                .ignoringFields("faults")
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2450, false", "2550, true"})
+    void warmupExcusesOnlyItsPartOfWait(int endMs, boolean violated) {
+        stallAvatar(3, 1_000, endMs);
+        assertFinding(violated, Promise.P5, LATE_INPUT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2450, false", "2550, true"})
+    void warmupExcusesOnlyItsPartOfRecovery(int endMs, boolean violated) {
+        run.injectFault(FaultKind.PAUSE, 1_000, 1_500, 2);
+        stallAvatar(3, 1_000, endMs);
+        assertFinding(violated, Promise.P5, "that a fault hit resumed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12450, false", "12650, true"})
+    void reconnectThatDoesNotSucceedEndsAbsence(int endMs, boolean violated) {
+        run.schedule(5_000, 3, client -> client.recorder.onReconnect(1_000));
+        run.stall(delivery -> delivery.observerId() == 3, 5_000, endMs, true);
+        run.schedule(endMs - 1, 3, client -> client.recorder.onGatewayChange(3));
+        assertFinding(violated, Promise.P5, LATE_INPUT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"179, false", "181, true"})
+    void absenceExcusesOnlyItsPartOfWaitForAnswer(int answerTick, boolean violated) {
+        run.schedule(5_000, 3, client -> client.recorder.onReadingChange(false));
+        run.schedule(7_000, 3, client -> client.recorder.onReadingChange(true));
+        answerTeleportAt(answerTick);
+        assertFinding(violated, Promise.P6, "got its first answer");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "5, 5000, 159, false",
+        "5, 5000, 161, true",
+        "5, 2900, 121, true",
+        "14, 5000, 121, true",
+        "13, 5000, 159, false"
+    })
+    void failoverOfAnyNodeAddsTwoSecondsToTeleport(int serverId, int faultMs, int answerTick, boolean violated) {
+        run.gatewayByAvatar = avatarId -> 10 + avatarId;
+        run.injectFault(FaultKind.KILL, faultMs, 30_000, serverId);
+        answerTeleportAt(answerTick);
+        assertFinding(violated, Promise.P6, "got its first answer");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5900, false", "6100, true"})
+    void failoverDoesNotExcuseAnswerThatWasAlreadyOverdue(int faultMs, boolean violated) {
+        run.injectFault(FaultKind.KILL, faultMs, 30_000, 5);
+        answerTeleportAt(140);
+        assertFinding(violated, Promise.P6, "got its first answer");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 159, false", "1, 161, true", "2, 159, false", "5, 121, true"})
+    void hitOfEitherPartyAddsTwoSecondsToPush(int nodeId, int effectTick, boolean violated) {
+        run.injectFault(FaultKind.PAUSE, 5_000, 5_500, nodeId);
+        run.send(3, 100, new Action.Push(1, 10, 0), ActionStatus.OK);
+        run.emit(1, effectTick, new Pushed(3, 100, 10, 0));
+        assertFinding(violated, Promise.P5, "for the effect of Push");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"161, false", "181, true", "9999, true"})
+    void hitExcusesOnlyItsPartOfWaitForCrowdSummary(int resumeTick, boolean violated) {
+        run.injectFault(FaultKind.PAUSE, 5_000, 5_500, 1, 2);
+        run.crowdTotalByTick = tick -> tick > 100 && tick < resumeTick ? null : 4;
+        assertFinding(violated, Promise.P3, "got no crowd summary");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"151, false", "161, true", "9999, true"})
+    void hitExcusesOnlyItsPartOfWaitForSecondTierUpdate(int resumeTick, boolean violated) {
+        run.injectFault(FaultKind.PAUSE, 5_000, 5_500, 2);
+        run.tier = delivery -> matchPair(3, 1).test(delivery) ? Tier.SECOND : Tier.FIRST;
+        run.doctor = (delivery, version) ->
+                matchPair(3, 1).test(delivery) && delivery.tick() > 100 && delivery.tick() < resumeTick
+                        ? null
+                        : version;
+        assertFinding(violated, Promise.P3, "got no update of second-tier avatar 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 160, false", "2, 160, false", "2, 195, true", "5, 160, true"})
+    void hitOfObserverOrSubjectExcusesMissingAvatar(int nodeId, int returnTick, boolean violated) {
+        run.injectFault(FaultKind.PARTITION, 5_000, 30_000, nodeId);
+        run.tier = delivery -> matchPair(3, 1).test(delivery) && delivery.tick() > 100 && delivery.tick() < returnTick
+                ? null
+                : Tier.FIRST;
+        assertFinding(violated, Promise.P3, "client 3 lacks avatar 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"15900, false", "16100, true"})
+    void onlyOutageExcusesResetOfReadingClient(int resetMs, boolean violated) {
+        injectOutage(5_000, 6_000);
+        run.schedule(resetMs, 3, FakeClient::reset);
+        assertFinding(violated, Promise.P3, "was reset although");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"15900, false", "16100, true"})
+    void slowReadingExcusesResetForTenSeconds(int resetMs, boolean violated) {
+        run.schedule(5_000, 3, client -> client.recorder.onReadingChange(false));
+        run.schedule(6_000, 3, client -> client.recorder.onReadingChange(true));
+        run.schedule(resetMs, 3, FakeClient::reset);
+        assertFinding(violated, Promise.P3, "was reset although");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 36000, false", "false, 36000, true", "true, 10000, true"})
+    void onlyFailureNearbyExcusesWrongCrowdSummary(boolean nearby, int lastFaultMs, boolean violated) {
+        failSpareRepeatedly(nearby, lastFaultMs);
+        run.crowdTotalByTick = _ -> 100;
+        assertFinding(violated, Promise.P3, "avatars too many");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 36000, false", "false, 36000, true", "true, 30000, true"})
+    void onlyFailureNearbyExcusesMissingObject(boolean nearby, int lastFaultMs, boolean violated) {
+        failSpareRepeatedly(nearby, lastFaultMs);
+        var object =
+                new FakeEntity.Version(OBJECT_ID, 1, 5, SyntheticRun.ORIGIN, SyntheticRun.ORIGIN, 0, 48, 0, List.of());
+        run.schedule(5_000, 3, client -> client.receive(object, Tier.FIRST));
+        assertFinding(violated, Promise.P3, "lacks object");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"KILL, 7000, false", "KILL, 9000, true", "SLOW_CPU, 22000, false", "SLOW_CPU, 24000, true"})
+    void stoppedServerExcusesStaleMarksOnlyDuringRecovery(FaultKind kind, int markMs, boolean violated) {
+        run.injectFault(kind, 5_000, 20_000, 5);
+        run.schedule(markMs, 3, client -> client.setStale(1, true));
+        run.schedule(markMs + 700, 3, client -> client.setStale(1, false));
+        assertFinding(violated, Promise.P4, "were marked stale");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 55000, false", "true, 53000, true", "false, 55000, false", "false, 53000, true"})
+    void outageExcusesExpiryOnlyIfItLastsForTimeout(boolean timingChecked, int endMs, boolean violated) {
+        run.timingChecked = timingChecked;
+        injectOutage(5_000, endMs);
+        assertExpiry(violated);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"64000, false", "62000, true"})
+    void absenceExcusesExpiryOnlyIfItLastsForTimeout(int returnMs, boolean violated) {
+        run.schedule(5_000, 3, client -> client.recorder.onReconnect(returnMs - 5_000));
+        run.schedule(returnMs, 3, client -> client.recorder.onGatewayChange(3));
+        assertExpiry(violated);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, 3100, 30000, false",
+        "true, 2900, 30000, true",
+        "false, 1000, 3100, false",
+        "false, 1000, 2900, true"
+    })
+    void failoverExcusesRefusalOfLocalMove(boolean timingChecked, int startMs, int endMs, boolean violated) {
+        run.timingChecked = timingChecked;
+        run.injectFault(FaultKind.KILL, startMs, endMs, 5);
+        run.send(
+                3,
+                100,
+                new Action.Teleport(new Position(1_005_000, SyntheticRun.ORIGIN, 0), false),
+                ActionStatus.REFUSED);
+        assertFinding(violated, Promise.P6, "it moves at most 100 m");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "KILL, 4000, 378, false",
+        "KILL, 4000, 382, true",
+        "CUT_LINK, 30000, 198, false",
+        "CUT_LINK, 30000, 202, true"
+    })
+    void capacityOfUnavailableNodeDoesNotCountAtRefusal(FaultKind kind, int endMs, int tick, boolean violated) {
+        run.statusDoctorBySecond = (_, status) -> status.capacity = status.nodeId == 5 ? 100 : 1;
+        run.injectFault(kind, 3_000, endMs, 4, 5);
+        run.send(3, tick, TELEPORT, ActionStatus.REFUSED);
+        assertFinding(violated, Promise.P6, "was refused with only");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"180, false", "195, true"})
+    void hitGroupMustGatherWithinTwoSecondsOfRecovery(int gatheredTick, boolean violated) {
+        run.injectFault(FaultKind.PARTITION, 5_000, 30_000, 1);
+        run.ownerByAvatarAndTick = (avatarId, tick) -> tick <= 100 ? 1 : avatarId == 2 && tick < gatheredTick ? 3 : 2;
+        assertFinding(violated, Promise.P6, "have stood together");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 7100, false", "5, 6900, true", "14, 9000, true"})
+    void failoverOfNodeExcusesTickOverrun(int serverId, int faultMs, boolean violated) {
+        run.gatewayByAvatar = avatarId -> 10 + avatarId;
+        run.injectFault(FaultKind.KILL, faultMs, 30_000, serverId);
+        run.ownerByAvatarAndTick = (_, tick) -> tick < 190 ? 1 : 2;
+        run.statusDoctorBySecond = (second, status) ->
+                status.counters.put(WorldStatus.TICK_OVERRUNS, status.nodeId == 2 && second >= 10 ? 1L : 0);
+        assertFinding(violated, Promise.P7, "node 2 overran");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "PAUSE, 5, 28, false",
+        "PAUSE, 5, 29, true",
+        "PAUSE, 1, 6, true",
+        "CUT_LINK, 5, 13, false",
+        "CUT_LINK, 5, 14, true",
+        "SLOW_CPU, 1, 16, false",
+        "SLOW_CPU, 1, 17, true",
+        "SLOW_CPU, 2, 6, true"
+    })
+    void failureExcusesSkewOfItsNodeAndOfSlowNodesNeighbours(
+            FaultKind kind, int nodeId, int skewSecond, boolean violated) {
+        run.injectFault(kind, 5_000, 20_000, 5);
+        run.statusDoctorBySecond = (second, status) -> {
+            status.area = status.nodeId == 5 ? List.of(DISTANT_AREA) : status.area;
+            status.skewMicros = second == skewSecond && status.nodeId == nodeId ? 5_100 : 0;
+        };
+        assertFinding(violated, Promise.P8, "ticks 5.1 ms apart");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"80, false", "81, true", "110, false", "111, true"})
+    void failureExcusesRepartitionMovesForTenSecondsAtEachEnd(int moveSecond, boolean violated) {
+        run.durationSeconds = 130;
+        run.oscillations = List.of(new RunPlan.Oscillation(0, 130_000, 10_000, 100));
+        run.injectFault(FaultKind.PARTITION, 70_000, 100_000, 5);
+        run.statusDoctorBySecond =
+                (second, status) -> status.counters.put(WorldStatus.REPARTITION_MOVES, second >= moveSecond ? 1L : 0);
+        assertFinding(violated, Promise.P7, "repartitioning moved");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"15, false", "17, true"})
+    void outageExcusesSplitMergeSplit(int splitSecond, boolean violated) {
+        injectOutage(5_000, 6_000);
+        run.statusDoctorBySecond = (second, status) -> {
+            int index = second - splitSecond;
+            if (status.nodeId == 1 && index >= 0 && index < 3) {
+                status.changes.add(new TreeChange(index, 0, index == 1, 65, 129, DISTANT_AREA, "load"));
+            }
+        };
+        assertFinding(violated, Promise.P7, "and split again");
+    }
+
+    private void injectOutage(int startMs, int endMs) {
+        run.injectFault(FaultKind.POWER_CUT, startMs, endMs, 3, 4, 5);
+    }
+
+    private void stallAvatar(int avatarId, int startMs, int endMs) {
+        run.stall(delivery -> delivery.subjectId() == avatarId, startMs, endMs, true);
+    }
+
+    private void answerTeleportAt(int tick) {
+        run.send(3, 100, TELEPORT);
+        run.emit(3, tick, new Teleported(3, 100, 999_700, 0, 0), new ActionResult(100, ActionStatus.OK));
+    }
+
+    /** Pauses node 5, which owns no avatar, every 2 s. */
+    private void failSpareRepeatedly(boolean nearby, int lastFaultMs) {
+        run.statusDoctorBySecond = (_, status) -> status.area = List.of(nearby ? Rectangle.WORLD : DISTANT_AREA);
+        for (int startMs = 2_000; startMs <= lastFaultMs; startMs += 2_000) {
+            run.injectFault(FaultKind.PAUSE, startMs, startMs + 100, 5);
+        }
+    }
+
+    /** Client 3 gets nothing from 5 s on, and its session expires at 65 s. */
+    private void assertExpiry(boolean violated) {
+        run.durationSeconds = 70;
+        run.doctor = (delivery, version) -> delivery.observerId() == 3 && delivery.tick() >= 100 ? null : version;
+        run.schedule(65_000, 3, client -> client.recorder.onClosed(CloseReason.EXPIRED, "idle"));
+        assertFinding(violated, Promise.P6, "ended the session of avatar 3 as EXPIRED");
+    }
+}

@@ -1,0 +1,54 @@
+package dev.throng.loadtest.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.loadtest.history.FaultKind;
+import dev.throng.loadtest.history.RunPlan;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class InjectionTest extends SyntheticRunTestBase {
+    private static final RunPlan.Fault LISTED = new RunPlan.Fault(3_000, FaultKind.KILL, 2, 2_000);
+
+    @ParameterizedTest
+    @CsvSource({
+        "KILL, 3000, 5000, 4, PASS",
+        "PAUSE, 3000, 5000, 4, VOID",
+        "KILL, 13100, 15100, 4, VOID",
+        "KILL, 3000, 4700, 4, VOID",
+        "KILL, 3000, 5000, 5, VOID"
+    })
+    void requiresKindTimeDurationAndCountOfListedFault(
+            FaultKind kind, int startMs, int endMs, int secondNodeId, Verdict expected) {
+        run.listedFaults = List.of(LISTED);
+        run.injectFault(kind, startMs, endMs, 5, secondNodeId);
+        assertThat(run.check().verdict()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, PASS", "3, VOID"})
+    void requiresFaultOfAllNodesToCoverEveryOwner(int secondNodeId, Verdict expected) {
+        run.listedFaults = List.of(new RunPlan.Fault(3_000, FaultKind.RESTART, RunPlan.Fault.ALL_NODES, 0));
+        run.injectFault(FaultKind.RESTART, 3_000, 9_000, 1, secondNodeId);
+        assertThat(run.check().verdict()).isEqualTo(expected);
+    }
+
+    @Test
+    void requiresOneInjectionPerListedFault() {
+        run.listedFaults = List.of(LISTED, LISTED);
+        run.injectFault(FaultKind.KILL, 3_000, 5_000, 4, 5);
+        assertThat(run.check().findings())
+                .containsExactly("load: the scenario's fault KILL at 3.0 s was not injected into 2 servers for 2.0 s");
+    }
+
+    @Test
+    void voidsRunWhoseStoppedNodeKeptAcknowledging() {
+        run.failingOver = false;
+        run.injectFault(FaultKind.KILL, 3_000, 8_000, 2);
+        Report report = run.check();
+        assertThat(report.findings()).singleElement().asString().contains("was not injected: node 2 acknowledged");
+        assertThat(report.verdict()).isEqualTo(Verdict.VOID);
+    }
+}
