@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The entities that one view needs wherever they are: its avatar, group, trade partners, pins and performers. */
 final class Interests implements VersionHistory.Reader {
+    private static final int PIN_RADIUS = 50_000;
 
     private final Mirror mirror;
     private final long avatarId;
@@ -28,6 +29,7 @@ final class Interests implements VersionHistory.Reader {
 
     private final List<Trade> openTrades;
     private final Set<Long> pinnedIds = new LinkedHashSet<>();
+    private List<Long> onlyPinnedIds = List.of();
     private List<Long> performerIds = List.of();
     private Roster roster;
     private int rosterChangeCount;
@@ -80,8 +82,15 @@ final class Interests implements VersionHistory.Reader {
         return roster;
     }
 
-    List<MirrorEntity> getEntities() {
-        return entities;
+    /** Returns the entities for a view at ({@code x}, {@code y}). A pin counts only within {@link #PIN_RADIUS}. */
+    List<MirrorEntity> getEntities(int x, int y) {
+        return onlyPinnedIds.isEmpty()
+                ? entities
+                : entities.stream()
+                        .filter(entity -> !entity.isVisible()
+                                || !onlyPinnedIds.contains(entity.getId())
+                                || Position.isWithin(entity.head.x - x, entity.head.y - y, PIN_RADIUS))
+                        .toList();
     }
 
     boolean isChanged() {
@@ -139,8 +148,9 @@ final class Interests implements VersionHistory.Reader {
         entityIds.addAll(roster.memberIds());
         openTrades.forEach(
                 trade -> entityIds.add(trade.offererId() == avatarId ? trade.receiverId() : trade.offererId()));
-        entityIds.addAll(pinnedIds);
         entityIds.addAll(performerIds);
+        onlyPinnedIds = pinnedIds.stream().filter(id -> !entityIds.contains(id)).toList();
+        entityIds.addAll(onlyPinnedIds);
         List<MirrorEntity> added = entityIds.stream()
                 .map(entityId -> mirror.getOrCreateEntity(entityId))
                 .toList();

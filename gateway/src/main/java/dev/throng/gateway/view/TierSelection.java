@@ -101,7 +101,7 @@ final class TierSelection {
         boolean interestsChanged = interests.isChanged();
         interests.applyChanges();
         radius = context.selector().rankEntities(x, y, radius);
-        boolean complete = lists.applySelection(context.selector(), interests.getEntities(), nowMs);
+        boolean complete = lists.applySelection(context.selector(), interests.getEntities(x, y), nowMs);
         interests.onSelected();
         selectedMs = nowMs;
         if (interestsChanged || !complete) {

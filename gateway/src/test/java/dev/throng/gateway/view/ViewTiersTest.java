@@ -283,7 +283,8 @@ class ViewTiersTest {
     @Test
     void keepsPinsTradePartnersAndPerformersInFirstTierWhileRequired() {
         FakeEntity own = world.addEntity(1, 50_000, Y);
-        FakeEntity pinned = world.addEntity(2, FAR_X, Y);
+        FakeEntity pinned = world.addEntity(2, 99_000, Y);
+        FakeEntity distantPinned = world.addEntity(6, 101_000, Y);
         FakeEntity partner = world.addEntity(3, 70_000, Y);
         FakeEntity performer = world.addEntity(4, 149_000, Y);
         FakeEntity distantPerformer = world.addEntity(5, 170_000, Y);
@@ -291,6 +292,7 @@ class ViewTiersTest {
         distantPerformer.performer = true;
         CheckedClient client = world.connectClient(own, 1);
         client.view.setPinned(pinned.id(), true);
+        client.view.setPinned(distantPinned.id(), true);
         own.addEvent(new EntityEvent.TradeOpened(new Trade(own.id(), 5, partner.id(), 16, 0)));
         world.runFor(1_000);
         assertThat(client.decoder.getEntities().stream().map(EntityView::id)).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
