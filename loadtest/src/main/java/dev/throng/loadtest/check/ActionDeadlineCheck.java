@@ -157,7 +157,7 @@ final class ActionDeadlineCheck implements Check {
     }
 
     private boolean isOverdue(Request request, Avatar observer, Interval wait, long limitUs) {
-        return request.target != null && request.target.wasOnline(wait.startUs(), wait.endUs())
+        return (request.target != null && request.target.wasOnline(wait.startUs(), wait.endUs()))
                 ? run.excuses.isActionOverdue(wait, limitUs, request.actor, request.target, observer)
                 : run.excuses.isRequestOverdue(wait, limitUs, request.actor);
     }

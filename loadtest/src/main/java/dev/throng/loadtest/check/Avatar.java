@@ -98,6 +98,12 @@ final class Avatar {
         return logins.stream().anyMatch(login -> login.loggedInUs <= startUs && login.endedUs >= endUs);
     }
 
+    /** Returns whether one session was open from {@code startUs} to {@code endUs}, and had not asked to log out. */
+    boolean wasPlaying(long startUs, long endUs) {
+        return logins.stream()
+                .anyMatch(login -> login.loggedInUs <= startUs && Math.min(login.logoutSentUs, login.endedUs) >= endUs);
+    }
+
     /** Returns whether the client got every version of its avatar that was committed in the interval. */
     boolean sawAllVersions(long startUs, long endUs) {
         return lastResetUs < startUs

@@ -118,7 +118,7 @@ final class LoadCheck implements Check {
         if (!run.excuses.isStaleMarkExcused(interval)) {
             faultFree.add(activity);
         }
-        if (avatar.wasOnline(interval.startUs(), interval.endUs() + Run.SECOND_US)) {
+        if (avatar.wasPlaying(interval.startUs(), interval.endUs() + Run.SECOND_US)) {
             judged.expectedInputCount += INPUTS_PER_SECOND;
             judged.inputCount += activity.inputCount();
         }
