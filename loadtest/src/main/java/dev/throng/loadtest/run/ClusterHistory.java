@@ -1,7 +1,6 @@
 package dev.throng.loadtest.run;
 
 import dev.throng.loadtest.bots.RunPlans;
-import dev.throng.loadtest.history.FaultKind;
 import dev.throng.loadtest.history.HistoryException;
 import dev.throng.loadtest.history.HistoryFile;
 import dev.throng.loadtest.history.HistoryReader;
@@ -12,7 +11,6 @@ import dev.throng.loadtest.history.HistorySource;
 import dev.throng.loadtest.history.MemoryHistory;
 import dev.throng.loadtest.history.RunPlan;
 import dev.throng.loadtest.scenario.ExternalFault;
-import dev.throng.loadtest.scenario.Fault;
 import dev.throng.loadtest.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -52,17 +50,14 @@ final class ClusterHistory {
                 nowNs.set(edge.timeNs);
                 ExternalFault fault = faults.get(edge.faultIndex);
                 if (edge.start) {
-                    faultIds[edge.faultIndex] = recorder.recordFaultStart(toFaultKind(fault.action()), fault.nodeIds());
+                    faultIds[edge.faultIndex] =
+                            recorder.recordFaultStart(RunPlans.toFaultKind(fault.action()), fault.nodeIds());
                 } else {
                     recorder.recordFaultEnd(faultIds[edge.faultIndex]);
                 }
             }
         }
         return history;
-    }
-
-    static FaultKind toFaultKind(Fault.Kind failure) {
-        return RunPlans.toFaultKind(failure);
     }
 
     /** Returns the plan of {@code history} without its shard. */

@@ -1,5 +1,6 @@
 package dev.throng.loadtest.run;
 
+import dev.throng.loadtest.bots.RunPlans;
 import dev.throng.loadtest.cluster.LocalCluster;
 import dev.throng.loadtest.cluster.Polling;
 import dev.throng.loadtest.history.FaultKind;
@@ -144,7 +145,7 @@ final class FaultInjector implements AutoCloseable {
 
     private void failNodes(Fault fault, List<Integer> nodeIds, RandomGenerator random)
             throws IOException, InterruptedException {
-        int faultId = recorder.recordFaultStart(ClusterHistory.toFaultKind(fault.action()), nodeIds);
+        int faultId = recorder.recordFaultStart(RunPlans.toFaultKind(fault.action()), nodeIds);
         double endSeconds = clock.getSeconds() + fault.durationSeconds();
         NodeOperation repair = injectFailure(fault.action(), nodeIds, random);
         if (fault.action() == Fault.Kind.SLOW_CPU) {
