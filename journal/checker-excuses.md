@@ -1,0 +1,38 @@
+# Bounding the checker's excuses
+
+## Problem
+
+The checker passed a hung cluster. One node was killed for good at 10 s, two others were paused for 0.1 s at 42 s, and every node
+stopped at 67 s of 95. The outage lasted until 20 s after the *last* of its faults ended, which was never, and it excused the final audit.
+
+Reading every other excuse showed one cause. Each was a predicate, "does this wait overlap something?", spread over ten classes. So:
+
+- A stall that began in the warm-up was excused for any length, since a bot records only the oldest input of a stall.
+- An overdue crowd summary or second-tier update was reported once. If a hit covered that moment, it could stay away for ever.
+- A deliberate reconnect that never succeeded kept its client "absent", at the final audit too.
+- A failover that began after an answer was already late still added 2 s.
+- A clock skew hit avatars like a failure, and a node that stayed down switched off the stale fraction, the offered load, repartition moves and the rule for stragglers.
+- An untimed run excused the expiry of any client that the servers had starved for a minute.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| End the outage earlier, and keep the predicates | Not built: it fixes only the reported case |
+| Subtract the excused time from a wait | Not built: it adds two waits that are each within the limit, one on each side of an outage |
+| Judge the longest part of a wait outside the excused intervals | Chosen. Bots send continuously, so an input was due at the start of that part |
+| Treat more than two slow servers as an overload that excuses deadlines | Not built: the contract gives a slow server 5 s and no more |
+
+Pushes, pickups and trade steps get 1 s. The contract names no figure; it allows a handoff 500 ms, and an action has two owners.
+
+## View samples
+
+At 50 whole views a second, each of 460,000 views was sampled once in 9,200 s. A whole view every 40 s would be 11,500 views and up to
+11.5 million identifiers a second. A sample now covers a slice of the identifiers, at most 1 in 16, and successive samples rotate through the
+slices. A constant total would need 1 in 256, which is less than one first-tier avatar per sample and would miss even an empty view.
+
+## What the stricter checker found
+
+- Simulator seeds 4, 9 and 14 held pinned strangers 16 to 50 km away. That was a leak in the gateway.
+- Seeds 8 and 12 recorded a slow disk as a pause, which the node visibly survived. It is now recorded as a slow server.
+- Checking the offered load during faults voided seed 2. That was the checker's error: a bot that awaits its logout sends nothing.
