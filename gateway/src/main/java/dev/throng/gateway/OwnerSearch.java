@@ -63,8 +63,8 @@ final class OwnerSearch {
     void sendRequest() {
         retryDueNs = context.nanoTime() + RETRY_INTERVAL_NS;
         if (regionId != 0) {
-            context.sendRequest(new GatewayRequest.Attach(
-                    regionId, identity.avatarId(), sessionId, login == null, replacedSessionEpoch));
+            context.sendRequest(
+                    new GatewayRequest.Attach(regionId, identity, sessionId, login == null, replacedSessionEpoch));
         } else if (login != null) {
             long ageMs = TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - login.startNs);
             context.sendRequest(new GatewayRequest.Login(
@@ -128,7 +128,7 @@ final class OwnerSearch {
             regionId = 0;
             ownershipEpoch = -1;
         } else {
-            context.sendRequest(new GatewayRequest.Attach(homeId, identity.avatarId(), sessionId, true, 0));
+            context.sendRequest(new GatewayRequest.Attach(homeId, identity, sessionId, true, 0));
         }
     }
 

@@ -241,6 +241,13 @@ final class Session implements ViewOwner {
         }
     }
 
+    void resetView() {
+        if (view != null) {
+            view.close();
+            onResetRequired();
+        }
+    }
+
     /** Only {@link ClientChannel} calls this. */
     void close() {
         state = State.CLOSED;
