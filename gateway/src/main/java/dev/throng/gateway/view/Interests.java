@@ -20,8 +20,9 @@ import org.agrona.collections.LongHashSet;
 
 /** The avatars that one view has in its first tier whatever their rank: its group, trade partners, pins and performers. */
 final class Interests {
-    /** The promised 500 m and 1 km, and the distance that two avatars cover between selections. */
-    private static final int PIN_RANGE = 52_500;
+    private static final int PIN_RANGE = 50_000;
+
+/** The promised 1 km, and the distance that two avatars cover between selections. */
 
     private static final int PERFORMER_RANGE = 105_000;
 
