@@ -10,6 +10,7 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.WorldNotice;
+import dev.throng.protocol.telemetry.StageRecorder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -165,6 +166,11 @@ public final class Gateway implements Component {
         counters.addToTotals(totals);
         workers.forEach(worker -> worker.getCounters().addToTotals(totals));
         return totals;
+    }
+
+    /** Returns the latency histograms of all threads. Any thread may call it. */
+    public StageRecorder getStages() {
+        return environment.stages();
     }
 
     private void onNotice(int senderNodeId, WorldNotice notice) {

@@ -4,7 +4,6 @@ import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.mirror.TickPhase;
-import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.GatewayRequest;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -30,7 +29,7 @@ final class InputBatcher {
     private final ClusterLink link;
     private final Counters counters;
     private final List<InputBuffer> buffers = new CopyOnWriteArrayList<>();
-    private final Map<Integer, ByteWriter> batchesByRegionId = new LinkedHashMap<>();
+    private final Map<Integer, PendingInputs> batchesByRegionId = new LinkedHashMap<>();
 
     /** Every batch that was due up to this time has left. */
     private long sentUntilNs;
@@ -47,14 +46,13 @@ final class InputBatcher {
 
     /** Any thread may call it. */
     InputBuffer createBuffer() {
-        var buffer = new InputBuffer();
+        var buffer = new InputBuffer(mirror::nanoTime);
         buffers.add(buffer);
         return buffer;
     }
 
-    void addRecords(int regionId, ByteWriter records) {
-        ByteWriter batch = batchesByRegionId.computeIfAbsent(regionId, _ -> new ByteWriter(records.size()));
-        batch.writeRaw(records.array(), 0, records.size());
+    void addInputs(int regionId, PendingInputs inputs) {
+        batchesByRegionId.computeIfAbsent(regionId, _ -> new PendingInputs()).addInputs(inputs);
     }
 
     /** Sends the batches that are due, and returns when to call again. */
@@ -70,11 +68,19 @@ final class InputBatcher {
         return dueNs;
     }
 
-    private boolean trySendBatch(int regionId, ByteWriter batch, long horizonNs) {
-        if (findNextDueNs(regionId) > horizonNs && batch.size() < MAX_BATCH_BYTES) {
+    private boolean trySendBatch(int regionId, PendingInputs batch, long horizonNs) {
+        long batchDueNs = findNextDueNs(regionId);
+        if (batchDueNs > horizonNs && batch.records.size() < MAX_BATCH_BYTES) {
             return false;
         }
-        link.sendRequest(new GatewayRequest.Inputs(regionId, batch.toByteArray()));
+        long nowNs = mirror.nanoTime();
+        batch.recordDeparture(mirror.getStages(), batchDueNs, nowNs);
+        link.sendRequest(new GatewayRequest.Inputs(
+                regionId,
+                batch.records.toByteArray(),
+                batch.inputCount,
+                mirror.estimateLeaderTimeNs(regionId, batchDueNs),
+                mirror.estimateLeaderTimeNs(regionId, nowNs)));
         counters.increment(Counter.INPUT_BATCHES);
         return true;
     }

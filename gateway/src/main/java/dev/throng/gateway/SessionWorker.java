@@ -5,6 +5,8 @@ import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.view.ViewService;
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.node.DutyCycle;
+import dev.throng.protocol.telemetry.Stage;
+import dev.throng.protocol.telemetry.StageRecorder;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntHashSet;
 
@@ -17,11 +19,14 @@ public final class SessionWorker implements DutyCycle {
     private static final long CHANNEL_SWEEP_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final SessionContext context;
+    private final StageRecorder stages;
+    private boolean sessionSweepScheduled;
     private long sessionSweepDueNs = Long.MIN_VALUE;
     private long channelSweepDueNs = Long.MIN_VALUE;
 
     SessionWorker(SessionContext context) {
         this.context = context;
+        stages = context.cluster().mirror().getStages().createChild();
     }
 
     /** Takes a connection whose WebSocket handshake has completed. It may close it before it returns. */
@@ -51,11 +56,15 @@ public final class SessionWorker implements DutyCycle {
         }
         if (context.connections().hasSessions()) {
             if (nowNs >= sessionSweepDueNs) {
+                if (sessionSweepScheduled) {
+                    stages.recordDuration(Stage.SESSION_LAG, nowNs - sessionSweepDueNs, 1);
+                }
                 sessionSweepDueNs = nowNs + SESSION_SWEEP_INTERVAL_NS;
                 context.connections().sweepSessions(session -> session.checkTimeouts(nowNs, runningNs));
             }
             dueNs = Math.min(dueNs, sessionSweepDueNs);
         }
+        sessionSweepScheduled = context.connections().hasSessions();
         return context.tasks().isEmpty() ? Math.min(dueNs, channelSweepDueNs) : nowNs;
     }
 

@@ -35,6 +35,7 @@ record RunningNodeControl(
         @Nullable NetworkPartition partition)
         implements NodeControl {
     private static final Path PROCESS_STATUS_FILE = Path.of("/proc/self/status");
+    private static final TelemetryProbe TELEMETRY_PROBE = new TelemetryProbe();
 
     @Override
     public NodeStatus getStatus() {
@@ -60,7 +61,9 @@ record RunningNodeControl(
                 readResidentBytes(),
                 ManagementFactory.getRuntimeMXBean().getUptime() / 1e3,
                 coordination.isLeader(),
-                counters);
+                counters,
+                TELEMETRY_PROBE.read(
+                        running.world().getStages(), running.gateway().getStages()));
     }
 
     @Override

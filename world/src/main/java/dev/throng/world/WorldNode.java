@@ -12,6 +12,7 @@ import dev.throng.protocol.node.RegionStreams;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.replication.Replica;
 import dev.throng.replication.ShardHost;
 import dev.throng.replication.StateMachine;
@@ -100,7 +101,7 @@ public final class WorldNode implements Component {
                 GatewayRequest request = GatewayRequest.CODEC.decode(message);
                 Leadership leadership = leaderships.get(request.shardId());
                 if (leadership != null) {
-                    leadership.getLeader().onRequest(senderNodeId, request);
+                    leadership.onRequest(senderNodeId, request);
                 }
             }
             default -> throw new IllegalArgumentException("service=%s belongs to the gateway".formatted(service));
@@ -205,6 +206,11 @@ public final class WorldNode implements Component {
                         .sum());
         counters.putAll(host.getCounters());
         return counters;
+    }
+
+    /** Any thread may call it. */
+    public StageRecorder getStages() {
+        return context.getStages();
     }
 
     public WorldStatus getStatus() {

@@ -8,6 +8,7 @@ final class LeaderClock {
     /** Two clocks drift apart by at most one part in this many. */
     private static final long DRIFT_DIVISOR = 400;
 
+    private final ClockOffsetEstimator estimator = new ClockOffsetEstimator();
     private boolean measured;
     private boolean stepped;
     private long offsetNs;
@@ -17,7 +18,13 @@ final class LeaderClock {
         return measured;
     }
 
-    void onAnswer(long requestTimeNs, long leaderTimeNs) {
+    /** Returns the best estimate of the gateway's clock minus the leader's, for measurements. */
+    long getUnbiasedOffsetNs() {
+        return estimator.getOffsetNs();
+    }
+
+    void onAnswer(long requestTimeNs, long leaderTimeNs, long nowNs) {
+        estimator.onAnswer(requestTimeNs, leaderTimeNs, nowNs);
         long minOffsetNs = requestTimeNs - leaderTimeNs;
         long agedOffsetNs = offsetNs - (requestTimeNs - measuredNs) / DRIFT_DIVISOR;
         offsetNs = measured && !stepped ? Math.max(minOffsetNs, agedOffsetNs) : minOffsetNs;

@@ -12,6 +12,7 @@ import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.RunningClock;
 import dev.throng.protocol.node.WorldNotice;
+import dev.throng.protocol.telemetry.StageRecorder;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -182,7 +183,21 @@ public final class Mirror {
         return Math.min(indexDueNs, subscriptions.poll(nowNs));
     }
 
-    long nanoTime() {
+    /** Returns the recorder of the mirror's thread. */
+    public StageRecorder getStages() {
+        return environment.stages();
+    }
+
+    /** Converts {@code timeNs} to the clock of the region's leader, or returns {@link GatewayRequest.Inputs#UNKNOWN_TIME_NS}. */
+    public long estimateLeaderTimeNs(int regionId, long timeNs) {
+        Subscription subscription = subscriptions.find(regionId);
+        return subscription != null && subscription.getLeaderClock().isMeasured()
+                ? timeNs - subscription.getLeaderClock().getUnbiasedOffsetNs()
+                : GatewayRequest.Inputs.UNKNOWN_TIME_NS;
+    }
+
+    /** Any thread may call it. */
+    public long nanoTime() {
         return environment.clock().nanoTime();
     }
 

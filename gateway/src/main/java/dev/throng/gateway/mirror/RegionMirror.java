@@ -21,6 +21,9 @@ public final class RegionMirror {
     /** It is written after the rows that it describes, so read it before them. */
     public volatile Progress progress = Progress.NONE;
 
+    /** The gateway's clock when the latest frame had been applied. */
+    public volatile long appliedNs;
+
     /** It is null until the first keyframe. */
     volatile @Nullable FrameRing ring;
 

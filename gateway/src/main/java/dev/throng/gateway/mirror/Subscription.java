@@ -4,6 +4,7 @@ import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.stream.RegionFrame;
 import dev.throng.gateway.stream.StreamReply;
 import dev.throng.gateway.stream.StreamRequest;
+import dev.throng.protocol.telemetry.Stage;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
@@ -44,6 +45,10 @@ final class Subscription {
         this.term = term;
         attemptId = firstAttemptId;
         startAttempt();
+    }
+
+    LeaderClock getLeaderClock() {
+        return leaderClock;
     }
 
     boolean isOpen() {
@@ -114,6 +119,8 @@ final class Subscription {
         } else if (leaderClock.isMeasured()) {
             leaderClock.onMessage(tick.timing().publishTimeNs(), mirror.nanoTime());
             publishProgress(tick.timing(), Mirror.NEVER_MS);
+            long publishedNs = tick.timing().publishTimeNs() + leaderClock.getUnbiasedOffsetNs();
+            mirror.getStages().recordDuration(Stage.STREAM, region.appliedNs - publishedNs, 1);
         }
     }
 
@@ -124,9 +131,10 @@ final class Subscription {
         fetching &= reply.requestTimeNs() <= fetchTimeNs;
         answered = true;
         leaderClock.onMessage(reply.sendTimeNs(), mirror.nanoTime());
-        leaderClock.onAnswer(reply.requestTimeNs(), reply.sendTimeNs());
+        leaderClock.onAnswer(reply.requestTimeNs(), reply.sendTimeNs(), mirror.nanoTime());
         if (reply.keyframe().length > 0) {
             mirror.applyKeyframe(region, reply);
+            region.appliedNs = mirror.nanoTime();
         }
         reply.frames().forEach(frame -> tryApplyFrame(reply.layoutId(), frame));
         FrameRing ring = region.ring;
@@ -156,6 +164,7 @@ final class Subscription {
             return false;
         }
         mirror.writer.applyFrame(region, ring, frame);
+        region.appliedNs = mirror.nanoTime();
         return true;
     }
 

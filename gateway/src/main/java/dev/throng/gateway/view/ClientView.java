@@ -58,6 +58,7 @@ public final class ClientView {
     /** The state in which the own avatar has yet to enter a new view. */
     private WorldNotice.@Nullable Attached unsentOwnState;
 
+    private @Nullable FrameTimer frameTimer;
     private int ownHandle = EntityTable.NO_HANDLE;
     private int ownRegionId;
     private long position;
@@ -165,6 +166,7 @@ public final class ClientView {
             }
         }
         context.scheduler.advanceDueTime(schedulerIndex, dueMs);
+        timeFrame(advanced, dueMs - nowMs);
         // After a departure the inputs must reach the target before its next tick, which cannot wait for the frame.
         if (advanced.regionId == ownRegionId
                 && !EntityRows.isLive(EntityRows.getHead(context.table.getRows(), ownHandle))) {
@@ -225,14 +227,31 @@ public final class ClientView {
         int frameBytes = writer.size();
         context.counters.increment(Counter.VIEW_FRAMES);
         context.counters.add(Counter.VIEW_FRAME_BYTES, frameBytes);
-        owner.sendFrame(writer.array(), 0, frameBytes);
+        if (frameTimer == null) {
+            owner.sendFrame(writer.array(), 0, frameBytes);
+        } else {
+            frameTimer.sendFrame(owner);
+            frameTimer = null;
+        }
         if (!closed) {
             onFrameSent(nowMs);
         }
         return frameBytes;
     }
 
+    private void timeFrame(ObservedRegion advanced, long waitMs) {
+        if (frameTimer == null && started && advanced.regionId == ownRegionId && context.frameSampler.sampleEvent()) {
+            frameTimer = new FrameTimer(context, advanced);
+        }
+        if (frameTimer != null) {
+            frameTimer.onRegionAdvanced(advanced, waitMs);
+        }
+    }
+
     private void onUnwritable() {
+        if (frameTimer != null) {
+            frameTimer.onUnwritable();
+        }
         context.counters.increment(Counter.VIEW_UNWRITABLE_FRAMES);
         if (context.runningClock.getLatestNs() - writableNs > MAX_UNWRITABLE_NS) {
             reset();

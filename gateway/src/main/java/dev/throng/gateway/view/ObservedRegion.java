@@ -19,6 +19,7 @@ final class ObservedRegion {
     long tickMs = Mirror.NEVER_MS;
     long freshMs = Mirror.NEVER_MS;
     long confirmedMs = Mirror.NEVER_MS;
+    long appliedNs;
 
     ObservedRegion(int regionId) {
         this.regionId = regionId;

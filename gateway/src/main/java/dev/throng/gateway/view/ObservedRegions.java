@@ -39,6 +39,7 @@ final class ObservedRegions {
             ObservedRegion region = getRegion(source.regionId);
             if (region.frameNumber != progress.frameNumber()) {
                 region.frameNumber = progress.frameNumber();
+                region.appliedNs = source.appliedNs;
                 // A region that has stopped is answered for with its node's latest tick.
                 region.tickMs = Math.min(progress.tickMs(), progress.freshMs());
                 advancedRegions.add(region);

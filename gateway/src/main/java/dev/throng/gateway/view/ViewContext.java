@@ -8,6 +8,8 @@ import dev.throng.gateway.mirror.HistoryReader;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.RunningClock;
+import dev.throng.protocol.telemetry.EventSampler;
+import dev.throng.protocol.telemetry.StageRecorder;
 import java.util.random.RandomGenerator;
 
 /** What the views of one session thread share. The writer and the snapshot are scratch memory. */
@@ -21,6 +23,8 @@ final class ViewContext {
     final RandomGenerator random;
     final RunningClock runningClock;
     final Counters counters;
+    final StageRecorder stages;
+    final EventSampler frameSampler = new EventSampler();
     final NearestSelector selector = new NearestSelector();
     final EntryPacer pacer = new EntryPacer();
     final CrowdSummaries summaries = new CrowdSummaries();
@@ -38,6 +42,7 @@ final class ViewContext {
         this.random = random;
         this.runningClock = runningClock;
         this.counters = counters;
+        stages = mirror.getStages().createChild();
         table = mirror.table;
         history = new HistoryReader(mirror, demand);
         scheduler = new SendScheduler();

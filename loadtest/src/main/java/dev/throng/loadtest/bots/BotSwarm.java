@@ -4,6 +4,8 @@ import dev.throng.loadtest.scenario.Plan;
 import dev.throng.loadtest.scenario.PlannedGroup;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.telemetry.Stage;
+import dev.throng.protocol.telemetry.StageRecorder;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,6 +30,7 @@ public final class BotSwarm {
     public static final int MAX_SETTLE_SECONDS = 15;
 
     private final BotEnvironment environment;
+    private final StageRecorder stages;
     private final List<Bot> bots = new ArrayList<>();
     private final List<List<Bot>> slots = new ArrayList<>();
     private final long endTick;
@@ -41,6 +44,7 @@ public final class BotSwarm {
 
     public BotSwarm(BotEnvironment environment, Plan plan, List<PlannedGroup> groups) {
         this.environment = environment;
+        stages = environment.recorder().getBotStages().createChild();
         Scenario scenario = plan.getScenario();
         endTick = Math.ceilDiv(Scenario.toNanos(scenario.durationSeconds()), Limits.TICK_NS);
         List<BotContext> contexts = scenario.populations().stream()
@@ -87,8 +91,10 @@ public final class BotSwarm {
                 slot.get(index).onTick(tick, dueNs);
             }
             botCount += slot.size();
+            stages.recordDuration(Stage.BOT_LAG, nowNs - dueNs, slot.size());
             advanceSlot();
         } while (getDueNs() - nowNs <= 0 && botCount < MAX_OVERDUE_BOTS_PER_TASK);
+        stages.recordDuration(Stage.BOT_READ, environment.loop().getReadBacklogNs(), botCount);
         environment.loop().schedule(getDueNs(), dueSlotTask);
     }
 

@@ -18,6 +18,7 @@ public final class Checker {
     private final AdmissionCheck admission;
     private final PartitionCheck partition;
     private final ArrivalTimes arrivals;
+    private final StageBreakdown stages;
     private final List<Check> checks;
     private final ArrayDeque<Entry> unjudgedEntries = new ArrayDeque<>();
     private long nextSlot;
@@ -29,9 +30,11 @@ public final class Checker {
         admission = new AdmissionCheck(run);
         partition = new PartitionCheck(run);
         arrivals = new ArrivalTimes(run);
+        stages = new StageBreakdown(run);
         checks = List.of(
                 load,
                 arrivals,
+                stages,
                 new OwnershipCheck(run),
                 new ItemCheck(run, load::isComplete),
                 new ViewCheck(run, latency),
@@ -126,6 +129,7 @@ public final class Checker {
                 partition.getVenues(),
                 latency.recovery.getFaults(),
                 run.getEvidenceCounts(),
+                stages.createReport(),
                 series.toRows());
     }
 

@@ -53,6 +53,7 @@ public record Report(
         List<Venue> venues,
         List<Fault> faults,
         Map<String, Long> evidence,
+        StageReport stages,
         List<Map<String, Number>> timeSeries) {
     /** The key of the latency goal in {@link #unchecked}. The other keys are the names of promises. */
     public static final String LATENCY = "latency";
@@ -177,6 +178,7 @@ public record Report(
                         name -> unchecked.getOrDefault(name, ""), LinkedHashMap::new, Collectors.joining(", ")))
                 .forEach((reason, names) -> lines.add("unchecked   %s: %s".formatted(names, reason)));
         findings.forEach(finding -> lines.add("  " + finding));
+        lines.addAll(StageTables.formatLines(stages));
         return String.join("\n", lines);
     }
 }

@@ -12,6 +12,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.telemetry.Telemetry;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -59,6 +60,10 @@ public sealed interface HistoryRecord {
 
     /** A region that a node leads; {@code area} is empty for a spare. */
     record RegionArea(int regionId, List<Rectangle> area) {}
+
+    /** The telemetry of a server or a bot process since its previous sample. */
+    @Tag(40)
+    record TelemetrySample(String process, Telemetry interval) implements HistoryRecord {}
 
     /** A violation that one process can prove by itself, and that no fault excuses. */
     @Tag(6)

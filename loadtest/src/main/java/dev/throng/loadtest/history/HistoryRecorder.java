@@ -5,6 +5,8 @@ import dev.throng.loadtest.history.HistoryRecord.ServerSample;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.telemetry.StageRecorder;
+import dev.throng.protocol.telemetry.Telemetry;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +25,8 @@ public final class HistoryRecorder implements AutoCloseable {
     private final Clock clock;
     private final long startNs;
     private final HistoryWriter writer;
+    private final TelemetryLog telemetryLog = new TelemetryLog(this::append);
+    private final StageRecorder botStages = new StageRecorder();
     private final Map<Long, SharedEntity> entities = new ConcurrentHashMap<>();
     private final AtomicInteger sessionCount = new AtomicInteger();
     private final AtomicInteger faultCount = new AtomicInteger();
@@ -103,6 +107,21 @@ public final class HistoryRecorder implements AutoCloseable {
                 List.of(),
                 cpuMs,
                 residentBytes));
+    }
+
+    /** Records the cumulative telemetry of a node or a dedicated gateway. Call it about every second. */
+    public void recordTelemetry(int serverId, long bootNonce, Telemetry totals) {
+        telemetryLog.recordReading("server " + serverId, bootNonce, totals);
+    }
+
+    /** Records the cumulative telemetry of this process. Call it about every second. */
+    public void recordBotTelemetry(Telemetry totals) {
+        telemetryLog.recordReading("bots " + plan.shardIndex(), 0, totals);
+    }
+
+    /** Returns the parent of the bot threads' recorders. */
+    public StageRecorder getBotStages() {
+        return botStages;
     }
 
     public Progress getProgress() {

@@ -21,6 +21,7 @@ import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Roster;
 import dev.throng.server.Preloader;
+import dev.throng.server.TelemetryProbe;
 import dev.throng.server.UsageException;
 import dev.throng.server.WarmUp;
 import java.io.BufferedReader;
@@ -114,7 +115,9 @@ public final class BotWorker {
                         clock.startNs());
                 new BotSwarm(environment, plan, groupsByLoop.get(index)).start(runningLoops::countDown);
             }
+            var probe = new TelemetryProbe();
             while (!runningLoops.await(1, TimeUnit.SECONDS)) {
+                recorder.recordBotTelemetry(probe.read(recorder.getBotStages()));
                 output.println(MAPPER.writeValueAsString(recorder.getProgress()));
             }
         }

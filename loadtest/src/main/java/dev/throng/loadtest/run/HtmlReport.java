@@ -3,7 +3,10 @@ package dev.throng.loadtest.run;
 import static dev.throng.loadtest.run.SvgPlot.escape;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.throng.loadtest.check.Report;
+import dev.throng.loadtest.check.StageReport;
+import dev.throng.loadtest.check.StageTables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -54,6 +57,15 @@ final class HtmlReport {
                     new Line("maxInputDelayMs", "input delay"),
                     new Line("maxRecoveryMs", "recovery")),
             new Plot("Longest tick (ms)", new Line("maxTickMs", "any node")),
+            createStagePlot("Input stages", "sessionLag", "input", "batchDelay", "transit"),
+            createStagePlot("Leader stages", "tickWait", "proposalDelay", "commit", "fsync"),
+            createStagePlot("Output stages", "stream", "build", "send", "botRead"),
+            new Plot(
+                    "Highest share of any process",
+                    new Line("usage.busy.max", "busy thread"),
+                    new Line("usage.runQueue.max", "run queue"),
+                    new Line("usage.gcPause.max", "GC pause"),
+                    new Line("usage.steal.max", "steal")),
             new Plot("Server CPU (cores)", new Line("serverCpuSeconds", "all nodes")),
             new Plot("Lag of the bots behind their schedule (ms)", new Line("botLagP99Ms", "p99")));
     private static final Set<String> NON_FIGURE_FIELD_NAMES =
@@ -115,9 +127,11 @@ final class HtmlReport {
                 events.stream()
                         .map(event -> "%.1f s: %s".formatted(event.seconds(), event.description()))
                         .toList());
+        page.appendStages(report.path("stages"));
         page.html.append("<h2>Figures</h2>\n<table>\n");
         report.propertyStream()
                 .filter(field -> !NON_FIGURE_FIELD_NAMES.contains(field.getKey()))
+                .filter(field -> !field.getKey().equals("stages"))
                 .forEach(field -> page.appendFigures(field.getKey(), field.getValue()));
         return page.html + "</table>\n</html>\n";
     }
@@ -127,6 +141,22 @@ final class HtmlReport {
         return Stream.of(
                 new Plot("Crowd in the venue of " + name, new Line("venue." + name + ".avatars", "avatars")),
                 new Plot("Servers of the venue of " + name, new Line("venue." + name + ".nodes", "nodes")));
+    }
+
+    private static Plot createStagePlot(String title, String... stages) {
+        return new Plot(
+                title + ", p99 (ms)",
+                false,
+                Stream.of(stages)
+                        .map(stage -> new Line("stage." + stage + ".p99Ms", stage))
+                        .toList());
+    }
+
+    private void appendStages(JsonNode stages) {
+        if (!stages.path("windows").isEmpty()) {
+            List<String> lines = StageTables.formatLines(new ObjectMapper().convertValue(stages, StageReport.class));
+            html.append("<h2>Latency by stage</h2>\n<pre>%s</pre>\n".formatted(escape(String.join("\n", lines))));
+        }
     }
 
     private void appendList(String heading, List<String> items) {

@@ -46,6 +46,8 @@ final class StatusSampler implements AutoCloseable {
             NodeStatus status = admin.fetchStatus(address);
             statusesByAddress.put(address, status);
             recorder.recordServerStatus(status.world(), status.cpuSeconds(), status.residentBytes());
+            recorder.recordTelemetry(
+                    status.world().node().nodeId(), status.world().node().bootNonce(), status.telemetry());
         } catch (IOException _) {
             statusesByAddress.remove(address);
         }

@@ -6,6 +6,7 @@ import dev.throng.loadtest.scenario.Fault;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.telemetry.Telemetry;
 import dev.throng.server.admin.NodeStatus;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,6 @@ class FaultTargetsTest {
                 ShardIds.of(nodeId, 1), false, 0, List.of(), List.of(), avatarCount, 0, replicas, replicas);
         var node = new NodeDescriptor(nodeId, 1, "domain", "peer", "client", "admin", 1000);
         var world = new WorldStatus(node, true, false, 0, List.of(home, region), Map.of(), 0, 0, List.of(), List.of());
-        return new NodeStatus(world, 100 - nodeId, false, false, 0, 0, 0, nodeId == 4, Map.of());
+        return new NodeStatus(world, 100 - nodeId, false, false, 0, 0, 0, nodeId == 4, Map.of(), Telemetry.EMPTY);
     }
 }

@@ -74,9 +74,20 @@ public sealed interface GatewayRequest {
      * Records written by {@link InputRecords}. The next tick applies, in order, each input that follows the avatar's
      * last one in its current session epoch. It ignores repeats, and retries the others in one more tick. An input of a
      * fenced session is answered with {@link WorldNotice.Fenced}.
+     *
+     * <p>The other components serve telemetry only. {@code dueTimeNs} and {@code sendTimeNs} are when the batch should have
+     * left and when it did, on the leader's clock.
      */
     @Tag(4)
-    record Inputs(int shardId, byte[] records) implements GatewayRequest {}
+    record Inputs(int shardId, byte[] records, int inputCount, long dueTimeNs, long sendTimeNs)
+            implements GatewayRequest {
+        public static final long UNKNOWN_TIME_NS = 0;
+
+        /** Creates a batch that telemetry ignores. */
+        public Inputs(int shardId, byte[] records) {
+            this(shardId, records, 0, UNKNOWN_TIME_NS, UNKNOWN_TIME_NS);
+        }
+    }
 
     /**
      * Reports that the avatar stands within {@link Limits#GROUP_RADIUS} of its group's lowest-id online member, whom

@@ -1,6 +1,9 @@
 package dev.throng.replication.log;
 
 import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.node.Clock;
+import dev.throng.protocol.telemetry.Stage;
+import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.replication.ReplicationLimits;
 import dev.throng.replication.storage.Storage;
 import java.util.ArrayDeque;
@@ -28,6 +31,8 @@ public final class WriteAheadLog {
     final Storage storage;
     final ReplicationLimits limits;
     private final RandomGenerator random;
+    private final Clock clock;
+    private final StageRecorder stages;
     private final List<Segment> segments = new ArrayList<>();
     private final List<LongSupplier> retainers = new ArrayList<>();
     private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
@@ -37,6 +42,7 @@ public final class WriteAheadLog {
     private long nextLsn;
     private long durableLsn;
     private boolean writing;
+    private long writeStartNs;
     private long segmentSalt;
     /** The offset of the next frame. 0 starts a new segment, as every run of the process does. */
     private int segmentOffset;
@@ -44,10 +50,13 @@ public final class WriteAheadLog {
     private long syncCount;
     private long writtenBytes;
 
-    public WriteAheadLog(Storage storage, ReplicationLimits limits, RandomGenerator random) {
+    public WriteAheadLog(
+            Storage storage, ReplicationLimits limits, RandomGenerator random, Clock clock, StageRecorder stages) {
         this.storage = storage;
         this.limits = limits;
         this.random = random;
+        this.clock = clock;
+        this.stages = stages;
     }
 
     /** Runs {@code onDurable} once every record appended so far is fsynced, which may be at once. */
@@ -78,6 +87,7 @@ public final class WriteAheadLog {
         byte[] frame =
                 new WalFrame(durableLsn, retainedLsn, pendingRecords).encode(segmentNumber, segmentSalt, scratch);
         long endLsn = nextLsn;
+        writeStartNs = clock.nanoTime();
         storage.writeSegment(segmentNumber, segmentOffset, frame, () -> onFrameDurable(endLsn, retainedLsn));
         writing = true;
         syncCount++;
@@ -155,6 +165,7 @@ public final class WriteAheadLog {
 
     private void onFrameDurable(long endLsn, long retainedLsn) {
         writing = false;
+        stages.recordDuration(Stage.FSYNC, clock.nanoTime() - writeStartNs, 1);
         durableLsn = endLsn;
         // Only a durable retainedLsn lets recovery tell a deleted segment from a lost one.
         while (segments.size() > 1 && segments.get(1).firstLsn <= retainedLsn) {

@@ -48,7 +48,7 @@ final class HostContext {
         this.directory = directory;
         this.limits = limits;
         this.timeouts = new FailureTimeouts(failureTimeout.toNanos());
-        this.wal = new WriteAheadLog(storage, limits, random);
+        this.wal = new WriteAheadLog(storage, limits, random, environment.clock(), environment.stages());
         this.outbox = new Outbox(environment.transport());
         this.clockNs = clock.nanoTime();
     }

@@ -2,6 +2,7 @@ package dev.throng.replication.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.replication.ReplicationLimits;
 import dev.throng.replication.storage.FileStorage;
 import java.nio.file.Path;
@@ -25,7 +26,12 @@ class FileRecoveryTest {
     void recoversFromRecycledSegmentsAfterEachPowerCut(@TempDir Path directory) {
         for (int run = 0; run < 4; run++) {
             try (FileStorage storage = FileStorage.open(directory, wakeUps::release)) {
-                var wal = new WriteAheadLog(storage, new ReplicationLimits(32 << 10, 1, 1), new SplittableRandom(run));
+                var wal = new WriteAheadLog(
+                        storage,
+                        new ReplicationLimits(32 << 10, 1, 1),
+                        new SplittableRandom(run),
+                        () -> 0,
+                        new StageRecorder());
                 Recovery recovery = Recovery.recoverReplicas(wal);
                 ReplicaStore store = run == 0
                         ? new ReplicaStore(1, wal, new Snapshot(0, 0, MEMBERSHIP, List.of()), 1)

@@ -3,6 +3,7 @@ package dev.throng.replication.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.replication.ReplicationLimits;
 import dev.throng.replication.storage.MemoryStorage;
 import dev.throng.replication.storage.Storage;
@@ -155,7 +156,12 @@ class RecoveryTest {
     }
 
     private Recovery recoverReplicas() {
-        wal = new WriteAheadLog(disk, new ReplicationLimits(FRAMES_PER_SEGMENT * Storage.BLOCK_BYTES, 1, 1), random);
+        wal = new WriteAheadLog(
+                disk,
+                new ReplicationLimits(FRAMES_PER_SEGMENT * Storage.BLOCK_BYTES, 1, 1),
+                random,
+                () -> 0,
+                new StageRecorder());
         return Recovery.recoverReplicas(wal);
     }
 

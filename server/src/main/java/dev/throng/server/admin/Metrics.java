@@ -36,6 +36,7 @@ final class Metrics {
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+    private final TelemetryMetrics telemetryMetrics = new TelemetryMetrics();
 
     Metrics(NodeControl node) {
         JvmMemoryMetrics.builder().register(registry);
@@ -50,7 +51,7 @@ final class Metrics {
         return new Response(writer.getContentType(), bytes.toByteArray());
     }
 
-    private static MetricSnapshots convert(NodeStatus status) {
+    private MetricSnapshots convert(NodeStatus status) {
         WorldStatus world = status.world();
 
         List<MetricSnapshot> metrics = new ArrayList<>(List.of(
@@ -107,6 +108,7 @@ final class Metrics {
                 .value(value)
                 .build()));
         metrics.add(statistics.build());
+        metrics.addAll(telemetryMetrics.convert(status.telemetry()));
         return new MetricSnapshots(metrics);
     }
 

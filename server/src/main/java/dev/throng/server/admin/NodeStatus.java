@@ -1,6 +1,7 @@
 package dev.throng.server.admin;
 
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.telemetry.Telemetry;
 import java.util.Map;
 
 /**
@@ -21,4 +22,5 @@ public record NodeStatus(
         long residentBytes,
         double uptimeSeconds,
         boolean zooKeeperLeader,
-        Map<String, Long> counters) {}
+        Map<String, Long> counters,
+        Telemetry telemetry) {}

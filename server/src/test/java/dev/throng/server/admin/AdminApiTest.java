@@ -9,6 +9,7 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.UnavailableShard;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.telemetry.Telemetry;
 import dev.throng.server.FreePorts;
 import dev.throng.server.Json;
 import dev.throng.server.security.Credentials;
@@ -74,7 +75,7 @@ class AdminApiTest {
                                     .toList(),
                             0),
                     null);
-            return new NodeStatus(world, 4, false, false, 1, 2, 3, false, Map.of("peerConnects", 5L));
+            return new NodeStatus(world, 4, false, false, 1, 2, 3, false, Map.of("peerConnects", 5L), Telemetry.EMPTY);
         }
 
         @Override

@@ -4,6 +4,7 @@ import dev.throng.gateway.EmbeddedGateway;
 import dev.throng.gateway.Gateway;
 import dev.throng.gateway.GatewayOptions;
 import dev.throng.gateway.stream.StreamPublisher;
+import dev.throng.loadtest.history.HistoryRecorder;
 import dev.throng.protocol.link.ComponentIds;
 import dev.throng.protocol.link.LinkRouter;
 import dev.throng.protocol.link.Packet;
@@ -11,6 +12,8 @@ import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
+import dev.throng.protocol.telemetry.StageRecorder;
+import dev.throng.protocol.telemetry.Telemetry;
 import dev.throng.replication.ShardHost;
 import dev.throng.replication.ShardHosts;
 import dev.throng.simulation.invariant.DurableCopies;
@@ -19,6 +22,7 @@ import dev.throng.simulation.runtime.SimulatedThread;
 import dev.throng.world.WorldNode;
 import dev.throng.world.cluster.DirectoryTopology;
 import dev.throng.world.shard.VersionedRules;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -83,6 +87,15 @@ public final class SimulatedProcess {
         counters.putAll(worldRouter.getCounters());
         gatewayRouter.getCounters().forEach((name, value) -> counters.put("gateway." + name, value));
         return counters;
+    }
+
+    /** Records the stage latencies. A simulated process has no resource usage. */
+    public void recordTelemetry(HistoryRecorder recorder, long nowNs) {
+        recorder.recordTelemetry(
+                descriptor.nodeId(),
+                descriptor.bootNonce(),
+                new Telemetry(
+                        nowNs / 1000, StageRecorder.readHistograms(world.getStages(), gateway.getStages()), List.of()));
     }
 
     public void setDraining(boolean draining) {

@@ -2,6 +2,7 @@ package dev.throng.world.shard;
 
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.Replica;
 import dev.throng.replication.channel.ChannelPump;
@@ -35,6 +36,7 @@ public final class Leadership {
     private final ChannelPump pump;
     private final boolean home;
     private final long startNs;
+    private final TickTimer timer;
 
     /** An entry that the replica declined during a leadership transfer, to propose again if the transfer fails. */
     private byte @Nullable [] declinedEntry;
@@ -68,6 +70,7 @@ public final class Leadership {
         this.home = ShardIds.isHome(replica.getShardId());
         this.startNs = context.nanoTime();
         this.dueNs = startNs;
+        this.timer = new TickTimer(context.getStages(), startNs);
         this.stateTimeNs = lastApplyNs;
     }
 
@@ -107,7 +110,17 @@ public final class Leadership {
         }
     }
 
+    public void onRequest(int gatewayNodeId, GatewayRequest request) {
+        if (!home && request instanceof GatewayRequest.Inputs batch) {
+            timer.onInputs(batch, context.nanoTime());
+        }
+        leader.onRequest(gatewayNodeId, request);
+    }
+
     public void onTick(long tickNs) {
+        if (!tickDue) {
+            timer.onTickDue(tickNs);
+        }
         tickDue = true;
         dueNs = tickNs;
         leader.onTick();
@@ -143,6 +156,7 @@ public final class Leadership {
     }
 
     void onCommitted(long applyStartNs) {
+        timer.onCommitted(proposedNs, applyStartNs, context.nanoTime());
         inFlight = false;
         pump.onCommitted(context.nanoTime());
         leader.onCommitted();
@@ -175,6 +189,7 @@ public final class Leadership {
                 .encode();
         inFlight = true;
         proposedNs = nowNs;
+        timer.onProposal(dueNs, nowNs);
         declinedEntry = replica.propose(entry) ? null : entry;
         proposalDelayNs = context.nanoTime() - dueNs;
     }

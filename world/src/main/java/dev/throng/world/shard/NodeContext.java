@@ -6,6 +6,7 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.WorldNotice;
+import dev.throng.protocol.telemetry.StageRecorder;
 import java.util.Collection;
 import java.util.random.RandomGenerator;
 
@@ -63,6 +64,10 @@ public final class NodeContext {
 
     public ClusterLoad getClusterLoad() {
         return clusterLoad;
+    }
+
+    public StageRecorder getStages() {
+        return environment.stages();
     }
 
     public WorldMetrics getMetrics() {
