@@ -35,7 +35,7 @@ record ClusterContext(
                 link,
                 mirror,
                 new InputBatcher(mirror, link, counters, environment.clock().nanoTime()),
-                new VoiceRelay(environment, directory, link),
+                new VoiceRelay(environment, directory, link, counters),
                 nearbyNodes,
                 new ConnectivityProbe(
                         environment.clock(),

@@ -123,7 +123,6 @@ public final class Gateway implements Component {
         dueNs = Math.min(dueNs, feed.poll(nowNs));
         if (!shardIdsWithNewLeader.isEmpty()) {
             workers.forEach(worker -> worker.notifyLeaderChange(shardIdsWithNewLeader));
-            context.voice().renewPresence(shardIdsWithNewLeader::contains);
             shardIdsWithNewLeader = new IntHashSet();
         }
         if (nowNs >= refreshDueNs) {
@@ -134,7 +133,7 @@ public final class Gateway implements Component {
             rendezvous.expireEntries(nowNs);
         }
         context.link().flush();
-        context.voice().flush();
+        dueNs = Math.min(dueNs, context.voice().poll(nowNs, context.mirror().getTickTimeNs()));
         dueNs = Math.min(dueNs, context.mirror().poll());
         dueNs = Math.min(dueNs, context.probe().poll(nowNs));
         dueNs = Math.min(dueNs, context.migrations().poll(nowNs));
@@ -228,7 +227,7 @@ public final class Gateway implements Component {
                 rendezvous.onPresence(
                         senderNodeId, presence, environment.clock().nanoTime());
             case PeerMessage.Placements placements -> placements.placements().forEach(context.voice()::onPlacement);
-            case PeerMessage.GroupVoice voice -> context.voice().onPeerFrame(voice);
+            case PeerMessage.VoiceBatch batch -> context.voice().onBatch(batch);
         }
     }
 }

@@ -1,6 +1,5 @@
 package dev.throng.gateway;
 
-import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.protocol.codec.Tag;
 import dev.throng.protocol.node.Service;
@@ -17,8 +16,9 @@ sealed interface PeerMessage {
     @Tag(4)
     record Placements(List<Placement> placements) implements PeerMessage {}
 
+    /** Records written by {@link VoiceFrame#write}. */
     @Tag(5)
-    record GroupVoice(long groupId, GatewayMessage.Voice voice) implements PeerMessage {}
+    record VoiceBatch(byte[] frames) implements PeerMessage {}
 
     /** The gateways that have sessions of a group. */
     record Placement(long groupId, List<Integer> nodeIds) {}

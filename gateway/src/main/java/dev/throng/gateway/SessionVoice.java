@@ -18,6 +18,7 @@ final class SessionVoice {
     private final SessionContext context;
     private final ClientChannel channel;
     private final long avatarId;
+    private final long startNs;
     private final TokenBucket budget;
 
     /** What the client says between its resume and the owner's answer, which names the group; null afterwards. */
@@ -29,14 +30,18 @@ final class SessionVoice {
         this.context = context;
         this.channel = channel;
         this.avatarId = avatarId;
-        budget = new TokenBucket(FRAMES_PER_SECOND, BURST_FRAMES, context.nanoTime());
+        startNs = context.nanoTime();
+        budget = new TokenBucket(FRAMES_PER_SECOND, BURST_FRAMES, startNs);
     }
 
     void start(long initialGroupId, boolean resumed) {
         setGroup(initialGroupId);
         if (groupId != 0) {
             if (resumed) {
-                callRelay(relay -> relay.replayRecentFrames(initialGroupId, this));
+                callRelay(relay -> {
+                    relay.holdFrames(avatarId, startNs);
+                    relay.replayRecentFrames(initialGroupId, this);
+                });
             }
             Objects.requireNonNull(earlyFrames).forEach(this::publishFrame);
         }
@@ -77,19 +82,19 @@ final class SessionVoice {
     }
 
     /** Any thread may call it. The frame leaves with the next view frame, unless the session has left the group by then. */
-    void deliverFrame(long frameGroupId, long speakerId, byte[] message) {
-        if (speakerId != avatarId) {
+    void deliverFrame(VoiceFrame frame) {
+        if (frame.speakerId() != avatarId) {
             context.tasks().executeLazily(() -> {
-                if (groupId == frameGroupId && !channel.offerWithNextFrame(message)) {
+                if (groupId == frame.groupId() && !channel.offerWithNextFrame(frame.message())) {
                     context.counters().increment(Counter.VOICE_FRAMES_DROPPED);
                 }
             });
         }
     }
 
-    private void publishFrame(GatewayMessage.Voice frame) {
-        long frameGroupId = groupId;
-        callRelay(relay -> relay.publishFrame(frameGroupId, frame));
+    private void publishFrame(GatewayMessage.Voice voice) {
+        var frame = new VoiceFrame(groupId, avatarId, GatewayMessage.CODEC.encode(voice));
+        context.cluster().tasks().executeLazily(() -> context.cluster().voice().publishFrame(frame));
     }
 
     private void callRelay(Consumer<VoiceRelay> call) {

@@ -1,6 +1,12 @@
 package dev.throng.gateway;
 
-import dev.throng.protocol.client.GatewayMessage;
+import dev.throng.gateway.metrics.Counter;
+import dev.throng.gateway.metrics.Counters;
+import dev.throng.gateway.mirror.TickPhase;
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeEnvironment;
 import java.util.ArrayDeque;
@@ -9,22 +15,29 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Relays voice frames to a group's sessions here, and directly to the other gateways that have some. It learns those
- * from the {@link GroupRendezvous} on the leader of the group's home shard. Recent frames are replayed to a session or
- * gateway that has just appeared, which covers the moment in which a migrating member is known nowhere.
+ * Relays voice frames to a group's sessions here, and to the other gateways that have some, in one batch per gateway and tick. It
+ * learns those from the group's {@link RendezvousHosts}. Recent frames are replayed to a session or gateway that has just
+ * appeared, which covers the moment in which a migrating member is known nowhere.
  */
 final class VoiceRelay {
-    private static final long REPLAY_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long REPLAY_WINDOW_NS = 3 * Limits.TICK_NS;
 
-    private record Frame(GatewayMessage.Voice voice, byte[] message, boolean local, long receivedNs) {}
+    /** Batches leave this long before the tick, and so arrive before its view frames are built. */
+    private static final long LEAD_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private record RecentFrame(VoiceFrame frame, boolean local, long receivedNs) {}
+
+    private record HeldFrames(long releaseNs, List<VoiceFrame> frames) {}
 
     private static final class Group {
         final List<SessionVoice> members = new ArrayList<>();
-        final Map<Integer, Long> peerExpiriesNs = new LinkedHashMap<>();
-        final ArrayDeque<Frame> recentFrames = new ArrayDeque<>(2);
+        final Long2LongHashMap peerExpiriesNs = new Long2LongHashMap(Long.MIN_VALUE);
+        final ArrayDeque<RecentFrame> recentFrames = new ArrayDeque<>(2);
 
         void dropOldFrames(long nowNs) {
             while (!recentFrames.isEmpty() && nowNs - recentFrames.getFirst().receivedNs > REPLAY_WINDOW_NS) {
@@ -36,13 +49,19 @@ final class VoiceRelay {
     private final NodeEnvironment environment;
     private final Directory directory;
     private final ClusterLink link;
-    private final Map<Long, Group> groups = new LinkedHashMap<>();
+    private final Counters counters;
+    private final Long2ObjectHashMap<Group> groups = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<HeldFrames> heldFramesBySpeakerId = new Long2ObjectHashMap<>();
+    private final Int2ObjectHashMap<ByteWriter> batchesByGatewayId = new Int2ObjectHashMap<>();
     private final Map<Integer, List<Long>> queuedPresence = new LinkedHashMap<>();
+    private RendezvousHosts hosts = new RendezvousHosts(List.of());
+    private long batchDueNs = Long.MIN_VALUE;
 
-    VoiceRelay(NodeEnvironment environment, Directory directory, ClusterLink link) {
+    VoiceRelay(NodeEnvironment environment, Directory directory, ClusterLink link, Counters counters) {
         this.environment = environment;
         this.directory = directory;
         this.link = link;
+        this.counters = counters;
     }
 
     void addMember(long groupId, SessionVoice member) {
@@ -60,20 +79,29 @@ final class VoiceRelay {
     void replayRecentFrames(long groupId, SessionVoice member) {
         Group group = getGroup(groupId);
         group.dropOldFrames(environment.clock().nanoTime());
-        group.recentFrames.forEach(frame -> member.deliverFrame(groupId, frame.voice.speakerId(), frame.message));
+        group.recentFrames.forEach(recent -> member.deliverFrame(recent.frame));
+    }
+
+    /** Delays a resumed speaker's frames until its previous gateway's last batch has left, since clients drop reordered frames. */
+    void holdFrames(long speakerId, long resumeNs) {
+        heldFramesBySpeakerId.putIfAbsent(speakerId, new HeldFrames(resumeNs + Limits.TICK_NS, new ArrayList<>()));
     }
 
     /** Relays the frame of a session on this gateway. */
-    void publishFrame(long groupId, GatewayMessage.Voice voice) {
-        Group group = getGroup(groupId);
-        group.peerExpiriesNs
-                .keySet()
-                .forEach(nodeId -> link.sendToPeer(nodeId, new PeerMessage.GroupVoice(groupId, voice)));
-        deliverFrame(groupId, voice, true);
+    void publishFrame(VoiceFrame frame) {
+        HeldFrames held = heldFramesBySpeakerId.get(frame.speakerId());
+        if (held == null) {
+            relayLocalFrame(frame);
+        } else {
+            held.frames.add(frame);
+        }
     }
 
-    void onPeerFrame(PeerMessage.GroupVoice message) {
-        deliverFrame(message.groupId(), message.voice(), false);
+    void onBatch(PeerMessage.VoiceBatch batch) {
+        for (var reader = new ByteReader(batch.frames()); reader.hasRemaining(); ) {
+            VoiceFrame frame = VoiceFrame.read(reader);
+            deliverFrame(getGroup(frame.groupId()), frame, false);
+        }
     }
 
     /** Adds peers. They are removed only by expiry, because a new rendezvous starts with a partial list. */
@@ -81,12 +109,13 @@ final class VoiceRelay {
         long nowNs = environment.clock().nanoTime();
         Group group = getGroup(placement.groupId());
         group.dropOldFrames(nowNs);
-        for (int nodeId : placement.nodeIds()) {
-            if (nodeId != environment.nodeId()
-                    && group.peerExpiriesNs.put(nodeId, nowNs + GroupRendezvous.EXPIRY_NS) == null) {
-                for (Frame frame : group.recentFrames) {
-                    if (frame.local) {
-                        link.sendToPeer(nodeId, new PeerMessage.GroupVoice(placement.groupId(), frame.voice));
+        for (int gatewayId : placement.nodeIds()) {
+            if (gatewayId != environment.nodeId()
+                    && group.peerExpiriesNs.put(gatewayId, nowNs + GroupRendezvous.EXPIRY_NS)
+                            == group.peerExpiriesNs.missingValue()) {
+                for (RecentFrame recent : group.recentFrames) {
+                    if (recent.local) {
+                        queueFrame(gatewayId, recent.frame);
                     }
                 }
             }
@@ -95,46 +124,81 @@ final class VoiceRelay {
 
     /** Expires old state and renews every presence. Call it once a second. */
     void refresh(long nowNs) {
+        hosts = new RendezvousHosts(directory.listGateways().stream()
+                .map(Advertisement.Gateway::descriptor)
+                .filter(gateway -> directory.isGatewayLive(gateway.nodeId()))
+                .toList());
+        batchesByGatewayId
+                .keySet()
+                .removeIfInt(gatewayId ->
+                        batchesByGatewayId.get(gatewayId).size() == 0 && !directory.isGatewayLive(gatewayId));
         groups.values().removeIf(group -> {
             group.dropOldFrames(nowNs);
-            group.peerExpiriesNs.values().removeIf(expiryNs -> nowNs >= expiryNs);
+            group.peerExpiriesNs.values().removeIfLong(expiryNs -> nowNs >= expiryNs);
             return group.members.isEmpty() && group.recentFrames.isEmpty();
         });
-        renewPresence(_ -> true);
-    }
-
-    void renewPresence(IntPredicate homeFilter) {
-        groups.forEach((groupId, group) -> {
-            if (!group.members.isEmpty()
-                    && homeFilter.test(directory.getCluster().findHomeShardId(groupId))) {
+        groups.forEachLong((groupId, group) -> {
+            if (!group.members.isEmpty()) {
                 queuePresence(groupId);
             }
         });
     }
 
-    void flush() {
+    /** Sends what is due, and returns when to call again. {@code tickTimeNs} is the time of any tick. */
+    long poll(long nowNs, long tickTimeNs) {
         if (!queuedPresence.isEmpty()) {
-            queuedPresence.forEach((nodeId, groupIds) -> link.sendToPeer(nodeId, new PeerMessage.Presence(groupIds)));
+            queuedPresence.forEach((hostId, groupIds) -> link.sendToPeer(hostId, new PeerMessage.Presence(groupIds)));
             queuedPresence.clear();
+        }
+        if (nowNs >= batchDueNs) {
+            // tickTimeNs varies with the region that was heard last, which must not cause a second batch in this tick.
+            batchDueNs = TickPhase.findNextTimeNs(tickTimeNs - LEAD_NS, nowNs + Limits.TICK_NS / 2);
+            releaseHeldFrames(nowNs);
+            batchesByGatewayId.forEachInt(this::sendBatch);
+        }
+        return groups.isEmpty() ? Long.MAX_VALUE : batchDueNs;
+    }
+
+    private void releaseHeldFrames(long nowNs) {
+        heldFramesBySpeakerId.values().removeIf(held -> {
+            if (nowNs < held.releaseNs) {
+                return false;
+            }
+            held.frames.forEach(this::relayLocalFrame);
+            return true;
+        });
+    }
+
+    private void sendBatch(int gatewayId, ByteWriter batch) {
+        if (batch.size() > 0) {
+            link.sendToPeer(gatewayId, new PeerMessage.VoiceBatch(batch.toByteArray()));
+            counters.increment(Counter.VOICE_BATCHES);
+            batch.clear();
         }
     }
 
-    private void deliverFrame(long groupId, GatewayMessage.Voice voice, boolean local) {
-        Group group = getGroup(groupId);
-        var frame = new Frame(
-                voice,
-                GatewayMessage.CODEC.encode(voice),
-                local,
-                environment.clock().nanoTime());
-        group.dropOldFrames(frame.receivedNs);
-        group.recentFrames.add(frame);
-        group.members.forEach(member -> member.deliverFrame(groupId, voice.speakerId(), frame.message));
+    private void relayLocalFrame(VoiceFrame frame) {
+        Group group = getGroup(frame.groupId());
+        group.peerExpiriesNs.forEachLong((gatewayId, _) -> queueFrame((int) gatewayId, frame));
+        deliverFrame(group, frame, true);
+    }
+
+    private void queueFrame(int gatewayId, VoiceFrame frame) {
+        frame.write(batchesByGatewayId.computeIfAbsent(gatewayId, _ -> new ByteWriter()));
+    }
+
+    private void deliverFrame(Group group, VoiceFrame frame, boolean local) {
+        long nowNs = environment.clock().nanoTime();
+        group.dropOldFrames(nowNs);
+        group.recentFrames.add(new RecentFrame(frame, local, nowNs));
+        for (SessionVoice member : group.members) {
+            member.deliverFrame(frame);
+        }
     }
 
     private void queuePresence(long groupId) {
-        int nodeId = directory.findLeaderNodeId(directory.getCluster().findHomeShardId(groupId));
-        if (nodeId != 0) {
-            queuedPresence.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(groupId);
+        for (int hostId : hosts.selectHostIds(groupId)) {
+            queuedPresence.computeIfAbsent(hostId, _ -> new ArrayList<>()).add(groupId);
         }
     }
 

@@ -25,6 +25,8 @@ public enum Counter {
     STALL_RESENDS,
     VOICE_FRAMES,
     VOICE_FRAMES_DROPPED,
+    /** Messages with voice frames that this gateway has sent to other gateways. */
+    VOICE_BATCHES,
     VIEW_FRAMES,
     VIEW_FRAME_BYTES,
     VIEW_UNWRITABLE_FRAMES,
