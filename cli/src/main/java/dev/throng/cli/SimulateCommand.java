@@ -35,6 +35,7 @@ import picocli.CommandLine.Option;
         showDefaultValues = true)
 final class SimulateCommand implements Callable<Integer> {
     private static final int DEFAULT_SEED_COUNT = 20;
+    private static final int MAX_GATEWAY_COUNT = 1_000;
     private static final int MAX_THREAD_COUNT = 1_024;
 
     /** The options of a run of a scenario file. */
@@ -63,6 +64,14 @@ final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--workload", paramLabel = "NAME", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
     List<Workload> workloads = List.of(Workload.values());
 
+    @Option(
+            names = "--gateways",
+            paramLabel = "G",
+            description =
+                    "The dedicated gateways; with 0, each node embeds one. Default: 0 with --scenario, else drawn from the seed.")
+    @Nullable
+    Integer gatewayCount;
+
     @Option(names = "--no-faults", description = "Omits the generated faults.")
     boolean faultFree;
 
@@ -82,6 +91,9 @@ final class SimulateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
+        if (gatewayCount != null) {
+            UsageException.requireRange("--gateways", gatewayCount, 0, MAX_GATEWAY_COUNT);
+        }
         ReportOption.prepareDirectory(reportFile);
         // Replicas report each injected disk fault as an error, which would bury the results.
         LogConfigurator.disableByDefault("dev.throng.replication");
@@ -105,8 +117,12 @@ final class SimulateCommand implements Callable<Integer> {
     }
 
     private SimulationSpec generateSpec(long seed) {
-        SimulationSpec spec = SpecGenerator.generateSpec(seed, workloads);
+        SimulationSpec spec = applyGatewayCount(SpecGenerator.generateSpec(seed, workloads));
         return faultFree ? spec.withoutFaults() : spec;
+    }
+
+    private SimulationSpec applyGatewayCount(SimulationSpec spec) {
+        return gatewayCount == null ? spec : spec.withGatewayCount(gatewayCount);
     }
 
     private void printSeed(SeedResult result) {
@@ -122,8 +138,11 @@ final class SimulateCommand implements Callable<Integer> {
         if (!result.isPassed()) {
             printFailure(result);
             System.out.printf(
-                    "  Replay: throng simulate --seed %d --workload %s%s%n",
-                    result.seed(), result.scenarioName().toUpperCase(Locale.ROOT), faultFree ? " --no-faults" : "");
+                    "  Replay: throng simulate --seed %d --workload %s%s%s%n",
+                    result.seed(),
+                    result.scenarioName().toUpperCase(Locale.ROOT),
+                    faultFree ? " --no-faults" : "",
+                    gatewayCount == null ? "" : " --gateways " + gatewayCount);
         }
     }
 
@@ -143,11 +162,16 @@ final class SimulateCommand implements Callable<Integer> {
         if (seedCount != null || faultFree) {
             throw new UsageException("--seeds and --no-faults apply to generated seeds, not to --scenario");
         }
-        UsageException.requireRange("--nodes", options.nodeCount, ReplicaPlacement.REPLICA_COUNT, ShardIds.MAX_NODE_ID);
+        UsageException.requireRange(
+                "--nodes",
+                options.nodeCount,
+                ReplicaPlacement.REPLICA_COUNT,
+                ShardIds.MAX_NODE_ID - Objects.requireNonNullElse(gatewayCount, 0));
         UsageException.requireRange("--node-capacity", options.nodeCapacity, 1, Integer.MAX_VALUE);
         Scenario scenario = ScenarioOptions.readSource(options.file, options.scale, firstSeed)
                 .load();
-        var spec = SimulationSpec.ofScenario(scenario, options.nodeCount, options.nodeCapacity);
+        SimulationSpec spec =
+                applyGatewayCount(SimulationSpec.ofScenario(scenario, options.nodeCount, options.nodeCapacity));
         SeedResult result = Simulation.runSpec(spec, cluster -> System.out.println(cluster.formatProgress()));
         System.out.println("Counters: " + result.counters());
         printFailure(result);

@@ -150,6 +150,8 @@ public final class Simulation {
     private void recordStatuses(HistoryRecorder recorder) {
         if (!areBotsFinished()) {
             cluster.listStatuses().forEach(status -> recorder.recordServerStatus(status, 0, 0));
+            cluster.listRunningDedicatedGateways()
+                    .forEach(gateway -> recorder.recordGatewayStatus(gateway.nodeId(), gateway.bootNonce(), 0, 0));
             cluster.getNodes()
                     .forEach(node -> node.findProcess()
                             .ifPresent(process -> process.recordTelemetry(recorder, loop.nanoTime())));

@@ -29,6 +29,11 @@ public record SimulationSpec(
                 NO_POPULATION);
     }
 
+    public SimulationSpec withGatewayCount(int gatewayCount) {
+        return new SimulationSpec(
+                scenario, cluster.withGatewayCount(gatewayCount), faults, timingChecked, churnPopulationIndex);
+    }
+
     public SimulationSpec withoutFaults() {
         var faultFree = new Scenario(
                 scenario.name(),

@@ -28,6 +28,7 @@ public final class SpecGenerator {
     private static final double WORLD_CENTRE_METRES = Scenario.WORLD_SIZE_METRES / 2;
     private static final double JOIN_SECONDS = 3;
     private static final double WARMUP_SECONDS = 8;
+    private static final int MAX_GATEWAY_COUNT = 5;
     private static final int TIMED_FAULT_COUNT = 6;
     private static final int TIMED_FAULTS_PER_LONG_ONE = 8;
     private static final List<Fault.Target> TIMED_FAULT_TARGETS =
@@ -58,7 +59,14 @@ public final class SpecGenerator {
     public static SimulationSpec generateSpec(long seed, List<Workload> workloads) {
         Workload workload = workloads.get(Math.floorMod(seed, workloads.size()));
         var generator = new SpecGenerator(seed);
-        return workload == Workload.RECOVERY ? generator.drawTimedSpec() : generator.drawSpec(workload);
+        SimulationSpec spec = workload == Workload.RECOVERY ? generator.drawTimedSpec() : generator.drawSpec(workload);
+        return spec.withGatewayCount(generator.drawGatewayCount(spec.timingChecked()));
+    }
+
+    /** Half of the seeds use dedicated gateways. Deadlines apply only while one of them survives the faults. */
+    private int drawGatewayCount(boolean timingChecked) {
+        int minCount = timingChecked ? RandomFaults.TOLERATED_FAILURE_COUNT + 1 : 1;
+        return random.nextBoolean() ? 0 : random.nextInt(minCount, MAX_GATEWAY_COUNT + 1);
     }
 
     private SimulationSpec drawSpec(Workload workload) {
@@ -68,6 +76,7 @@ public final class SpecGenerator {
         int capacity = workload == Workload.OVERLOAD ? random.nextInt(12, 25) : random.nextInt(30, 70);
         var cluster = new ClusterProfile(
                 nodeCount,
+                0,
                 capacity,
                 Latency.ofMicros(random.nextInt(50, 1_000), random.nextInt(20, 1_500)),
                 Latency.ofMicros(random.nextInt(200, 5_000), random.nextInt(100, 10_000)),

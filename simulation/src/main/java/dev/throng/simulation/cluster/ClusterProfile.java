@@ -11,12 +11,14 @@ import java.util.concurrent.TimeUnit;
 /**
  * The machines of a simulated cluster.
  *
+ * @param gatewayCount the dedicated gateways; with 0, each node embeds one
  * @param peerLatency one way, between two nodes
  * @param clientLatency one way, drawn once for each connection
  * @param maxDiskLatencyNs the longest synced write of a healthy disk
  */
 public record ClusterProfile(
         int nodeCount,
+        int gatewayCount,
         int nodeCapacity,
         Latency peerLatency,
         Latency clientLatency,
@@ -26,13 +28,27 @@ public record ClusterProfile(
 
     public ClusterProfile {
         Limits.requireRange("nodeCount", nodeCount, ReplicaPlacement.REPLICA_COUNT, ShardIds.MAX_NODE_ID);
+        Limits.requireRange("gatewayCount", gatewayCount, 0, ShardIds.MAX_NODE_ID - nodeCount);
         Limits.requireRange("nodeCapacity", nodeCapacity, 1, Integer.MAX_VALUE);
+    }
+
+    public ClusterProfile withGatewayCount(int newGatewayCount) {
+        return new ClusterProfile(
+                nodeCount,
+                newGatewayCount,
+                nodeCapacity,
+                peerLatency,
+                clientLatency,
+                maxDiskLatencyNs,
+                replicationLimits,
+                worldTiming);
     }
 
     /** Returns machines in one data centre, with their clients beside them. */
     public static ClusterProfile createDataCentre(int nodeCount, int nodeCapacity) {
         return new ClusterProfile(
                 nodeCount,
+                0,
                 nodeCapacity,
                 Latency.ofMicros(100, 100),
                 Latency.ofMicros(200, 100),

@@ -20,7 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
-/** The nodes and networks of one run. It also stands in for the ZooKeeper node registry. */
+/** The servers and networks of one run. It also stands in for the ZooKeeper node registry. */
 public final class SimulatedCluster {
     private static final long MAX_REGISTRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int MAX_LISTED_NODE_COUNT = 32;
@@ -34,7 +34,7 @@ public final class SimulatedCluster {
     private final LogAgreement logAgreement = new LogAgreement();
     private final DurableCopies durableCopies = new DurableCopies();
     private final SingleOwnership singleOwnership = new SingleOwnership();
-    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final List<SimulatedNode> servers = new ArrayList<>();
     private final Map<String, Long> stoppedProcessCounters = new TreeMap<>();
     private final Set<Integer> advertisedShardIds = new TreeSet<>();
     private final ClusterDefinition definition;
@@ -54,39 +54,69 @@ public final class SimulatedCluster {
             loop.scheduleAfter(random.nextLong(MAX_REGISTRY_DELAY_NS), () -> node.start(descriptor));
         }
         definition = new ClusterDefinition(random.nextLong(), founders);
+        for (int index = 0; index < profile.gatewayCount(); index++) {
+            loop.scheduleAfter(random.nextLong(MAX_REGISTRY_DELAY_NS), addGateway()::start);
+        }
     }
 
     /** Adds a stopped node with an empty disk. */
     public SimulatedNode addNode() {
-        var node = new SimulatedNode(this, nodes.size() + 1, random.split());
-        nodes.add(node);
-        return node;
+        return addServer(profile.gatewayCount() == 0 ? ServerRole.NODE_WITH_GATEWAY : ServerRole.NODE);
+    }
+
+    /** Adds a stopped dedicated gateway. */
+    public SimulatedNode addGateway() {
+        return addServer(ServerRole.DEDICATED_GATEWAY);
+    }
+
+    private SimulatedNode addServer(ServerRole role) {
+        var server = new SimulatedNode(this, servers.size() + 1, role, random.split());
+        servers.add(server);
+        return server;
+    }
+
+    /** Returns the nodes and the dedicated gateways, in order of identifier. */
+    public List<SimulatedNode> getServers() {
+        return Collections.unmodifiableList(servers);
     }
 
     public List<SimulatedNode> getNodes() {
-        return Collections.unmodifiableList(nodes);
+        return servers.stream().filter(server -> server.getRole().hasWorld()).toList();
+    }
+
+    /** Returns the servers that accept clients. */
+    public List<SimulatedNode> getGateways() {
+        return servers.stream().filter(server -> server.getRole().hasGateway()).toList();
     }
 
     public List<SimulatedProcess> listProcesses() {
-        return nodes.stream().flatMap(node -> node.findProcess().stream()).toList();
+        return servers.stream().flatMap(server -> server.findProcess().stream()).toList();
+    }
+
+    public List<NodeDescriptor> listRunningDedicatedGateways() {
+        return listProcesses().stream()
+                .filter(process -> !process.hasWorld())
+                .map(SimulatedProcess::getDescriptor)
+                .toList();
     }
 
     public List<WorldStatus> listStatuses() {
         return listProcesses().stream()
+                .filter(SimulatedProcess::hasWorld)
                 .map(process -> process.getWorld().getStatus())
                 .toList();
     }
 
     public List<String> listClientAddresses() {
-        return nodes.stream()
+        return getGateways().stream()
                 .map(node -> SimulatedNode.formatClientAddress(node.getNodeId()))
                 .toList();
     }
 
-    /** Returns whether every node is running and accepts logins. */
+    /** Returns whether every server is running and accepts logins. */
     public boolean isReady() {
-        List<WorldStatus> statuses = listStatuses();
-        return statuses.size() == nodes.size() && statuses.stream().allMatch(WorldStatus::ready);
+        List<SimulatedProcess> processes = listProcesses();
+        return processes.size() == servers.size() && processes.stream().allMatch(SimulatedProcess::isReady);
     }
 
     /** Describes each shard that has ever been advertised, and that has no leader or fewer than five healthy replicas. */
@@ -196,8 +226,8 @@ public final class SimulatedCluster {
         for (SimulatedProcess peer : listProcesses()) {
             if (peer.getDescriptor().nodeId() != process.getDescriptor().nodeId()) {
                 loop.scheduleAfter(random.nextLong(MAX_REGISTRY_DELAY_NS), () -> {
-                    process.addPeer(peer.getDescriptor());
-                    peer.addPeer(process.getDescriptor());
+                    process.addPeer(peer);
+                    peer.addPeer(process);
                 });
             }
         }
@@ -209,7 +239,9 @@ public final class SimulatedCluster {
     }
 
     private void recordAdvertisedShards(SimulatedProcess process) {
-        process.getWorld().getDirectory().getShards().forEach(shard -> advertisedShardIds.add(shard.shardId()));
+        if (process.hasWorld()) {
+            process.getWorld().getDirectory().getShards().forEach(shard -> advertisedShardIds.add(shard.shardId()));
+        }
     }
 
     private static void addCounters(SimulatedProcess process, Map<String, Long> totals) {

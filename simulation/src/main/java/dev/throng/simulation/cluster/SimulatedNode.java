@@ -17,15 +17,17 @@ public final class SimulatedNode {
 
     private final SimulatedCluster cluster;
     private final int nodeId;
+    private final ServerRole role;
     private final SplittableRandom random;
     private final GatewayPort clientPort;
     private final MemoryStorage storage;
     private DriftingClock clock;
     private @Nullable SimulatedProcess process;
 
-    SimulatedNode(SimulatedCluster cluster, int nodeId, SplittableRandom random) {
+    SimulatedNode(SimulatedCluster cluster, int nodeId, ServerRole role, SplittableRandom random) {
         this.cluster = cluster;
         this.nodeId = nodeId;
+        this.role = role;
         this.random = random;
         clientPort = cluster.getClientNetwork().getPort(formatClientAddress(nodeId));
         clock = new DriftingClock(cluster.getLoop(), 0);
@@ -39,6 +41,10 @@ public final class SimulatedNode {
 
     public int getNodeId() {
         return nodeId;
+    }
+
+    public ServerRole getRole() {
+        return role;
     }
 
     public DriftingClock getClock() {

@@ -3,12 +3,15 @@ package dev.throng.simulation.cluster;
 import dev.throng.gateway.EmbeddedGateway;
 import dev.throng.gateway.Gateway;
 import dev.throng.gateway.GatewayOptions;
+import dev.throng.gateway.SessionWorker;
 import dev.throng.gateway.stream.StreamPublisher;
 import dev.throng.loadtest.history.HistoryRecorder;
 import dev.throng.protocol.link.ComponentIds;
 import dev.throng.protocol.link.LinkRouter;
 import dev.throng.protocol.link.Packet;
-import dev.throng.protocol.node.Clock;
+import dev.throng.protocol.node.Component;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.DutyCycle;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
@@ -17,139 +20,252 @@ import dev.throng.protocol.telemetry.Telemetry;
 import dev.throng.replication.ShardHost;
 import dev.throng.replication.ShardHosts;
 import dev.throng.simulation.invariant.DurableCopies;
+import dev.throng.simulation.network.GatewayPort;
 import dev.throng.simulation.network.PeerNetwork;
+import dev.throng.simulation.runtime.DriftingClock;
 import dev.throng.simulation.runtime.SimulatedThread;
 import dev.throng.world.WorldNode;
 import dev.throng.world.cluster.DirectoryTopology;
 import dev.throng.world.shard.VersionedRules;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** One run of a node: the production world and gateway components, each on a simulated thread. */
+/** One run of a server: the production components of its {@link ServerRole}, on simulated threads. */
 public final class SimulatedProcess {
+    private static final int MIN_SESSION_THREAD_COUNT = 2;
+    private static final int MAX_SESSION_THREAD_COUNT = 3;
+
+    /** The delay of each wake-up is random, which varies the order of a dedicated gateway's threads. */
+    private static final long MAX_WAKE_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(300);
+
+    /** A component that exchanges messages with other servers. */
+    private record RoutedComponent(Component component, LinkRouter router, SimulatedThread thread) {}
+
+    private final SimulatedCluster cluster;
     private final NodeDescriptor descriptor;
-    private final WorldNode world;
-    private final Gateway gateway;
-    private final SimulatedThread worldThread;
-    private final SimulatedThread gatewayThread;
-    private final LinkRouter worldRouter;
-    private final LinkRouter gatewayRouter;
-    private final PeerNetwork network;
+    private final DriftingClock clock;
+    private final SplittableRandom random;
+    private final List<SimulatedThread> threads = new ArrayList<>();
+    private final Map<Integer, RoutedComponent> componentsById = new HashMap<>();
+    private @Nullable WorldNode world;
+    private @Nullable Gateway gateway;
 
     SimulatedProcess(SimulatedCluster cluster, SimulatedNode node, NodeDescriptor descriptor, SplittableRandom random) {
+        this.cluster = cluster;
         this.descriptor = descriptor;
-        int nodeId = descriptor.nodeId();
-        network = cluster.getPeerNetwork();
-        worldRouter = createRouter(ComponentIds.of(nodeId, false), node.getClock(), random.split());
-        gatewayRouter = createRouter(ComponentIds.of(nodeId, true), node.getClock(), random.split());
-        var worldEnvironment = new NodeEnvironment(nodeId, node.getClock(), random.split(), worldRouter);
-        var gatewayEnvironment = new NodeEnvironment(nodeId, node.getClock(), random.split(), gatewayRouter);
-        DurableCopies copies = cluster.getDurableCopies();
-        ShardHost.Factory hosts = copies.observeHosts(ShardHosts.createFactory(
-                copies.observeStorage(nodeId, node.getStorage()),
-                cluster.getProfile().replicationLimits()));
-        world = new WorldNode(
-                worldEnvironment,
-                descriptor,
-                cluster.getDefinition(),
-                cluster.getLogAgreement().observeHosts(hosts),
-                cluster.getSingleOwnership().observeStreams(new StreamPublisher(worldEnvironment)),
-                VersionedRules.createWithoutJar(),
-                cluster.getProfile().worldTiming());
-        var embedded = new EmbeddedGateway(
-                gatewayEnvironment, descriptor, cluster.getDefinition(), cluster.getTokens(), GatewayOptions.DEFAULTS);
-        gateway = embedded.getGateway();
-        worldRouter.setTopology(new DirectoryTopology(world.getDirectory(), node.getClock()));
-        gatewayRouter.setTopology(new DirectoryTopology(gateway.getDirectory(), node.getClock()));
-        worldThread = new SimulatedThread(
-                "world of nodeId=" + nodeId, cluster.getLoop(), node.getClock(), world, worldRouter::poll);
-        gatewayThread = new SimulatedThread(
-                "gateway of nodeId=" + nodeId, cluster.getLoop(), node.getClock(), embedded, gatewayRouter::poll);
-        node.getClientPort().startListening(gatewayThread, embedded::acceptConnection);
+        this.random = random;
+        clock = node.getClock();
+        if (node.getRole().hasWorld()) {
+            world = startWorld(node);
+        }
+        gateway = switch (node.getRole()) {
+            case NODE_WITH_GATEWAY -> startEmbeddedGateway(node.getClientPort());
+            case DEDICATED_GATEWAY -> startDedicatedGateway(node.getClientPort());
+            case NODE -> null;
+        };
     }
 
     public WorldNode getWorld() {
-        return world;
+        return Objects.requireNonNull(world, "a dedicated gateway has no world");
     }
 
     public Gateway getGateway() {
-        return gateway;
+        return Objects.requireNonNull(gateway, "the node has no embedded gateway");
     }
 
-    /** Returns the counters of both components, in order of name. */
+    /** Returns the counters of all components, in order of name. */
     public Map<String, Long> getCounters() {
-        Map<String, Long> counters = new TreeMap<>(world.getCounters());
-        gateway.getCounters().forEach((name, value) -> counters.put("gateway." + name, value));
-        counters.putAll(worldRouter.getCounters());
-        gatewayRouter.getCounters().forEach((name, value) -> counters.put("gateway." + name, value));
+        Map<String, Long> counters = new TreeMap<>();
+        if (world != null) {
+            counters.putAll(world.getCounters());
+            counters.putAll(getComponent(false).router.getCounters());
+        }
+        if (gateway != null) {
+            gateway.getCounters().forEach((name, value) -> counters.put("gateway." + name, value));
+            getComponent(true).router.getCounters().forEach((name, value) -> counters.put("gateway." + name, value));
+        }
         return counters;
     }
 
     /** Records the stage latencies. A simulated process has no resource usage. */
     public void recordTelemetry(HistoryRecorder recorder, long nowNs) {
+        StageRecorder[] stages = Stream.concat(
+                        Stream.ofNullable(world).map(WorldNode::getStages),
+                        Stream.ofNullable(gateway).map(Gateway::getStages))
+                .toArray(StageRecorder[]::new);
         recorder.recordTelemetry(
                 descriptor.nodeId(),
                 descriptor.bootNonce(),
-                new Telemetry(
-                        nowNs / 1000, StageRecorder.readHistograms(world.getStages(), gateway.getStages()), List.of()));
+                new Telemetry(nowNs / 1000, StageRecorder.readHistograms(stages), List.of()));
     }
 
     public void setDraining(boolean draining) {
-        worldThread.execute(() -> world.setDraining(draining));
-        gatewayThread.execute(() -> gateway.setDraining(draining));
+        if (world != null) {
+            getComponent(false).thread.execute(() -> getWorld().setDraining(draining));
+        }
+        if (gateway != null) {
+            getComponent(true).thread.execute(() -> getGateway().setDraining(draining));
+        }
     }
 
     public boolean isDrained() {
-        return world.isDrained() && gateway.getSessionCount() == 0;
+        return (world == null || world.isDrained()) && (gateway == null || gateway.getSessionCount() == 0);
     }
 
     public void pause() {
-        worldThread.pause();
-        gatewayThread.pause();
+        threads.forEach(SimulatedThread::pause);
     }
 
-    public void resume(RandomGenerator random) {
-        worldThread.resume(random.nextBoolean());
-        gatewayThread.resume(random.nextBoolean());
+    public void resume(RandomGenerator faultRandom) {
+        Collections.shuffle(threads, faultRandom);
+        threads.forEach(thread -> thread.resume(faultRandom.nextBoolean()));
     }
 
     NodeDescriptor getDescriptor() {
         return descriptor;
     }
 
-    void addPeer(NodeDescriptor peer) {
-        worldThread.execute(() -> world.addPeer(peer));
+    boolean hasWorld() {
+        return world != null;
+    }
+
+    boolean isReady() {
+        return world == null ? getGateway().isReady() : world.getStatus().ready();
+    }
+
+    /** Adds {@code peer} as the registry lists it, which is only if it is a node. */
+    void addPeer(SimulatedProcess peer) {
+        if (peer.hasWorld()) {
+            Consumer<NodeDescriptor> addNode = world == null ? getGateway()::addPeer : world::addPeer;
+            getComponent(world == null).thread.execute(() -> addNode.accept(peer.descriptor));
+        }
     }
 
     void receivePacket(int hopId, int componentId, Packet packet) {
-        boolean forGateway = ComponentIds.isGateway(componentId);
-        SimulatedThread thread = forGateway ? gatewayThread : worldThread;
-        thread.execute(() -> {
-            if ((forGateway ? gatewayRouter : worldRouter).receivePacket(hopId, packet)) {
-                deliverMessage(thread, packet);
-            }
-        });
+        RoutedComponent target = componentsById.get(componentId);
+        if (target != null) {
+            target.thread.execute(() -> {
+                if (target.router.receivePacket(hopId, packet)) {
+                    deliverMessage(target, packet);
+                }
+            });
+        }
     }
 
     void stop() {
-        worldThread.stop();
-        gatewayThread.stop();
+        threads.forEach(SimulatedThread::stop);
     }
 
-    private LinkRouter createRouter(int componentId, Clock clock, RandomGenerator random) {
-        return new LinkRouter(componentId, clock, random, network.createSender(componentId));
+    private WorldNode startWorld(SimulatedNode node) {
+        LinkRouter router = createRouter(false);
+        NodeEnvironment environment = createEnvironment(router);
+        DurableCopies copies = cluster.getDurableCopies();
+        ShardHost.Factory hosts = copies.observeHosts(ShardHosts.createFactory(
+                copies.observeStorage(node.getNodeId(), node.getStorage()),
+                cluster.getProfile().replicationLimits()));
+        var created = new WorldNode(
+                environment,
+                descriptor,
+                cluster.getDefinition(),
+                cluster.getLogAgreement().observeHosts(hosts),
+                cluster.getSingleOwnership().observeStreams(new StreamPublisher(environment)),
+                VersionedRules.createWithoutJar(),
+                cluster.getProfile().worldTiming());
+        startComponent(false, created, created.getDirectory(), router);
+        return created;
     }
 
-    private void deliverMessage(SimulatedThread thread, Packet packet) {
+    private Gateway startEmbeddedGateway(GatewayPort port) {
+        LinkRouter router = createRouter(true);
+        var embedded = new EmbeddedGateway(
+                createEnvironment(router),
+                descriptor,
+                cluster.getDefinition(),
+                cluster.getTokens(),
+                GatewayOptions.DEFAULTS);
+        startComponent(true, embedded, embedded.getGateway().getDirectory(), router);
+        port.startListening(List.of(new GatewayPort.Acceptor(getComponent(true).thread, embedded::acceptConnection)));
+        return embedded.getGateway();
+    }
+
+    private Gateway startDedicatedGateway(GatewayPort port) {
+        LinkRouter router = createRouter(true);
+        var created = new Gateway(
+                createEnvironment(router),
+                descriptor,
+                cluster.getDefinition(),
+                cluster.getTokens(),
+                GatewayOptions.DEFAULTS,
+                () -> wakeThread(getComponent(true).thread));
+        startComponent(true, created, created.getDirectory(), router);
+        List<GatewayPort.Acceptor> acceptors = new ArrayList<>();
+        IntStream.range(0, random.nextInt(MIN_SESSION_THREAD_COUNT, MAX_SESSION_THREAD_COUNT + 1))
+                .forEach(index -> {
+                    SessionWorker worker = created.addWorker(
+                            () -> wakeThread(acceptors.get(index).thread()));
+                    acceptors.add(new GatewayPort.Acceptor(
+                            startThread("session thread " + index, worker, () -> Long.MAX_VALUE),
+                            worker::acceptConnection));
+                });
+        port.startListening(acceptors);
+        return created;
+    }
+
+    private void startComponent(boolean forGateway, Component component, Directory directory, LinkRouter router) {
+        router.setTopology(new DirectoryTopology(directory, clock));
+        SimulatedThread thread = startThread(forGateway ? "gateway" : "world", component, router::poll);
+        componentsById.put(
+                ComponentIds.of(descriptor.nodeId(), forGateway), new RoutedComponent(component, router, thread));
+    }
+
+    private SimulatedThread startThread(String name, DutyCycle dutyCycle, LongSupplier transportPoll) {
+        var thread = new SimulatedThread(
+                "%s of nodeId=%d".formatted(name, descriptor.nodeId()),
+                cluster.getLoop(),
+                clock,
+                dutyCycle,
+                transportPoll);
+        threads.add(thread);
+        return thread;
+    }
+
+    private void wakeThread(SimulatedThread thread) {
+        thread.requestPoll(random.nextLong(MAX_WAKE_DELAY_NS));
+    }
+
+    private RoutedComponent getComponent(boolean forGateway) {
+        return Objects.requireNonNull(componentsById.get(ComponentIds.of(descriptor.nodeId(), forGateway)));
+    }
+
+    private NodeEnvironment createEnvironment(LinkRouter router) {
+        return new NodeEnvironment(descriptor.nodeId(), clock, random.split(), router);
+    }
+
+    private LinkRouter createRouter(boolean forGateway) {
+        int componentId = ComponentIds.of(descriptor.nodeId(), forGateway);
+        return new LinkRouter(
+                componentId, clock, random.split(), cluster.getPeerNetwork().createSender(componentId));
+    }
+
+    private void deliverMessage(RoutedComponent target, Packet packet) {
         Service service = Objects.requireNonNull(packet.service());
-        Runnable delivery =
-                () -> thread.deliverMessage(ComponentIds.getNodeId(packet.sourceId()), service, packet.payload());
+        Runnable delivery = () -> target.thread.execute(
+                () -> target.component.onMessage(ComponentIds.getNodeId(packet.sourceId()), service, packet.payload()));
         delivery.run();
-        PeerNetwork.DeliveryObserver observer = network.findObserver(service);
+        PeerNetwork.DeliveryObserver observer = cluster.getPeerNetwork().findObserver(service);
         if (observer != null) {
             observer.onDelivered(packet.payload(), delivery);
         }

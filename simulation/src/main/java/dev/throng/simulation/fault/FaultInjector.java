@@ -101,7 +101,7 @@ public final class FaultInjector {
 
     /** Starts the fault on one of {@code allNodes}, and returns the action that ends it there. */
     private Runnable startFault(FaultType type, SimulatedNode node, List<SimulatedNode> allNodes) {
-        List<SimulatedNode> peers = new ArrayList<>(cluster.getNodes());
+        List<SimulatedNode> peers = new ArrayList<>(cluster.getServers());
         peers.removeAll(allNodes);
         return switch (type) {
             case KILL, WIPE, ROLLBACK, CORRUPTION -> {
@@ -205,7 +205,7 @@ public final class FaultInjector {
     private Runnable delaySends(SimulatedNode node) {
         long delayNs = TimeUnit.MILLISECONDS.toNanos(Fault.SLOW_NETWORK_DELAY_MS);
         List<Runnable> heals = new ArrayList<>(List.of(node.getClientPort().delaySends(delayNs)));
-        for (SimulatedNode peer : listOtherNodes(cluster.getNodes(), node)) {
+        for (SimulatedNode peer : listOtherNodes(cluster.getServers(), node)) {
             heals.add(cluster.getPeerNetwork().delayLink(node.getNodeId(), peer.getNodeId(), delayNs));
         }
         return combine(heals);

@@ -101,7 +101,7 @@ public final class RandomFaults {
     private void scheduleTimedFault() {
         loop.scheduleAfter((long) (profile.meanIntervalNs() * random.nextExponential()), () -> {
             if (loop.nanoTime() < endNs) {
-                injectFault(drawNode(), "time");
+                injectFault(drawServer(), "time");
                 scheduleTimedFault();
             }
         });
@@ -131,7 +131,7 @@ public final class RandomFaults {
     private void onCounterGrown(SimulatedNode node, String counterName) {
         int changeCount = changeCounts.merge(counterName, 1, Integer::sum);
         if (random.nextDouble() * changeCount < profile.aimProbability()) {
-            SimulatedNode target = random.nextInt(3) == 0 ? drawNode() : node;
+            SimulatedNode target = random.nextInt(3) == 0 ? drawServer() : node;
             long delayNs = random.nextBoolean() ? 0 : random.nextLong(MAX_AIM_DELAY_NS);
             loop.scheduleAfter(delayNs, () -> injectFault(target, counterName));
         }
@@ -145,7 +145,7 @@ public final class RandomFaults {
         long durationNs = Math.min(endNs - loop.nanoTime(), drawDurationNs(type));
         if (type == FaultType.POWER_CUT && random.nextDouble() < WHOLE_CLUSTER_PROBABILITY) {
             clusterPowerCut = true;
-            List<SimulatedNode> runningNodes = cluster.getNodes().stream()
+            List<SimulatedNode> runningNodes = cluster.getServers().stream()
                     .filter(node -> node.findProcess().isPresent())
                     .toList();
             injector.injectFault(type, runningNodes, durationNs, trigger, () -> clusterPowerCut = false);
@@ -157,7 +157,7 @@ public final class RandomFaults {
             List<SimulatedNode> nodes = new ArrayList<>();
             claimNode(target, type, nodes);
             if (type == FaultType.CUT_LINK || random.nextDouble() < PAIR_PROBABILITY) {
-                claimNode(drawNode(), type, nodes);
+                claimNode(drawServer(), type, nodes);
             }
             if (type == FaultType.CUT_LINK && nodes.size() < 2) {
                 releaseNodes(nodes, false);
@@ -201,7 +201,8 @@ public final class RandomFaults {
     private void claimNode(SimulatedNode node, FaultType type, List<SimulatedNode> claimedNodes) {
         long dataLossCount =
                 faultsByNodeId.values().stream().filter(FaultType::isDataLost).count();
-        if (faultsByNodeId.size() < profile.maxFailedCount()
+        if ((node.getRole().hasWorld() || !(type.isDataLost() || type == FaultType.SLOW_DISK))
+                && faultsByNodeId.size() < profile.maxFailedCount()
                 && (!type.isDataLost() || dataLossCount < TOLERATED_FAILURE_COUNT)
                 && faultsByNodeId.putIfAbsent(node.getNodeId(), type) == null) {
             claimedNodes.add(node);
@@ -220,7 +221,7 @@ public final class RandomFaults {
         }
     }
 
-    private SimulatedNode drawNode() {
-        return cluster.getNodes().get(random.nextInt(cluster.getNodes().size()));
+    private SimulatedNode drawServer() {
+        return cluster.getServers().get(random.nextInt(cluster.getServers().size()));
     }
 }

@@ -33,7 +33,12 @@ public final class ScenarioFaults {
     }
 
     private static List<SimulatedNode> selectNodes(Fault fault, SimulatedCluster cluster, Random random) {
-        List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
+        List<SimulatedNode> nodes = new ArrayList<>(
+                switch (fault.target()) {
+                    case ALL, RANDOM -> cluster.getServers();
+                    case GATEWAY -> cluster.getGateways();
+                    case COORDINATOR, BUSIEST, BUSIEST_AND_REPLICA -> cluster.getNodes();
+                });
         nodes.removeIf(node -> node.findProcess().isEmpty());
         Collections.shuffle(nodes, random);
         switch (fault.target()) {

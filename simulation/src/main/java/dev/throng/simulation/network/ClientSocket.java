@@ -43,7 +43,7 @@ final class ClientSocket implements Connector.Connection {
     void startHandshake() {
         port.addSocket(this);
         upstream.send(HANDSHAKE_LEG_COUNT * delayNs, () -> {
-            GatewayPort.Acceptor acceptor = port.findAcceptor();
+            GatewayPort.Acceptor acceptor = port.selectAcceptor();
             if (acceptor == null) {
                 sendClose(Connector.Listener.ABNORMAL_CLOSURE, "connection refused");
                 return;

@@ -10,23 +10,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's client port and its open sockets. It outlives the node's processes. */
 public final class GatewayPort {
-    /** The process that listens on the port. */
-    record Acceptor(SimulatedThread thread, Function<ClientConnection, ClientConnection.Handler> accept) {}
+    /** A thread that takes connections from the port. */
+    public record Acceptor(SimulatedThread thread, Function<ClientConnection, ClientConnection.Handler> accept) {}
 
     private final Set<ClientSocket> sockets = new LinkedHashSet<>();
-    private @Nullable Acceptor acceptor;
+    private List<Acceptor> acceptors = List.of();
+    private int acceptedCount;
     private int obstructionCount;
     private long sendDelayNs;
 
     GatewayPort() {}
 
-    public void startListening(SimulatedThread thread, Function<ClientConnection, ClientConnection.Handler> accept) {
-        acceptor = new Acceptor(thread, accept);
+    public void startListening(List<Acceptor> newAcceptors) {
+        acceptors = List.copyOf(newAcceptors);
     }
 
     /** Resets every connection and refuses new ones, as the kernel does when the process ends. */
     public void stopListening() {
-        acceptor = null;
+        acceptors = List.of();
         resetConnections();
     }
 
@@ -57,9 +58,10 @@ public final class GatewayPort {
         return obstructionCount > 0;
     }
 
+    /** Returns the acceptors in rotation, or null if no process listens. */
     @Nullable
-    Acceptor findAcceptor() {
-        return acceptor;
+    Acceptor selectAcceptor() {
+        return acceptors.isEmpty() ? null : acceptors.get(acceptedCount++ % acceptors.size());
     }
 
     void addSocket(ClientSocket socket) {

@@ -1,13 +1,12 @@
 package dev.throng.simulation.runtime;
 
-import dev.throng.protocol.node.Component;
-import dev.throng.protocol.node.Service;
+import dev.throng.protocol.node.DutyCycle;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.agrona.collections.LongArrayList;
 
-/** Drives one {@link Component} as a server's thread does: it runs tasks, and polls after each batch and when due. */
+/** Drives one {@link DutyCycle} as a server's thread does: it runs tasks, and polls after each batch and when due. */
 public final class SimulatedThread {
     /** Tasks that arrive within this time share one poll. It is also the least time between two polls. */
     private static final long BATCH_NS = 50_000;
@@ -17,7 +16,7 @@ public final class SimulatedThread {
     private final String name;
     private final EventLoop loop;
     private final DriftingClock clock;
-    private final Component component;
+    private final DutyCycle dutyCycle;
     private final LongSupplier transportPoll;
     private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
     private final Runnable pollTask = this::pollIfDue;
@@ -30,11 +29,11 @@ public final class SimulatedThread {
 
     /** {@code transportPoll} follows each poll of {@code component}, and returns its own deadline. */
     public SimulatedThread(
-            String name, EventLoop loop, DriftingClock clock, Component component, LongSupplier transportPoll) {
+            String name, EventLoop loop, DriftingClock clock, DutyCycle dutyCycle, LongSupplier transportPoll) {
         this.name = name;
         this.loop = loop;
         this.clock = clock;
-        this.component = component;
+        this.dutyCycle = dutyCycle;
         this.transportPoll = transportPoll;
         requestPoll(0);
     }
@@ -54,10 +53,6 @@ public final class SimulatedThread {
             throw describeFailure(e);
         }
         requestPoll(BATCH_NS);
-    }
-
-    public void deliverMessage(int senderNodeId, Service service, byte[] message) {
-        execute(() -> component.onMessage(senderNodeId, service, message));
     }
 
     public void pause() {
@@ -81,7 +76,8 @@ public final class SimulatedThread {
         backlog.clear();
     }
 
-    private void requestPoll(long delayNs) {
+    /** Polls within {@code delayNs}, unless the thread is paused or stopped by then. */
+    public void requestPoll(long delayNs) {
         nextPollNs = Math.min(nextPollNs, loop.nanoTime() + delayNs);
         if (pollEventTimesNs.isEmpty() || nextPollNs < pollEventTimesNs.getLong(pollEventTimesNs.size() - 1)) {
             pollEventTimesNs.addLong(nextPollNs);
@@ -105,7 +101,7 @@ public final class SimulatedThread {
         nextPollNs = Long.MAX_VALUE;
         long dueNs;
         try {
-            dueNs = Math.min(component.poll(), transportPoll.getAsLong());
+            dueNs = Math.min(dutyCycle.poll(), transportPoll.getAsLong());
         } catch (RuntimeException e) {
             throw describeFailure(e);
         }

@@ -37,6 +37,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -200,7 +201,7 @@ final class WorldCluster {
             if (running && service == Service.WORLD_NOTICE) {
                 noticeListener.accept(WorldNotice.CODEC.decode(message));
             } else if (running) {
-                getThread().deliverMessage(senderNodeId, service, message);
+                getThread().execute(() -> onMessage(senderNodeId, service, message));
             }
         }
     }
