@@ -10,6 +10,7 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.WorldNotice;
+import dev.throng.protocol.telemetry.StageRecorder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -122,7 +123,6 @@ public final class Gateway implements Component {
         dueNs = Math.min(dueNs, feed.poll(nowNs));
         if (!shardIdsWithNewLeader.isEmpty()) {
             workers.forEach(worker -> worker.notifyLeaderChange(shardIdsWithNewLeader));
-            context.voice().renewPresence(shardIdsWithNewLeader::contains);
             shardIdsWithNewLeader = new IntHashSet();
         }
         if (nowNs >= refreshDueNs) {
@@ -133,7 +133,7 @@ public final class Gateway implements Component {
             rendezvous.expireEntries(nowNs);
         }
         context.link().flush();
-        context.voice().flush();
+        dueNs = Math.min(dueNs, context.voice().poll(nowNs, context.mirror().getTickTimeNs()));
         dueNs = Math.min(dueNs, context.mirror().poll());
         dueNs = Math.min(dueNs, context.probe().poll(nowNs));
         dueNs = Math.min(dueNs, context.migrations().poll(nowNs));
@@ -165,6 +165,11 @@ public final class Gateway implements Component {
         counters.addToTotals(totals);
         workers.forEach(worker -> worker.getCounters().addToTotals(totals));
         return totals;
+    }
+
+    /** Returns the latency histograms of all threads. Any thread may call it. */
+    public StageRecorder getStages() {
+        return environment.stages();
     }
 
     private void onNotice(int senderNodeId, WorldNotice notice) {
@@ -222,7 +227,7 @@ public final class Gateway implements Component {
                 rendezvous.onPresence(
                         senderNodeId, presence, environment.clock().nanoTime());
             case PeerMessage.Placements placements -> placements.placements().forEach(context.voice()::onPlacement);
-            case PeerMessage.GroupVoice voice -> context.voice().onPeerFrame(voice);
+            case PeerMessage.VoiceBatch batch -> context.voice().onBatch(batch);
         }
     }
 }
