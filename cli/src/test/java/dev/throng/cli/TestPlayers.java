@@ -41,13 +41,25 @@ final class TestPlayers implements AutoCloseable {
     }
 
     Player logIn(long avatarId, Position spawn) {
-        var tokens = new JwtTokens(cluster.getTokenKey(), InstantSource.system());
-        return logIn(tokens.issueToken(new Identity(avatarId, false, Roster.NONE), Duration.ofHours(1)), spawn);
+        return logIn(issueToken(avatarId), spawn);
     }
 
     Player logIn(String token, Position spawn) {
+        return logIn(token, spawn, false);
+    }
+
+    Player logInAtSavedPosition(long avatarId) {
+        return logIn(issueToken(avatarId), new Position(0, 0, 0), true);
+    }
+
+    private String issueToken(long avatarId) {
+        var tokens = new JwtTokens(cluster.getTokenKey(), InstantSource.system());
+        return tokens.issueToken(new Identity(avatarId, false, Roster.NONE), Duration.ofHours(1));
+    }
+
+    private Player logIn(String token, Position spawn, boolean preferSavedPosition) {
         var player = new Player();
-        var options = new LoginOptions(cluster.getClientAddresses(), () -> token, spawn);
+        var options = new LoginOptions(cluster.getClientAddresses(), () -> token, spawn, preferSavedPosition);
         loop.schedule(loop.nanoTime(), () -> player.client = loop.login(options, player));
         player.waitForResult(player.loggedIn);
         return player;

@@ -1,0 +1,146 @@
+package dev.throng.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.throng.loadtest.cluster.ClusterOptions;
+import dev.throng.loadtest.cluster.LocalCluster;
+import dev.throng.loadtest.cluster.Polling;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.Trade;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.server.Backup;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens a world that the release 0.1.0 stored, in checkpoints and in the log after them, until its nodes were killed. */
+class UpgradeTest {
+    private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures/world-0.1.0");
+
+    private record GroundObject(long id, long itemId, Position position) {}
+
+    private record Region(int shardId, int parentId) {}
+
+    private record StoredWorld(List<AvatarState> avatars, List<GroundObject> objects, List<Region> regions) {}
+
+    @TempDir
+    Path directory;
+
+    private final Map<Long, TestPlayers.Player> players = new HashMap<>();
+
+    @Test
+    void opensWorldOfPreviousReleaseWhole() throws IOException {
+        StoredWorld expected = new ObjectMapper()
+                .readValue(FIXTURE_DIRECTORY.resolve("expected.json").toFile(), StoredWorld.class);
+        var options = ClusterOptions.forLoadTest(directory.resolve("world"), 5, 50, null);
+        Backup.restore(FIXTURE_DIRECTORY.resolve("world.zip"), options.stateDirectory());
+        AvatarState collector;
+        try (LocalCluster cluster = LocalCluster.start(options);
+                var clients = new TestPlayers(cluster)) {
+            waitUntil("the regions of the split", () -> listRegions(cluster).containsAll(expected.regions));
+            for (long granteeId : List.of(4L, 8L)) {
+                // A forgotten grant would duplicate its item.
+                cluster.getAdminClient()
+                        .grantItem(cluster.getAdminAddress(1), granteeId, Ids.MIN_GRANTED_ITEM_ID + granteeId);
+            }
+            expected.avatars.forEach(
+                    avatar -> players.put(avatar.avatarId(), clients.logInAtSavedPosition(avatar.avatarId())));
+            for (AvatarState avatar : expected.avatars) {
+                assertAvatar(avatar);
+            }
+            assertGroups(expected.avatars);
+            collector = collectObjects(players.get(7L), expected.objects);
+            assertNoDivergence(cluster);
+        }
+
+        // The logs now hold entries of both formats.
+        try (LocalCluster cluster = LocalCluster.start(options);
+                var clients = new TestPlayers(cluster)) {
+            assertThat(clients.logInAtSavedPosition(7).getState().itemIds()).isEqualTo(collector.itemIds());
+            assertNoDivergence(cluster);
+        }
+    }
+
+    /** An open trade shows by its expiry, which takes the stored state of both sides and returns the item from escrow. */
+    private void assertAvatar(AvatarState expected) throws IOException {
+        TestPlayers.Player player = players.get(expected.avatarId());
+        waitUntil("the trades to expire", () -> player.getState().openTrades().isEmpty());
+        AvatarState actual = player.getState();
+        List<Trade> offers = expected.openTrades().stream()
+                .filter(trade -> trade.offererId() == expected.avatarId())
+                .toList();
+        assertThat(actual.position()).isEqualTo(expected.position());
+        assertThat(actual.roster()).isEqualTo(expected.roster());
+        assertThat(actual.version()).isGreaterThan(expected.version());
+        assertThat(actual.lastInputSequence()).isGreaterThanOrEqualTo(expected.lastInputSequence());
+        assertThat(actual.itemIds())
+                .isEqualTo(Stream.concat(
+                                expected.itemIds().stream(), offers.stream().map(Trade::itemId))
+                        .toList());
+        assertThat(actual.recentResults())
+                .isEqualTo(Stream.concat(
+                                expected.recentResults().stream(),
+                                offers.stream()
+                                        .map(offer -> new EntityEvent.ActionResult(
+                                                offer.offerSequence(), ActionStatus.EXPIRED)))
+                        .toList());
+    }
+
+    /** A member's departure makes the home shard send its own copy of the roster. */
+    private void assertGroups(List<AvatarState> avatars) throws IOException {
+        List<List<Long>> groups = avatars.stream()
+                .map(avatar -> avatar.roster().memberIds())
+                .filter(memberIds -> !memberIds.isEmpty())
+                .distinct()
+                .toList();
+        assertThat(groups).hasSize(3);
+        for (List<Long> memberIds : groups) {
+            assertThat(players.get(memberIds.getFirst()).performAction(new Action.LeaveGroup()))
+                    .isEqualTo(ActionStatus.OK);
+            TestPlayers.Player remaining = players.get(memberIds.getLast());
+            waitUntil(
+                    "the new roster",
+                    () -> remaining.getState().roster().memberIds().equals(memberIds.subList(1, 3)));
+        }
+    }
+
+    private static AvatarState collectObjects(TestPlayers.Player player, List<GroundObject> objects) {
+        for (GroundObject object : objects) {
+            assertThat(player.performAction(new Action.Teleport(object.position, false)))
+                    .isEqualTo(ActionStatus.OK);
+            assertThat(player.performAction(new Action.Pickup(object.id))).isEqualTo(ActionStatus.OK);
+            assertThat(player.getState().itemIds()).contains(object.itemId);
+        }
+        return player.getState();
+    }
+
+    private static List<Region> listRegions(LocalCluster cluster) {
+        return cluster.fetchStatuses().stream()
+                .flatMap(status -> status.world().shards().stream())
+                .map(shard -> new Region(shard.shardId(), shard.parentId()))
+                .toList();
+    }
+
+    /** The replay compares every state hash that the log stores. */
+    private static void assertNoDivergence(LocalCluster cluster) {
+        assertThat(cluster.fetchStatuses())
+                .map(status -> status.world().counters().getOrDefault(WorldStatus.STATE_DIVERGENCES, 0L))
+                .containsExactly(0L, 0L, 0L, 0L, 0L);
+    }
+
+    private static void waitUntil(String description, Polling.Condition condition) throws IOException {
+        Polling.waitUntil(description, TestPlayers.TIMEOUT, Duration.ofMillis(50), condition);
+    }
+}
