@@ -127,11 +127,14 @@ export class SocialPanel {
       const cancel = () => this.perform({ type: "CancelTrade", targetId: receiverId, offerSequence });
       return createRequestRow(key, `You offer ${itemId} to #${receiverId}`, [createButton("Cancel", cancel)]);
     }
-    const accept = () =>
-      this.perform({ type: "AcceptTrade", offererId, offerSequence, itemId: requestedItemId || this.selectedItemId });
+    const accept = (givenItemId: number) =>
+      this.perform({ type: "AcceptTrade", offererId, offerSequence, itemId: givenItemId });
     const decline = () => this.perform({ type: "DeclineTrade", offererId, offerSequence });
-    const text = `#${offererId} offers ${itemId} for ${requestedItemId || this.selectedItemId || "nothing"}`;
-    return createRequestRow(key, text, [createButton("Accept", accept), createButton("Decline", decline)]);
+    const buttons = [createButton("Accept", () => accept(requestedItemId)), createButton("Decline", decline)];
+    const { selectedItemId } = this;
+    if (requestedItemId === 0 && selectedItemId !== 0)
+      buttons.push(createButton(`Swap for ${selectedItemId}`, () => accept(selectedItemId)));
+    return createRequestRow(key, `#${offererId} offers ${itemId} for ${requestedItemId || "nothing"}`, buttons);
   }
 
   private async inviteTarget(): Promise<void> {

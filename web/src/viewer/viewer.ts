@@ -3,6 +3,7 @@ import type { MapRegion } from "../common/cluster-api.js";
 import { createElement, formatCount, getElement, getErrorMessage, updateChildren } from "../common/dom.js";
 import { CrowdLayer } from "./crowd-layer.js";
 import { EntityLayer } from "./entity-layer.js";
+import { bindKeyboardFocus } from "./keyboard-focus.js";
 import { LabelLayer } from "./label-layer.js";
 import { Player } from "./player.js";
 import { RegionLayer } from "./region-layer.js";
@@ -81,11 +82,7 @@ export class Viewer {
     );
     bindButton("cheer", "KeyE", () => this.panel.perform({ type: "Emote", emoteId: CHEER_EMOTE_ID }));
     bindButton("teleport", "KeyT", () => this.teleportToCrowd());
-    addEventListener("keydown", (event) => {
-      if (event.code !== "Enter" || event.target !== document.body) return;
-      event.preventDefault();
-      getElement("chat-text").focus();
-    });
+    bindKeyboardFocus(getElement("chat-text"));
     let pressX = 0;
     let pressY = 0;
     this.canvas.addEventListener("pointerdown", (event) => ([pressX, pressY] = [event.offsetX, event.offsetY]));

@@ -77,7 +77,7 @@ test("two players form a group, cross a border during a split, trade, and surviv
 
   const [firstItemIds, secondItemIds] = [(await first.getState()).itemIds, (await second.getState()).itemIds];
   await first.clickButton("Trade");
-  await second.clickButton("Accept");
+  await second.clickButton(`Swap for ${secondItemIds[0]}`);
   for (const player of players) await player.page.getByText("Trade completed").waitFor();
 
   const killedNodeId = (await first.findEntity())!.ownerNodeId;
