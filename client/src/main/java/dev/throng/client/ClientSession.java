@@ -81,6 +81,9 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             throw new IllegalStateException(
                     "unresolvedActions=%d has reached its limit".formatted(Limits.MAX_UNRESOLVED_ACTIONS));
         }
+        if (input.action() == null && !canSendInput()) {
+            return 0;
+        }
         long sequence = inputs.add(input);
         if (input.action() != null) {
             actions.add(sequence);
@@ -89,17 +92,18 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             logoutSequence = sequence;
         }
         detector.onInputSent(loop.nanoTime());
-        if (inputs.isFull()) {
-            end(CloseReason.EXPIRED, "unacknowledgedInputs=%d has reached its limit".formatted(inputs.size()));
-        } else {
-            sendInputsFrom(sequence);
-        }
+        sendInputsFrom(sequence);
         return sequence;
     }
 
     @Override
+    public boolean canSendInput() {
+        return !inputs.isFull();
+    }
+
+    @Override
     public boolean canSendAction() {
-        return !actions.isFull();
+        return canSendInput() && !actions.isFull();
     }
 
     @Override

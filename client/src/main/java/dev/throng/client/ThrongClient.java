@@ -11,13 +11,19 @@ import org.jspecify.annotations.Nullable;
 public interface ThrongClient {
     /**
      * Sends an input after {@link ClientListener#onLoggedIn}, and returns its sequence number. The client keeps it, and
-     * resends it after a failover or reconnect, until it is acknowledged.
+     * resends it after a failover or reconnect, until it is acknowledged. While {@link #canSendInput} is false, it
+     * discards an input without an action, and returns 0.
      *
      * @throws IllegalStateException if the input has an action and {@link #canSendAction} is false
      */
     long sendInput(Input input);
 
-    /** Returns whether fewer than {@code Limits.MAX_UNRESOLVED_ACTIONS} actions lack a final result. */
+    /** Returns whether fewer than {@code SessionLimits.MAX_UNACKNOWLEDGED_INPUTS} inputs are unacknowledged. */
+    default boolean canSendInput() {
+        return true;
+    }
+
+    /** Returns whether an input can be sent, and fewer than {@code Limits.MAX_UNRESOLVED_ACTIONS} actions lack a final result. */
     boolean canSendAction();
 
     /** Sends an opaque voice frame to the other members of the group. It is not resent. */

@@ -127,7 +127,7 @@ final class ChurnBot {
         }
 
         void sendInput(long nowNs) {
-            if (!playing) {
+            if (!playing || !client.canSendInput()) {
                 return;
             }
             Action action = null;

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** A client that sends one input in each tick. */
 final class SendingPlayer implements ClientListener {
     final ThrongClient client;
-    boolean sending = true;
     long maxUnacknowledgedCount;
     int resetCount;
 
@@ -53,7 +52,7 @@ final class SendingPlayer implements ClientListener {
     }
 
     private void sendInput() {
-        if (sending && closeReason == null && client.getState() != null) {
+        if (closeReason == null && client.getState() != null) {
             sentSequence = Math.max(sentSequence, client.sendInput(new Input(0, 0, 0, 0, null)));
             maxUnacknowledgedCount = Math.max(maxUnacknowledgedCount, getUnacknowledgedCount());
         }

@@ -113,7 +113,9 @@ final class Bot implements ClientListener {
         group.advanceTo(tick);
         if (state == State.PLAYING) {
             getSession().onTick(tick, group.isTeleporting());
-            sendInput(dueNs);
+            if (getSession().getClient().canSendInput()) {
+                sendInput(dueNs);
+            }
         } else if (state == State.NOT_STARTED && tick < context.endTick() && !group.isLeaving()) {
             logIn(dueNs);
         }

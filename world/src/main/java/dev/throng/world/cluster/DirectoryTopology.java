@@ -43,6 +43,7 @@ public final class DirectoryTopology implements Topology {
         if (clock.nanoTime() - expiryNs >= 0) {
             expiryNs = clock.nanoTime() + CACHE_LIFETIME_NS;
             List<NodeDescriptor> nodes = directory.listNodes().stream()
+                    .filter(node -> !node.state().isLeaving())
                     .map(Advertisement.Node::descriptor)
                     .filter(node -> directory.isLive(node.nodeId()))
                     .toList();

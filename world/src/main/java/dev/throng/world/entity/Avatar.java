@@ -191,6 +191,11 @@ public final class Avatar extends Entity {
         idleMs = 0;
     }
 
+    /** Restarts the logout timeout. */
+    public void renewSession() {
+        idleMs = 0;
+    }
+
     /** Prepares an offline avatar for its handoff to a region. */
     public void spawn(Position position) {
         move(position.x() - x, position.y() - y, position.z() - z);

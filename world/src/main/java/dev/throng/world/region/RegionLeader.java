@@ -36,6 +36,7 @@ public final class RegionLeader implements ShardLeader {
     private final MovePlanner moves;
     private final Residents residents = new Residents();
     private final Attachments attachments;
+    private final SessionRenewal sessionRenewal;
     private final RegionDemand demand;
     private final List<Entry.InputBatch> inputs = new ArrayList<>();
     private final ByteWriter deferredInputs = new ByteWriter();
@@ -56,6 +57,7 @@ public final class RegionLeader implements ShardLeader {
         this.intake = new SeatIntake(context, state);
         this.moves = new MovePlanner(context, state);
         this.attachments = new Attachments(context, state);
+        this.sessionRenewal = new SessionRenewal(context.getDirectory(), context.nanoTime());
 
         Advertisement.Shard previous = context.getDirectory().findShard(state.getRegionId());
         this.previousNodeId = previous == null ? 0 : previous.leaderNodeId();
@@ -112,6 +114,7 @@ public final class RegionLeader implements ShardLeader {
     @Override
     public void collect(List<Command> commands, List<Entry.InputBatch> entryInputs) {
         attachments.collect(commands);
+        sessionRenewal.collectCommands(context.nanoTime(), commands);
         // A merged region hands its ground objects on once its avatars have left, or it would never become spare.
         moves.collect(
                 getArea().leaves().isEmpty() && countAvatars() == 0 ? RectangleSet.EMPTY : getServedBounds(), commands);

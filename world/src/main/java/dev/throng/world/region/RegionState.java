@@ -269,6 +269,12 @@ public final class RegionState implements ShardState {
                         .forEach(traveller -> release(traveller, land.target(), land.seatKey()));
             case Command.RefuseTeleport refuse ->
                 teleports.finish(entities.findAvatar(refuse.avatarId()), ActionStatus.REFUSED);
+            case Command.RenewSessions _ ->
+                entities.getAll().forEach(entity -> {
+                    if (entity instanceof Avatar avatar) {
+                        avatar.renewSession();
+                    }
+                });
             case Command.Split split -> territory.split(split);
             case Command.Merge merge -> territory.recall(merge.child());
         }

@@ -41,6 +41,10 @@ public sealed interface Command {
     @Tag(6)
     record Merge(Leaf child) implements ForRegion {}
 
+    /** Restarts the logout timeout of every avatar in the region. */
+    @Tag(24)
+    record RenewSessions() implements ForRegion {}
+
     /** {@link LogIn} as format 2 stored it. */
     @Tag(7)
     record Format2LogIn(
