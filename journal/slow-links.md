@@ -13,7 +13,9 @@ longest time without a frame, and the resets.
 | --- | --- | --- | --- | --- | --- |
 | Fragments; unwritable while a ping is unanswered for 1 s; the ping precedes the data | 5.3 s, 0 | 18 s, 1 | 17 s, 1 | 10 s, 0 | 29 s, 0 |
 | The ping follows the data | 6.7 s, 0 | 13 s, 1 | 14 s, 2 | 16 s, 0 | 8.0 s, 1 |
-| Two pings; reset if the pongs are further apart than the pings (chosen) | 0.7 s, 10 | 1.5 s, 9 | 8.2 s, 6 | 0.2 s, 8 | 0.4 s, 3 |
+| Two pings; reset if the pongs are further apart than the pings | 0.7 s, 10 | 1.5 s, 9 | 8.2 s, 6 | 0.2 s, 8 | 0.4 s, 3 |
+| The same, with first-tier data per frame limited to 4 KiB instead of 256 | 0.6 s, 9 | 2.5 s, 8 | 3.7 s, 3 | 0.2 s, 9 | 0.7 s, 3 |
+| The same with 32 KiB (chosen) | 0.7 s, 9 | 5.9 s, 8 | 8.4 s, 4 | 0.2 s, 8 | 0.4 s, 3 |
 
 The wrong guess was that bounding the buffers suffices. It only moves the backlog into the view's history: each catch-up frame takes longer to
 deliver than the time that it covers, so the frames grow geometrically. Catching up is right after a stall and hopeless on a slow link, and the
@@ -22,9 +24,12 @@ spacing of two pongs tells the two apart without a rate threshold.
 WebSocket pings need no client code and cover every buffer on the path. They cost one more packet a second from each session; that CPU was not
 measured. `TCP_NOTSENT_LOWAT` is set too, but behind a load balancer it bounds only the first hop.
 
-Two cases still fail over, and then wait for a large catch-up frame. At 2 kB/s one packet takes longer than the failover timeouts. A client that
-sends only two inputs a second sees frames without acknowledgements, as from a partitioned gateway, and went up to 20 s without a frame. That
-needs the gateway's health in its frames, and a small limit on catch-up data per frame.
+The limit per frame also applies to a client that is current. With 4 KiB, 16 avatars that chat in every tick would make every observer fall behind
+(calculated, not run). 32 KiB holds one chat from each of 100.
+
+Two cases still fail over, and then wait for a catch-up frame. At 4 kB/s or less, one packet takes longer than the shortest failover timeout. A client that
+sends only two inputs a second sees frames without acknowledgements, as from a partitioned gateway, and went up to 10 s without a frame. That
+needs the gateway's health in its frames.
 
 ## A stalled uplink
 

@@ -19,7 +19,7 @@ final class FirstTierSender {
 
     private static final long REPLAY_TIMEOUT_MS = 3_000;
     /** A client that catches up gets the remaining versions in later frames once a frame has this size. */
-    private static final int MAX_FRAME_BYTES = 256 << 10;
+    private static final int MAX_FRAME_BYTES = 32 << 10;
 
     private final Mirror mirror;
     private final SlotTable table;
