@@ -243,7 +243,13 @@ final class ClientChannel implements ClientConnection.Handler {
                 requireIdle();
                 context.migrations().admitMigration(this);
             }
-            case ClientMessage.Ping _ -> context.probe().answerWhenConnected(this);
+            case ClientMessage.Ping _ -> {
+                context.probe().answerWhenConnected(this);
+                if (session != null) {
+                    // After a stall, the release of an abandoned login follows its pings in the same batch.
+                    context.deferredTasks().add(session::confirmLogin);
+                }
+            }
             case ClientMessage.Pin pin -> {
                 if (charge(messageBudget, PIN_COST - 1, nowNs)) {
                     requireSession().setPinned(pin.avatarId(), pin.pinned());

@@ -66,6 +66,7 @@ final class Session implements Views.Owner {
     private @Nullable OwnerSearch search;
     private Views.@Nullable View view;
     private int sessionEpoch;
+    private int otherSessionEpoch;
     private long minVersion;
     private byte[] cursor = {};
     private boolean mayRedirectLogin;
@@ -185,8 +186,9 @@ final class Session implements Views.Owner {
 
     void onFenced(WorldNotice.Fenced fenced) {
         if (state == State.LOGGING_IN) {
-            if (search != null) {
-                search.onOtherSession(fenced.sessionEpoch());
+            otherSessionEpoch = Math.max(otherSessionEpoch, fenced.sessionEpoch());
+            if (context.nanoTime() - startNs < PENDING_DELAY_NS) {
+                confirmLogin();
             }
             return;
         }
@@ -196,6 +198,16 @@ final class Session implements Views.Owner {
         boolean awaitingLastFrame = relay.hasRelayedLogout() && search == null;
         if (superseded && !awaitingLastFrame) {
             closeFenced();
+        }
+    }
+
+    /**
+     * Lets a login replace the session that it has found, since its client still awaits it. The client of a pending login may
+     * have lost this connection unnoticed, got its answer elsewhere, and started that very session.
+     */
+    void confirmLogin() {
+        if (state == State.LOGGING_IN && search != null) {
+            search.onOtherSession(otherSessionEpoch);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.client.ClientListener.CloseReason;
 import dev.throng.client.Connector;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
@@ -139,6 +140,26 @@ class ConnectionLimitsTest {
 
         assertThat(client.closeReason).isNull();
         assertThat(cluster.world.avatars).isEmpty();
+    }
+
+    @Test
+    void pendingLoginReplacesAnotherSessionOnlyAfterItsClientHasSentPing() {
+        cluster.requestLossPercent = 100;
+        RawClient pending = new RawClient().login(1);
+        cluster.runFor(1000);
+        cluster.getNode(1).setHealth(FakeCluster.Health.PAUSED);
+        cluster.requestLossPercent = 0;
+        var later = new Player(cluster, 1, 0, FakeWorld.BORDER_X + 500);
+        cluster.runFor(3000);
+        assertThat(later.acknowledgedSequence).isPositive();
+
+        cluster.getNode(1).setHealth(FakeCluster.Health.UP);
+        cluster.runFor(2000);
+        assertThat(later.closeReason).isNull();
+
+        pending.send(new ClientMessage.Ping());
+        cluster.runFor(500);
+        assertThat(later.closeReason).isEqualTo(CloseReason.FENCED);
     }
 
     @Test
