@@ -249,10 +249,15 @@ final class ClientChannel implements ClientConnection.Handler {
                         .tasks()
                         .execute(() -> context.cluster().migrations().admitMigration(this));
             }
-            case ClientMessage.Ping _ ->
+            case ClientMessage.Ping _ -> {
                 context.cluster()
                         .tasks()
                         .execute(() -> context.cluster().probe().answerWhenConnected(this));
+                if (session != null) {
+                    // After a stall, the release of an abandoned login follows its pings in the same batch.
+                    context.tasks().execute(session::confirmLogin);
+                }
+            }
             case ClientMessage.Pin pin -> {
                 if (charge(messageBudget, PIN_COST - 1, nowNs)) {
                     requireSession().setPinned(pin.avatarId(), pin.pinned());

@@ -64,6 +64,7 @@ final class Session implements ViewOwner {
     private @Nullable OwnerSearch search;
     private @Nullable ClientView view;
     private int sessionEpoch;
+    private int otherSessionEpoch;
     private long minVersion;
     private byte[] cursor = {};
 
@@ -173,8 +174,9 @@ final class Session implements ViewOwner {
 
     void onFenced(WorldNotice.Fenced fenced) {
         if (state == State.LOGGING_IN) {
-            if (search != null) {
-                search.onOtherSession(fenced.sessionEpoch());
+            otherSessionEpoch = Math.max(otherSessionEpoch, fenced.sessionEpoch());
+            if (context.nanoTime() - startNs < PENDING_DELAY_NS) {
+                confirmLogin();
             }
             return;
         }
@@ -184,6 +186,16 @@ final class Session implements ViewOwner {
         boolean awaitingLastFrame = relay.hasRelayedLogout() && search == null;
         if (superseded && !awaitingLastFrame) {
             closeFenced();
+        }
+    }
+
+    /**
+     * Lets a login replace the session that it has found, since its client still awaits it. The client of a pending login may
+     * have lost this connection unnoticed, got its answer elsewhere, and started that very session.
+     */
+    void confirmLogin() {
+        if (state == State.LOGGING_IN && search != null) {
+            search.onOtherSession(otherSessionEpoch);
         }
     }
 

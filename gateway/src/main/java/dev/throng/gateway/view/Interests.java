@@ -22,8 +22,7 @@ import org.agrona.collections.LongHashSet;
 final class Interests {
     private static final int PIN_RANGE = 50_000;
 
-/** The promised 1 km, and the distance that two avatars cover between selections. */
-
+    /** The promised 1 km, and the distance that two avatars cover between selections. */
     private static final int PERFORMER_RANGE = 105_000;
 
     /** What two avatars can add to their distance during an absence of 5 s. */
