@@ -28,6 +28,10 @@
       <source>${project.basedir}/../server/src/main/resources/dev/throng/server/node-jvm.options</source>
       <outputDirectory>conf</outputDirectory>
     </file>
+    <file>
+      <source>${project.basedir}/../server/src/main/resources/dev/throng/server/gateway-jvm.options</source>
+      <outputDirectory>conf</outputDirectory>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>

@@ -1,6 +1,7 @@
 package dev.throng.cli;
 
 import dev.throng.server.CommandLines;
+import dev.throng.server.GatewayCommand;
 import dev.throng.server.NodeCommand;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Command;
             CheckCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            GatewayCommand.class,
             CredentialsCommand.class,
             TokenCommand.class,
             DrainCommand.class,

@@ -11,7 +11,12 @@ import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.Identity;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +39,7 @@ final class ClientChannel implements ClientConnection.Handler {
     private static final long LOGIN_WINDOW_NS = TimeUnit.SECONDS.toNanos(30);
 
     private final SessionContext context;
-    private final TokenVerifier verifier;
+    private final Executor tokenExecutor;
     private final ClientConnection connection;
     private final long openedNs;
     private final SendRateLimit messageBudget;
@@ -45,12 +50,15 @@ final class ClientChannel implements ClientConnection.Handler {
     /** The running time of the latest message, or of the opening. */
     private long idleSinceNs;
 
+    /** The messages that have arrived while the token is being verified. The rate limits bound them. */
+    private @Nullable List<byte[]> deferredMessages;
+
     private int unreadAnswerBytes;
     private volatile boolean closed;
 
-    ClientChannel(SessionContext context, TokenVerifier verifier, ClientConnection connection) {
+    ClientChannel(SessionContext context, Executor tokenExecutor, ClientConnection connection) {
         this.context = context;
-        this.verifier = verifier;
+        this.tokenExecutor = tokenExecutor;
         this.connection = connection;
         openedNs = context.nanoTime();
 
@@ -87,6 +95,14 @@ final class ClientChannel implements ClientConnection.Handler {
         if (!charge(messageBudget, 1, nowNs) || !charge(byteBudget, length, nowNs)) {
             return;
         }
+        if (deferredMessages == null) {
+            handleMessage(bytes, offset, length, nowNs);
+        } else {
+            deferredMessages.add(Arrays.copyOfRange(bytes, offset, offset + length));
+        }
+    }
+
+    private void handleMessage(byte[] bytes, int offset, int length, long nowNs) {
         try {
             if (length == 0 || length > SessionLimits.MAX_CLIENT_MESSAGE_BYTES) {
                 throw new MalformedMessageException(
@@ -204,13 +220,34 @@ final class ClientChannel implements ClientConnection.Handler {
                     "version=%d differs from supportedVersion=%d".formatted(version, SessionLimits.PROTOCOL_VERSION));
             return;
         }
-        try {
-            identity = verifier.verifyToken(((ClientMessage.Hello) decodeMessage(bytes, offset, length)).token());
-            context.connections().onAuthenticated(identity.avatarId(), this);
-            sendWelcome(identity);
-        } catch (TokenVerifier.InvalidTokenException e) {
+        String token = ((ClientMessage.Hello) decodeMessage(bytes, offset, length)).token();
+        CompletableFuture<Identity> result = context.shared().verifier.verifyTokenAsync(token, tokenExecutor);
+        if (result.isDone()) {
+            completeAuthentication(result);
+        } else {
+            deferredMessages = new ArrayList<>();
+            var _ = result.whenComplete((_, _) -> execute(() -> completeAuthentication(result)));
+        }
+    }
+
+    private void completeAuthentication(CompletableFuture<Identity> result) {
+        List<byte[]> messages = Objects.requireNonNullElse(deferredMessages, List.of());
+        deferredMessages = null;
+        if (closed) {
+            return;
+        }
+        if (result.isCompletedExceptionally()) {
             context.counters().increment(Counter.TOKENS_REFUSED);
-            close(CloseCode.UNAUTHORIZED, String.valueOf(e.getMessage()));
+            close(CloseCode.UNAUTHORIZED, String.valueOf(result.exceptionNow().getMessage()));
+            return;
+        }
+        identity = result.resultNow();
+        context.connections().onAuthenticated(identity.avatarId(), this);
+        sendWelcome(identity);
+        for (byte[] message : messages) {
+            if (!closed) {
+                handleMessage(message, 0, message.length, context.nanoTime());
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package dev.throng.gateway;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** One session thread's connections and sessions. Closed ones leave the lists at the next sweep, so any call may close one. */
@@ -10,8 +11,15 @@ final class ConnectionTable {
     private final List<ClientChannel> channels = new ArrayList<>();
     private final List<Session> sessions = new ArrayList<>();
 
+    private final AtomicInteger sessionCount = new AtomicInteger();
+
     ConnectionTable(SharedState shared) {
         this.shared = shared;
+    }
+
+    /** Any thread may call it. */
+    int getSessionCount() {
+        return sessionCount.get();
     }
 
     boolean hasSessions() {
@@ -36,10 +44,12 @@ final class ConnectionTable {
 
     void addSession(Session session) {
         sessions.add(session);
+        sessionCount.incrementAndGet();
         shared.sessionCount.incrementAndGet();
     }
 
     void onSessionClosed() {
+        sessionCount.decrementAndGet();
         shared.sessionCount.decrementAndGet();
     }
 

@@ -7,6 +7,7 @@ import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.node.DutyCycle;
 import dev.throng.protocol.telemetry.Stage;
 import dev.throng.protocol.telemetry.StageRecorder;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntHashSet;
 
@@ -31,7 +32,12 @@ public final class SessionWorker implements DutyCycle {
 
     /** Takes a connection whose WebSocket handshake has completed. It may close it before it returns. */
     public ClientConnection.Handler acceptConnection(ClientConnection connection) {
-        var channel = new ClientChannel(context, context.shared().verifier, connection);
+        return acceptConnection(connection, Runnable::run);
+    }
+
+    /** As {@link #acceptConnection(ClientConnection)}, but the login token is verified on {@code tokenExecutor}. */
+    public ClientConnection.Handler acceptConnection(ClientConnection connection, Executor tokenExecutor) {
+        var channel = new ClientChannel(context, tokenExecutor, connection);
         int connectionCount = context.connections().addChannel(channel);
         int maxConnectionCount = context.shared().options.maxConnectionCount();
         if (context.cluster().migrations().isDraining()) {
@@ -71,6 +77,11 @@ public final class SessionWorker implements DutyCycle {
     /** Any thread may call it. Nobody mutates {@code shardIds} afterwards. */
     void notifyLeaderChange(IntHashSet shardIds) {
         context.tasks().execute(() -> context.connections().sweepSessions(session -> session.onLeaderChange(shardIds)));
+    }
+
+    /** Returns the sessions of this thread. Any thread may call it. */
+    public int getSessionCount() {
+        return context.connections().getSessionCount();
     }
 
     Counters getCounters() {

@@ -1,8 +1,10 @@
 package dev.throng.gateway;
 
 import dev.throng.protocol.game.Identity;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
-/** Checks login tokens. It is called on the gateway thread, so it does no I/O. */
+/** Checks login tokens. Any thread may call it, and it does no I/O. */
 @FunctionalInterface
 public interface TokenVerifier {
     /**
@@ -11,6 +13,19 @@ public interface TokenVerifier {
      * @throws InvalidTokenException if the token is malformed, forged or expired
      */
     Identity verifyToken(String token) throws InvalidTokenException;
+
+    /** Runs {@link #verifyToken} on {@code executor}. The result fails only with an {@link InvalidTokenException}. */
+    default CompletableFuture<Identity> verifyTokenAsync(String token, Executor executor) {
+        var result = new CompletableFuture<Identity>();
+        executor.execute(() -> {
+            try {
+                result.complete(verifyToken(token));
+            } catch (InvalidTokenException e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
 
     /** A refused token. The message goes to the client, so it holds no secret. */
     final class InvalidTokenException extends Exception {

@@ -18,7 +18,7 @@ final class DecommissionControl {
     }
 
     /** Continues the decommission of an earlier run, if there is one. */
-    synchronized void resumeDecommission(Components components) {
+    synchronized void resumeDecommission(NodeComponents components) {
         if (data.isDecommissioning()) {
             LOG.warn("Resuming the decommission; 'throng decommission --cancel' returns the node to service");
             components.setDecommissioning(true);
@@ -26,7 +26,7 @@ final class DecommissionControl {
     }
 
     /** It is idempotent. Cancelling also ends a drain. */
-    synchronized void setDecommissioning(Components components, boolean decommissioning) {
+    synchronized void setDecommissioning(NodeComponents components, boolean decommissioning) {
         if (decommissioning && !data.isDecommissioning()) {
             String reason = zooKeeperMember
                     ? "it runs a member of the embedded ZooKeeper ensemble, whose members are fixed by --ensemble"
@@ -34,7 +34,7 @@ final class DecommissionControl {
             if (reason != null) {
                 throw new ApiException(
                         ApiException.CONFLICT,
-                        "nodeId=%d cannot be decommissioned: %s".formatted(components.nodeId(), reason));
+                        "nodeId=%d cannot be decommissioned: %s".formatted(components.getNodeId(), reason));
             }
         }
         try {
@@ -46,12 +46,12 @@ final class DecommissionControl {
         components.setDecommissioning(decommissioning);
     }
 
-    synchronized void setDraining(Components components, boolean draining) {
+    synchronized void setDraining(NodeComponents components, boolean draining) {
         if (!draining && data.isDecommissioning()) {
             throw new ApiException(
                     ApiException.CONFLICT,
                     "nodeId=%d is being decommissioned; use 'throng decommission --cancel'"
-                            .formatted(components.nodeId()));
+                            .formatted(components.getNodeId()));
         }
         components.setDraining(draining);
     }

@@ -1,87 +1,23 @@
 package dev.throng.server;
 
-import dev.throng.gateway.GatewayOptions;
-import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.ShardHosts;
-import dev.throng.server.registry.Ensemble;
 import dev.throng.server.registry.NodeRegistry;
-import dev.throng.server.security.Credentials;
-import io.netty.util.NetUtil;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
 /** The options of {@code throng node}. */
-public final class NodeOptions {
+public final class NodeOptions extends ServerOptions {
     /** One gateway thread meets the latency goal with this many dense sessions. See journal/throughput.md. */
     public static final int DEFAULT_CAPACITY = 1200;
 
     private static final int MAX_CAPACITY = 100_000;
-    private static final int MAX_PORT = 65_535;
-    private static final int MAX_NAME_LENGTH = 255;
-
-    @Option(
-            names = ConfigurationSources.FILE_OPTION,
-            paramLabel = "FILE",
-            description = "A properties file of options, such as node-id=3.")
-    @Nullable
-    Path configurationFile;
-
-    @Option(
-            names = "--node-id",
-            paramLabel = "ID",
-            description = "Required. Unique in the cluster, in 1..4095.",
-            showDefaultValue = CommandLine.Help.Visibility.NEVER)
-    int nodeId;
 
     @Option(names = "--data-directory", paramLabel = "DIRECTORY", description = "Required. Created if it is missing.")
     @Nullable
     Path dataDirectory;
-
-    @Option(names = "--host", paramLabel = "HOST", description = "The name or address by which others reach this node.")
-    String host = "127.0.0.1";
-
-    @Option(names = "--bind-host", paramLabel = "HOST", description = "The address to listen on. Default: --host.")
-    @Nullable
-    String bindHost;
-
-    @Option(names = "--client-port", paramLabel = "PORT", description = "The WebSocket port.")
-    int clientPort = 7400;
-
-    @Option(names = "--admin-port", paramLabel = "PORT", description = "The HTTP port of the admin API and web pages.")
-    int adminPort = 7401;
-
-    @Option(names = "--peer-port", paramLabel = "PORT", description = "The first of two ports for other nodes.")
-    int peerPort = 7402;
-
-    @Option(
-            names = "--client-url",
-            paramLabel = "URL",
-            description = "The public WebSocket URL of this node, if it differs from --host and --client-port.")
-    @Nullable
-    String clientUrl;
-
-    @Option(
-            names = "--ensemble",
-            paramLabel = "HOST:PORT,...",
-            description =
-                    "Embeds ZooKeeper in nodes 1..5 at these addresses, in order. Each uses three ports from PORT.")
-    @Nullable
-    String embeddedEnsemble;
-
-    @Option(
-            names = "--zookeeper",
-            paramLabel = "HOST:PORT,...[/CHROOT]",
-            description = "An external ZooKeeper ensemble, instead of --ensemble.")
-    @Nullable
-    String externalEnsemble;
 
     @Option(
             names = "--founders",
@@ -90,56 +26,16 @@ public final class NodeOptions {
     int founderCount = NodeRegistry.MIN_FAILURE_DOMAIN_COUNT;
 
     @Option(
-            names = "--failure-domain",
-            paramLabel = "NAME",
-            description = "Nodes that can fail together share a name. Default: the machine's host name.")
-    @Nullable
-    String failureDomain;
-
-    @Option(
             names = "--node-capacity",
             paramLabel = "AVATARS",
             description = "The most avatars that this node is given.")
     int capacity = DEFAULT_CAPACITY;
 
     @Option(
-            names = "--max-connections",
-            paramLabel = "N",
-            description = "The most client connections, standbys included.")
-    int maxConnectionCount = GatewayOptions.DEFAULTS.maxConnectionCount();
-
-    @Option(
-            names = "--hello-timeout-ms",
-            paramLabel = "MS",
-            description = "How long a client may stay unauthenticated.")
-    int helloTimeoutMs = GatewayOptions.DEFAULTS.helloTimeoutMs();
-
-    @Option(
             names = "--failure-timeout-ms",
             paramLabel = "MS",
             description = "The silence after which a shard's leader is replaced; the same on every node.")
     int failureTimeoutMs = ShardHosts.DEFAULT_FAILURE_TIMEOUT_MS;
-
-    @Option(
-            names = "--drain-timeout-seconds",
-            paramLabel = "SECONDS",
-            description = "How long the node drains after SIGTERM before it exits anyway.")
-    int drainTimeoutSeconds = 60;
-
-    @Option(
-            names = "--credentials",
-            paramLabel = "DIRECTORY",
-            description = "Required. The cluster's output of 'throng credentials'.")
-    @Nullable
-    Path credentialsDirectory;
-
-    @Option(
-            names = "--tls",
-            arity = "0..1",
-            paramLabel = "BOOLEAN",
-            description = "Uses TLS on loopback too. On any other address TLS is always on.")
-    @Nullable
-    Boolean tls;
 
     @Option(
             names = "--rules",
@@ -149,40 +45,27 @@ public final class NodeOptions {
     Path rulesJar;
 
     @Option(
-            names = "--fault-injection",
-            arity = "0..1",
+            names = "--embedded-gateway",
+            arity = "1",
             paramLabel = "BOOLEAN",
-            description = "Enables the /api/faults endpoints. For tests only.")
-    boolean faultInjection;
+            description = "Serves clients. Set it to false if dedicated gateways do.")
+    boolean embeddedGateway = true;
 
     public static void validateCapacity(int capacity) {
         UsageException.requireRange("--node-capacity", capacity, Limits.MAX_GROUP_SIZE, MAX_CAPACITY);
     }
 
-    /** Throws {@link UsageException} for a missing option or a value out of range. */
+    @Override
     void validate() {
-        UsageException.requireRange("--node-id", nodeId, 1, ShardIds.MAX_NODE_ID);
-        UsageException.requireRange("--client-port", clientPort, 1, MAX_PORT);
-        UsageException.requireRange("--admin-port", adminPort, 1, MAX_PORT);
-        UsageException.requireRange("--peer-port", peerPort, 1, MAX_PORT - 1);
+        super.validate();
         UsageException.requireRange(
                 "--founders", founderCount, NodeRegistry.MIN_FAILURE_DOMAIN_COUNT, ShardIds.MAX_NODE_ID);
-        UsageException.requireRange("--max-connections", maxConnectionCount, 1, 1_000_000);
-        UsageException.requireRange("--hello-timeout-ms", helloTimeoutMs, 1, 600_000);
         UsageException.requireRange(
                 "--failure-timeout-ms",
                 failureTimeoutMs,
                 ShardHosts.DEFAULT_FAILURE_TIMEOUT_MS,
                 ShardHosts.MAX_FAILURE_TIMEOUT_MS);
-        UsageException.requireRange("--drain-timeout-seconds", drainTimeoutSeconds, 0, 86_400);
-        UsageException.requireRange(
-                "length of --failure-domain", getFailureDomain().length(), 1, MAX_NAME_LENGTH);
         validateCapacity(capacity);
-        var _ = parseEnsemble(null);
-        if (clientUrl != null && !clientUrl.matches((isTlsEnabled() ? "wss" : "ws") + "://\\S{1,500}")) {
-            throw new UsageException(
-                    "--client-url=%s must start with wss://, or with ws:// without TLS".formatted(clientUrl));
-        }
     }
 
     Path getDataDirectory() {
@@ -192,81 +75,13 @@ public final class NodeOptions {
         return dataDirectory;
     }
 
-    Credentials getCredentials() {
-        if (credentialsDirectory == null) {
-            throw new UsageException("--credentials is required; create the directory once with 'throng credentials'");
-        }
-        return new Credentials(credentialsDirectory);
+    @Override
+    int getAvatarCapacity() {
+        return capacity;
     }
 
-    InetAddress resolveBindAddress() {
-        try {
-            return InetAddress.getByName(bindHost == null ? host : bindHost);
-        } catch (UnknownHostException e) {
-            throw new UsageException(
-                    "%s does not resolve: %s".formatted(bindHost == null ? "--host" : "--bind-host", e.getMessage()));
-        }
-    }
-
-    /** Plaintext needs every address, ZooKeeper's included, to be loopback. */
-    boolean isTlsEnabled() {
-        boolean loopback = isLoopback(host)
-                && isLoopback(bindHost == null ? host : bindHost)
-                && parseEnsemble(null).listHosts().stream().allMatch(NodeOptions::isLoopback);
-        if (!loopback && tls != null && !tls) {
-            throw new UsageException("--tls=false needs --host, --bind-host and ZooKeeper to be on loopback");
-        }
-        return !loopback || (tls != null && tls);
-    }
-
-    Ensemble getEnsemble() {
-        return parseEnsemble(isTlsEnabled() ? getCredentials() : null);
-    }
-
-    NodeDescriptor createDescriptor() {
-        String suffix = isTlsEnabled() ? "s://" : "://";
-        return new NodeDescriptor(
-                nodeId,
-                new SecureRandom().nextLong(1, Ids.MAX_ID),
-                getFailureDomain(),
-                formatAddress(peerPort),
-                clientUrl == null ? "ws" + suffix + formatAddress(clientPort) : clientUrl,
-                "http" + suffix + formatAddress(adminPort),
-                capacity);
-    }
-
-    private Ensemble parseEnsemble(@Nullable Credentials credentials) {
-        if (embeddedEnsemble != null && externalEnsemble == null) {
-            return Ensemble.parseEmbedded(embeddedEnsemble, credentials);
-        }
-        if (externalEnsemble != null && embeddedEnsemble == null) {
-            return Ensemble.parseExternal(externalEnsemble, credentials);
-        }
-        throw new UsageException("exactly one of --ensemble and --zookeeper is required");
-    }
-
-    private String getFailureDomain() {
-        try {
-            return failureDomain == null ? InetAddress.getLocalHost().getHostName() : failureDomain;
-        } catch (UnknownHostException e) {
-            throw new UsageException(
-                    "--failure-domain is required, since the host name does not resolve: " + e.getMessage());
-        }
-    }
-
-    private String formatAddress(int port) {
-        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
-        if (literal != null && literal.isAnyLocalAddress()) {
-            throw new UsageException("--host=%s is a wildcard; give it as --bind-host instead".formatted(host));
-        }
-        String address = NetUtil.toSocketAddressString(host, port);
-        var _ = Ensemble.parseAddress("--host", address);
-        return address;
-    }
-
-    /** A name other than localhost does not count, since what it resolves to can change. */
-    private static boolean isLoopback(String host) {
-        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
-        return literal == null ? host.equals("localhost") : literal.isLoopbackAddress();
+    @Override
+    boolean hasGateway() {
+        return embeddedGateway;
     }
 }

@@ -7,7 +7,6 @@ import dev.throng.server.admin.ApiException;
 import dev.throng.server.admin.NodeControl;
 import dev.throng.server.admin.NodeStatus;
 import dev.throng.server.fault.NetworkPartition;
-import dev.throng.server.fault.SkewedClock;
 import dev.throng.server.net.NetworkCounters;
 import dev.throng.server.net.PeerAddresses;
 import dev.throng.server.registry.Coordination;
@@ -24,14 +23,14 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The admin API's access to a real node. */
+/** The admin API's access to a real server. */
 record RunningNodeControl(
         Supplier<@Nullable Components> components,
         Coordination coordination,
-        DecommissionControl decommission,
+
         NetworkCounters networkCounters,
         PeerAddresses addresses,
-        SkewedClock clock,
+
         @Nullable NetworkPartition partition)
         implements NodeControl {
     private static final Path PROCESS_STATUS_FILE = Path.of("/proc/self/status");
@@ -44,8 +43,6 @@ record RunningNodeControl(
         Map<String, Long> counters = new TreeMap<>(report.counters());
         counters.putAll(networkCounters.getValues());
         counters.put("zookeeperRegistered", coordination.registry().isRegistered() ? 1L : 0L);
-        counters.put("worldCycleMaxMicros", running.worldLoop().getRecentMaxCycleNs() / 1000);
-        counters.put("gatewayCycleMaxMicros", running.gatewayLoop().getRecentMaxCycleNs() / 1000);
         WorldStatus.Decommission progress = report.world().decommission();
         return new NodeStatus(
                 report.world(),
@@ -63,7 +60,7 @@ record RunningNodeControl(
                 coordination.isLeader(),
                 counters,
                 TELEMETRY_PROBE.read(
-                        running.world().getStages(), running.gateway().getStages()));
+                        running.listStages()));
     }
 
     @Override
@@ -80,24 +77,24 @@ record RunningNodeControl(
     }
 
     @Override
-    public List<NodeDescriptor> listAvailableNodes() {
-        return requireStarted().listAvailableNodes();
+    public List<NodeDescriptor> listAvailableGateways() {
+        return requireStarted().listAvailableGateways();
     }
 
     @Override
     public void setDraining(boolean draining) {
-        decommission.setDraining(requireStarted(), draining);
+        requireStarted().requestDrain(draining);
     }
 
     @Override
     public void setDecommissioning(boolean decommissioning) {
-        decommission.setDecommissioning(requireStarted(), decommissioning);
+        requireStarted().requestDecommission(decommissioning);
     }
 
     @Override
     public GossipView getGossipView() {
         Components running = components.get();
-        return running == null ? new GossipView(List.of(), List.of()) : running.getGossipView();
+        return running == null ? new GossipView(List.of(), List.of(), List.of()) : running.getGossipView();
     }
 
     @Override
@@ -118,7 +115,7 @@ record RunningNodeControl(
 
     @Override
     public void setClockSkew(AdminMessages.ClockSkew request) {
-        requireStarted().setClockSkew(clock, request.offsetMs(), request.driftPpm());
+        requireStarted().setClockSkew(request.offsetMs(), request.driftPpm());
     }
 
     private Components requireStarted() {

@@ -86,7 +86,8 @@ public final class WorldNode implements Component {
         cluster.founders().forEach(gossip::addPeer);
         advertiser.advertiseNode();
         this.host = hostFactory.start(environment, node, context.getDirectory(), this::createStateMachine);
-        this.availability = new ShardAvailability(context, gossip);
+        this.availability = new ShardAvailability(
+                context.getNodeId(), context.getDirectory(), context::nanoTime, gossip::findConnectedSinceNs);
         this.lifecycle = new NodeLifecycle(context, advertiser, availability, host);
     }
 

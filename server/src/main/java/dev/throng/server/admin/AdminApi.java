@@ -113,7 +113,7 @@ public final class AdminApi {
                 .addKeyValue("performer", request.performer())
                 .log("Issued a login token");
         return new AdminMessages.TokenResponse(
-                avatarId, token, WorldMaps.selectGatewayAddresses(node.listAvailableNodes()));
+                avatarId, token, WorldMaps.selectGatewayAddresses(node.listAvailableGateways()));
     }
 
     private static <T> AdminServer.Route accept(Class<T> type, Consumer<T> action) {

@@ -10,13 +10,15 @@ import java.util.List;
 public final class AdminMessages {
     private AdminMessages() {}
 
-    /** The answer of {@code GET /api/cluster}. */
+    /** The answer of {@code GET /api/cluster}. The last two lists hold the dedicated gateways. */
     public record ClusterStatus(
             long generatedAtMs,
             List<NodeStatus> nodes,
             List<NodeDescriptor> unreachableNodes,
             List<UnavailableShard> unavailableShards,
-            List<Integer> removedNodeIds) {}
+            List<Integer> removedNodeIds,
+            List<NodeStatus> gateways,
+            List<NodeDescriptor> unreachableGateways) {}
 
     /** The answer of {@code GET /api/map}: what a player may know of the cluster. */
     public record WorldMap(List<String> gatewayAddresses, List<MapRegion> regions) {}

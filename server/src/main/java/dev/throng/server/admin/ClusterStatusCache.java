@@ -43,6 +43,7 @@ final class ClusterStatusCache {
         NodeControl.GossipView view = node.getGossipView();
         List<NodeDescriptor> known = node.listKnownNodes().stream()
                 .filter(other -> !view.removedNodeIds().contains(other.nodeId()))
+                .filter(other -> other.hasWorld() || view.gatewayIds().contains(other.nodeId()))
                 .toList();
         List<NodeStatus> statuses = client.fetchStatuses(
                 known.stream().map(NodeDescriptor::adminAddress).distinct().toList());
@@ -54,10 +55,12 @@ final class ClusterStatusCache {
         responses = new Responses(
                 Response.ofJson(new AdminMessages.ClusterStatus(
                         System.currentTimeMillis(),
-                        statuses,
-                        unreachable,
+                        statuses.stream().filter(NodeStatus::hasWorld).toList(),
+                        unreachable.stream().filter(NodeDescriptor::hasWorld).toList(),
                         selectUnavailableShards(view, statuses),
-                        view.removedNodeIds())),
+                        view.removedNodeIds(),
+                        statuses.stream().filter(status -> !status.hasWorld()).toList(),
+                        unreachable.stream().filter(other -> !other.hasWorld()).toList())),
                 Response.ofJson(WorldMaps.create(statuses)));
         expiryNs = System.nanoTime() + Math.max(MIN_LIFETIME_NS, known.size() * LIFETIME_PER_NODE_NS);
         return responses;

@@ -10,8 +10,10 @@ public interface NodeControl {
      * What a node knows of the parts of the cluster that cannot report for themselves.
      *
      * @param removedNodeIds the nodes that stopped after their decommission was complete
+     * @param gatewayIds the gateways, except those that stopped while draining or have been absent for minutes
      */
-    record GossipView(List<UnavailableShard> unavailableShards, List<Integer> removedNodeIds) {}
+    record GossipView(
+            List<UnavailableShard> unavailableShards, List<Integer> removedNodeIds, List<Integer> gatewayIds) {}
 
     NodeStatus getStatus();
 
@@ -23,8 +25,8 @@ public interface NodeControl {
     /** Returns every node that this run has heard of, itself included. */
     List<NodeDescriptor> listKnownNodes();
 
-    /** Returns the live nodes that are not draining. */
-    List<NodeDescriptor> listAvailableNodes();
+    /** Returns the live gateways that are not draining, embedded ones included. */
+    List<NodeDescriptor> listAvailableGateways();
 
     void setDraining(boolean draining);
 

@@ -23,4 +23,9 @@ public record NodeStatus(
         double uptimeSeconds,
         boolean zooKeeperLeader,
         Map<String, Long> counters,
-        Telemetry telemetry) {}
+        Telemetry telemetry) {
+    /** Returns false for a dedicated gateway. */
+    public boolean hasWorld() {
+        return world.node().hasWorld();
+    }
+}

@@ -22,7 +22,7 @@ final class WorldMaps {
         List<NodeDescriptor> gateways = new ArrayList<>();
         for (NodeStatus status : statuses) {
             WorldStatus world = status.world();
-            if (!world.draining()) {
+            if (world.node().hasGateway() && !world.draining()) {
                 gateways.add(world.node());
             }
             for (WorldStatus.ShardStatus shard : world.shards()) {

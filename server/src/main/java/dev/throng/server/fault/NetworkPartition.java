@@ -53,10 +53,15 @@ public final class NetworkPartition {
     }
 
     private void updateGates() {
-        channels.forEach(channel -> channel.eventLoop().execute(() -> updateGate(channel)));
+        channels.forEach(this::updateGate);
     }
 
     private void updateGate(Channel channel) {
+        // A client's channel can move to another thread while the task is queued.
+        if (!channel.eventLoop().inEventLoop()) {
+            channel.eventLoop().execute(() -> updateGate(channel));
+            return;
+        }
         ChannelHandlerContext context = channel.pipeline().context(Gate.class);
         if (context != null) {
             ((Gate) context.handler()).release(context);

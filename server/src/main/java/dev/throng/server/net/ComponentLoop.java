@@ -2,6 +2,7 @@ package dev.throng.server.net;
 
 import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.Component;
+import dev.throng.protocol.node.DutyCycle;
 import dev.throng.protocol.node.Service;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
@@ -41,6 +42,7 @@ public final class ComponentLoop implements Executor, AutoCloseable {
 
     private record LocalMessage(int senderNodeId, Service service, byte[] message) {}
 
+    private final String threadName;
     private final EventLoop eventLoop;
     private final Clock clock;
     private final Consumer<Throwable> failureHandler;
@@ -61,7 +63,8 @@ public final class ComponentLoop implements Executor, AutoCloseable {
     private volatile long previousMaxCycleNs;
 
     public ComponentLoop(String threadName, Clock clock, Consumer<Throwable> failureHandler) {
-        this.eventLoop = Sockets.createEventLoop(threadName);
+        this.threadName = threadName;
+        this.eventLoop = Sockets.createEventLoops(threadName, 1).next();
         this.clock = clock;
         this.failureHandler = failureHandler;
     }
@@ -75,6 +78,21 @@ public final class ComponentLoop implements Executor, AutoCloseable {
                     return created;
                 })
                 .join();
+    }
+
+    /** Starts polling {@code dutyCycle}, which has no transport. */
+    public void startDutyCycle(DutyCycle dutyCycle) {
+        execute(() -> component = new Component() {
+            @Override
+            public long poll() {
+                return dutyCycle.poll();
+            }
+
+            @Override
+            public void onMessage(int senderNodeId, Service service, byte[] message) {
+                throw new IllegalStateException("service=%s reached a thread without a transport".formatted(service));
+            }
+        });
     }
 
     /** Runs {@code task} on this thread, then polls the component. Any thread may call it. */
@@ -112,6 +130,10 @@ public final class ComponentLoop implements Executor, AutoCloseable {
         eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
+    public String getThreadName() {
+        return threadName;
+    }
+
     Clock getClock() {
         return clock;
     }
@@ -143,6 +165,11 @@ public final class ComponentLoop implements Executor, AutoCloseable {
                     .formatted(queuedBytes, service, MAX_LOCAL_QUEUE_BYTES));
         }
         localMessages.add(new LocalMessage(senderNodeId, service, message));
+        wakeUp();
+    }
+
+    /** As {@link #requestCycle}, but it also ends a sleep between reads. */
+    public void wakeUp() {
         LockSupport.unpark(sleepingThread);
         requestCycle();
     }

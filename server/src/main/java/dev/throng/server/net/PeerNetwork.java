@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connections between a node's two components and those of other nodes.
@@ -27,26 +29,32 @@ public final class PeerNetwork {
             PeerAddresses addresses,
             NetworkCounters counters) {}
 
-    private final PeerTransport worldTransport;
-    private final PeerTransport gatewayTransport;
+    private @Nullable PeerTransport worldTransport;
+    private @Nullable PeerTransport gatewayTransport;
     private final List<Channel> listeners = new ArrayList<>();
     private volatile ClusterIdentity identity = new ClusterIdentity(0, 0);
 
-    /** Binds {@code bindAddress} and the next port. Connections wait in the backlog until {@link #startAccepting}. */
+    /** Binds {@code bindAddress} for the world and the next port for the gateway; a null loop omits its component. Connections wait in the backlog until {@link #startAccepting}. */
     public PeerNetwork(
             NodeDescriptor node,
             InetSocketAddress bindAddress,
             Sockets sockets,
             PeerAddresses addresses,
             NetworkCounters counters,
-            ComponentLoop worldLoop,
-            ComponentLoop gatewayLoop) {
+            @Nullable ComponentLoop worldLoop,
+            @Nullable ComponentLoop gatewayLoop) {
         var context = new Context(node, () -> identity, sockets, addresses, counters);
-        worldTransport = new PeerTransport(context, false, worldLoop, gatewayLoop);
-        gatewayTransport = new PeerTransport(context, true, worldLoop, gatewayLoop);
         for (boolean gateway : new boolean[] {false, true}) {
             ComponentLoop loop = gateway ? gatewayLoop : worldLoop;
-            PeerTransport transport = gateway ? gatewayTransport : worldTransport;
+            if (loop == null) {
+                continue;
+            }
+            var transport = new PeerTransport(context, gateway, loop, gateway ? worldLoop : gatewayLoop);
+            if (gateway) {
+                gatewayTransport = transport;
+            } else {
+                worldTransport = transport;
+            }
             Map<Integer, PeerReceiver> newestReceivers = new HashMap<>();
             ServerBootstrap bootstrap = sockets.createServer(
                             loop.getEventLoop(),
@@ -64,17 +72,17 @@ public final class PeerNetwork {
         this.identity = identity;
     }
 
-    /** Call it once both components have started. */
+    /** Call it once the components have started. */
     public void startAccepting() {
         listeners.forEach(listener -> listener.config().setAutoRead(true));
     }
 
     public PeerTransport getWorldTransport() {
-        return worldTransport;
+        return Objects.requireNonNull(worldTransport);
     }
 
     public PeerTransport getGatewayTransport() {
-        return gatewayTransport;
+        return Objects.requireNonNull(gatewayTransport);
     }
 
     static int getPort(int peerPort, boolean gateway) {

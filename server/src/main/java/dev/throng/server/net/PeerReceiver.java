@@ -129,7 +129,9 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
                     "it addressed clusterId=%d nodeId=%d, but this is clusterId=%d nodeId=%d"
                             .formatted(other.clusterId(), received.targetNodeId(), own.clusterId(), nodeId));
         }
-        if (other.rulesId() != own.rulesId()) {
+        if (other.rulesId() != own.rulesId()
+                && network.node().hasWorld()
+                && received.sender().hasWorld()) {
             throw new MalformedMessageException(
                     "nodeId=%d has rulesId=%016x, but this node has rulesId=%016x; --rules must be the same jar"
                             .formatted(received.sender().nodeId(), other.rulesId(), own.rulesId()));

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Connects one component's {@link LinkRouter} to sockets. Only that component's thread may use it. */
 public final class PeerTransport implements Transport {
@@ -25,22 +26,24 @@ public final class PeerTransport implements Transport {
 
     private final PeerNetwork.Context context;
     private final boolean fromGateway;
-    private final ComponentLoop worldLoop;
-    private final ComponentLoop gatewayLoop;
+    private final ComponentLoop loop;
+    /** The thread of the server's other component, if it has one. */
+    private final @Nullable ComponentLoop otherLoop;
+
     private final LinkRouter router;
     private final Int2ObjectHashMap<PeerLink> links = new Int2ObjectHashMap<>();
     private final List<PeerLink> unflushedLinks = new ArrayList<>();
     private long idleCheckNs = System.nanoTime();
 
     PeerTransport(
-            PeerNetwork.Context context, boolean fromGateway, ComponentLoop worldLoop, ComponentLoop gatewayLoop) {
+            PeerNetwork.Context context, boolean fromGateway, ComponentLoop loop, @Nullable ComponentLoop otherLoop) {
         this.context = context;
         this.fromGateway = fromGateway;
-        this.worldLoop = worldLoop;
-        this.gatewayLoop = gatewayLoop;
+        this.loop = loop;
+        this.otherLoop = otherLoop;
         router = new LinkRouter(
                 ComponentIds.of(context.node().nodeId(), fromGateway),
-                getLoop(fromGateway).getClock(),
+                loop.getClock(),
                 new SplittableRandom(new SecureRandom().nextLong()),
                 this::sendPacket);
     }
@@ -52,7 +55,7 @@ public final class PeerTransport implements Transport {
             router.setTopology(topologyFactory.apply(component));
             return component;
         };
-        return getLoop(fromGateway).start(routedFactory, this::flush);
+        return loop.start(routedFactory, this::flush);
     }
 
     @Override
@@ -60,12 +63,15 @@ public final class PeerTransport implements Transport {
         router.send(nodeId, service, message);
     }
 
+    public ComponentLoop getLoop() {
+        return loop;
+    }
+
     public Map<String, Long> getCounters() {
         return router.getCounters();
     }
 
     void receivePacket(int hopId, Packet packet) {
-        ComponentLoop loop = getLoop(fromGateway);
         if (router.receivePacket(hopId, packet)) {
             loop.deliver(
                     ComponentIds.getNodeId(packet.sourceId()),
@@ -80,7 +86,10 @@ public final class PeerTransport implements Transport {
         int nodeId = ComponentIds.getNodeId(nextHopId);
         boolean toGateway = ComponentIds.isGateway(nextHopId);
         if (nodeId == context.node().nodeId()) {
-            getLoop(toGateway).enqueue(nodeId, Objects.requireNonNull(packet.service()), packet.payload());
+            ComponentLoop target = toGateway == fromGateway ? loop : otherLoop;
+            if (target != null) {
+                target.enqueue(nodeId, Objects.requireNonNull(packet.service()), packet.payload());
+            }
             return;
         }
         NetworkPartition partition = context.sockets().partition();
@@ -89,7 +98,7 @@ public final class PeerTransport implements Transport {
         }
         PeerLink link = links.get(nextHopId);
         if (link == null) {
-            link = new PeerLink(context, getLoop(fromGateway).getEventLoop(), fromGateway, nodeId, toGateway);
+            link = new PeerLink(context, loop.getEventLoop(), fromGateway, nodeId, toGateway);
             links.put(nextHopId, link);
         }
         if (link.append(packet)) {
@@ -110,9 +119,5 @@ public final class PeerTransport implements Transport {
             links.values().forEach(PeerLink::closeIfUnused);
         }
         return deadlineNs;
-    }
-
-    private ComponentLoop getLoop(boolean gateway) {
-        return gateway ? gatewayLoop : worldLoop;
     }
 }

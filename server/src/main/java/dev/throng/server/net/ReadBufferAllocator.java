@@ -5,15 +5,26 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
+import io.netty.util.concurrent.FastThreadLocal;
 
 /**
  * Reads every client socket of one thread into the same buffer, once per cycle. Netty's allocators keep several objects
  * per socket, each of which is a cache miss per input. Epoll is level-triggered, so it reports unread bytes again.
  */
 final class ReadBufferAllocator implements RecvByteBufAllocator, RecvByteBufAllocator.ExtendedHandle {
-    private final RecycledBuffer buffer = new RecycledBuffer();
-    private int attemptedBytes;
-    private int readBytes;
+    private static final class ReadState {
+        final RecycledBuffer buffer = new RecycledBuffer();
+        int attemptedBytes;
+        int readBytes;
+    }
+
+    /** A socket keeps its handle when it moves to another thread. */
+    private static final FastThreadLocal<ReadState> STATE = new FastThreadLocal<>() {
+        @Override
+        protected ReadState initialValue() {
+            return new ReadState();
+        }
+    };
 
     @Override
     public ExtendedHandle newHandle() {
@@ -22,7 +33,7 @@ final class ReadBufferAllocator implements RecvByteBufAllocator, RecvByteBufAllo
 
     @Override
     public ByteBuf allocate(ByteBufAllocator allocator) {
-        return buffer.acquire(allocator);
+        return STATE.get().buffer.acquire(allocator);
     }
 
     @Override
@@ -38,22 +49,22 @@ final class ReadBufferAllocator implements RecvByteBufAllocator, RecvByteBufAllo
 
     @Override
     public void lastBytesRead(int byteCount) {
-        readBytes = byteCount;
+        STATE.get().readBytes = byteCount;
     }
 
     @Override
     public int lastBytesRead() {
-        return readBytes;
+        return STATE.get().readBytes;
     }
 
     @Override
     public void attemptedBytesRead(int byteCount) {
-        attemptedBytes = byteCount;
+        STATE.get().attemptedBytes = byteCount;
     }
 
     @Override
     public int attemptedBytesRead() {
-        return attemptedBytes;
+        return STATE.get().attemptedBytes;
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
@@ -47,18 +48,18 @@ public record Sockets(@Nullable TlsContexts tls, @Nullable NetworkPartition part
     private static final Executor PEER_HANDSHAKE_EXECUTOR =
             Executors.newFixedThreadPool(2, new DefaultThreadFactory("peer-handshake", true));
 
-    static EventLoop createEventLoop(String threadName) {
+    static EventLoopGroup createEventLoops(String threadName, int threadCount) {
         var handlerFactory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName, true), handlerFactory).next();
+        return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(threadName, true), handlerFactory);
     }
 
     /** Returns a bootstrap whose channels get {@code initializer} after the TLS and fault handlers. */
     ServerBootstrap createServer(
-            EventLoop loop, Function<TlsContexts, SslContext> role, Consumer<Channel> initializer) {
+            EventLoopGroup loops, Function<TlsContexts, SslContext> role, Consumer<Channel> initializer) {
         Class<? extends ServerChannel> type =
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
         return new ServerBootstrap()
-                .group(loop)
+                .group(loops)
                 .channel(type)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 // By default epoll accepts one connection per cycle, and a busy thread's backlog then overflows.

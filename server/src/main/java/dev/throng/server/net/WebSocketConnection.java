@@ -52,7 +52,7 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
     private static final int CLOSE_TOO_BIG = 1009;
     private static final int MAX_CLOSE_CODE = 4999;
 
-    private final WebSocketServer server;
+    private final SessionThread thread;
     private final Channel channel;
     private final SocketWriter writer;
     private final WebSocketFlowControl flowControl = new WebSocketFlowControl(System::nanoTime);
@@ -70,22 +70,22 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
     /** Whether the close frame has been sent, or the socket has failed. Nothing may be sent afterwards. */
     private boolean closing;
 
-    WebSocketConnection(WebSocketServer server, Channel channel, SocketWriter writer) {
+    WebSocketConnection(SessionThread thread, Channel channel, SocketWriter writer) {
         this.writer = writer;
-        this.server = server;
+        this.thread = thread;
         this.channel = channel;
     }
 
     /** Hands the connection to the gateway. */
     void open() {
         try {
-            handler = server.acceptor.apply(this);
+            handler = thread.acceptor.apply(this);
         } catch (Throwable e) {
-            server.loop.fail(e);
+            thread.loop.fail(e);
         }
         // The listener can run inside send, which must not call the handler.
-        channel.closeFuture().addListener(_ -> server.loop.execute(this::notifyClosed));
-        server.loop.requestCycle();
+        channel.closeFuture().addListener(_ -> thread.loop.execute(this::notifyClosed));
+        thread.loop.requestCycle();
     }
 
     @Override
@@ -98,7 +98,7 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
             var _ = channel.close();
             return;
         }
-        server.counters.clientBytesSent.add(length);
+        thread.counters.clientBytesSent.add(length);
         writer.write(encodeFrame(OPCODE_BINARY, bytes, offset, length));
     }
 
@@ -112,7 +112,7 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
             }
             queuedMessages.add(message);
             queuedBytes += MAX_HEADER_BYTES + message.length;
-            server.counters.clientBytesSent.add(message.length);
+            thread.counters.clientBytesSent.add(message.length);
         }
     }
 
@@ -183,7 +183,7 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
             case LENGTH_16 -> input.getUnsignedShort(start + 2);
             default -> lengthField;
         };
-        byte[] payload = server.messageBuffer;
+        byte[] payload = thread.messageBuffer;
         if (!validateHeader(flags, masked, lengthField, length)) {
             input.readerIndex(payloadIndex);
             skipByteCount = length;
@@ -205,7 +205,7 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
             refuse(CLOSE_PROTOCOL_ERROR, "length=" + length + " is negative or not in its shortest encoding");
         } else if ((flags & OPCODE_BITS) >= OPCODE_CLOSE && ((flags & FINAL_BIT) == 0 || length > MAX_SHORT_LENGTH)) {
             refuse(CLOSE_PROTOCOL_ERROR, "control frame is fragmented or exceeds 125 bytes");
-        } else if (length > server.messageBuffer.length) {
+        } else if (length > thread.messageBuffer.length) {
             refuseOversizedMessage();
         } else {
             return true;
@@ -243,7 +243,7 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
             refuse(CLOSE_INVALID_PAYLOAD, "close reason is not UTF-8");
         } else {
             sendClose(payload, Math.min(length, Short.BYTES));
-            server.loop.execute(this::notifyClosed);
+            thread.loop.execute(this::notifyClosed);
         }
         skipByteCount = Long.MAX_VALUE;
         writer.closeAfterWrites();
@@ -291,22 +291,22 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
             try {
                 handler.onMessage(message, 0, length);
             } catch (Throwable e) {
-                server.loop.fail(e);
+                thread.loop.fail(e);
             }
-            server.loop.delayNextRead(READ_BATCH_NS);
-            server.loop.requestCycle();
+            thread.loop.delayNextRead(READ_BATCH_NS);
+            thread.loop.requestCycle();
         }
     }
 
     private void refuseOversizedMessage() {
-        refuse(CLOSE_TOO_BIG, "message exceeds maxBytes=" + server.messageBuffer.length);
+        refuse(CLOSE_TOO_BIG, "message exceeds maxBytes=" + thread.messageBuffer.length);
     }
 
     private void refuse(int code, String reason) {
         if (!closing) {
-            server.counters.clientProtocolErrors.increment();
+            thread.counters.clientProtocolErrors.increment();
             close(code, reason);
-            server.loop.execute(this::notifyClosed);
+            thread.loop.execute(this::notifyClosed);
         }
     }
 
@@ -316,7 +316,7 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
             try {
                 handler.onDownlinkOverloaded();
             } catch (Throwable e) {
-                server.loop.fail(e);
+                thread.loop.fail(e);
             }
         }
     }
@@ -336,7 +336,7 @@ final class WebSocketConnection extends ByteToMessageDecoder implements ClientCo
         int maxBytes = (ping == null ? 0 : MAX_HEADER_BYTES + ping.length) + queuedBytes + MAX_HEADER_BYTES + length;
         // A queued write keeps its buffer, so only an idle socket gets the large one.
         ByteBuf buffer = maxBytes <= RecycledBuffer.CAPACITY && writer.isIdle()
-                ? server.frameBuffer.acquire(ByteBufAllocator.DEFAULT)
+                ? thread.frameBuffer.acquire(ByteBufAllocator.DEFAULT)
                 : channel.alloc().directBuffer(maxBytes);
         if (queuedMessages != null) {
             queuedMessages.forEach(message -> writeFrame(buffer, OPCODE_BINARY, message, 0, message.length));

@@ -1,22 +1,23 @@
 package dev.throng.server.net;
 
-import dev.throng.gateway.ClientConnection;
 import dev.throng.protocol.client.MessageFragments;
-import dev.throng.protocol.client.SessionLimits;
 import dev.throng.server.security.TlsContexts;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
-import java.util.function.Function;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
-/** Accepts clients on the gateway thread. */
-public final class WebSocketServer {
+/** Accepts clients and runs their TLS handshakes on its own threads, then passes each to a {@link SessionThread}. */
+public final class WebSocketServer implements AutoCloseable {
+    private static final int SESSION_THREADS_PER_HANDSHAKE_THREAD = 4;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(32 << 10, 64 << 10);
     /** Without a limit the kernel buffers megabytes for a client that does not read. */
     private static final int SEND_BUFFER_BYTES = 128 << 10;
@@ -25,33 +26,29 @@ public final class WebSocketServer {
     /** A client can decrypt only whole records, so a larger one would hide the arrival of the fragments in it. */
     private static final int TLS_RECORD_BYTES = MessageFragments.MAX_FRAGMENT_BYTES + 16;
 
-    final ComponentLoop loop;
-    final NetworkCounters counters;
-    final Function<ClientConnection, ClientConnection.Handler> acceptor;
-    /** Holds the one message that is being delivered. */
-    final byte[] messageBuffer = new byte[SessionLimits.MAX_CLIENT_MESSAGE_BYTES];
-
-    final RecycledBuffer frameBuffer = new RecycledBuffer();
-
-    private final int maxSocketCount;
-    private int socketCount;
+    private final List<SessionThread> threads;
+    private final EventLoopGroup handshakeLoops;
+    private final NetworkCounters counters;
+    private final Semaphore socketPermits;
 
     /** {@code maxSocketCount} includes the sockets whose TLS or HTTP handshake has not completed. */
-    public WebSocketServer(
-            ComponentLoop loop,
-            NetworkCounters counters,
-            int maxSocketCount,
-            Function<ClientConnection, ClientConnection.Handler> acceptor) {
-        this.loop = loop;
+    public WebSocketServer(List<SessionThread> threads, NetworkCounters counters, int maxSocketCount) {
+        this.threads = threads;
         this.counters = counters;
-        this.maxSocketCount = maxSocketCount;
-        this.acceptor = acceptor;
+        socketPermits = new Semaphore(maxSocketCount);
+        handshakeLoops = Sockets.createEventLoops(
+                "handshake", Math.ceilDiv(threads.size(), SESSION_THREADS_PER_HANDSHAKE_THREAD));
+    }
+
+    @Override
+    public void close() {
+        handshakeLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
     /** Starts listening, and returns the bound port. */
     public int bind(Sockets sockets, InetSocketAddress address) {
         ServerBootstrap bootstrap = sockets.createServer(
-                        loop.getEventLoop(), TlsContexts::gateway, channel -> initializeChannel(channel, sockets))
+                        handshakeLoops, TlsContexts::gateway, channel -> initializeChannel(channel, sockets))
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
                 .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator());
@@ -64,17 +61,16 @@ public final class WebSocketServer {
     }
 
     private void initializeChannel(Channel channel, Sockets sockets) {
-        if (socketCount >= maxSocketCount) {
+        if (!socketPermits.tryAcquire()) {
             counters.clientConnectionsRefused.increment();
             var _ = channel.close();
             return;
         }
-        socketCount++;
-        channel.closeFuture().addListener(_ -> socketCount--);
+        channel.closeFuture().addListener(_ -> socketPermits.release());
         SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
         if (tlsHandler != null) {
             tlsHandler.setWrapDataSize(TLS_RECORD_BYTES);
         }
-        channel.pipeline().addLast(new HttpRequestDecoder(), new WebSocketUpgrade(this, sockets));
+        channel.pipeline().addLast(new ChannelTransfer(channel, threads, sockets));
     }
 }

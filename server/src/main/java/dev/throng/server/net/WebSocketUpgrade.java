@@ -44,15 +44,15 @@ final class WebSocketUpgrade extends SimpleChannelInboundHandler<HttpObject> {
     /** 16 bytes in base64. */
     private static final Pattern KEY_PATTERN = Pattern.compile("[A-Za-z0-9+/]{22}==");
 
-    private final WebSocketServer server;
+    private final SessionThread thread;
     private final Sockets sockets;
     private @Nullable ScheduledFuture<?> timeout;
     private String key = "";
     private boolean refused;
 
-    WebSocketUpgrade(WebSocketServer server, Sockets sockets) {
+    WebSocketUpgrade(SessionThread thread, Sockets sockets) {
         super(HttpObject.class);
-        this.server = server;
+        this.thread = thread;
         this.sockets = sockets;
     }
 
@@ -77,12 +77,12 @@ final class WebSocketUpgrade extends SimpleChannelInboundHandler<HttpObject> {
         String refusal = findRefusal(part);
         if (refusal != null) {
             refused = true;
-            server.counters.clientProtocolErrors.increment();
+            thread.counters.clientProtocolErrors.increment();
             context.writeAndFlush(encodeText(context, refusal)).addListener(ChannelFutureListener.CLOSE);
         } else if (part instanceof LastHttpContent) {
             var writer = new SocketWriter(context.channel(), sockets);
             writer.write(encodeText(context, ACCEPTANCE_PREFIX + computeAcceptValue(key) + "\r\n\r\n"));
-            var connection = new WebSocketConnection(server, context.channel(), writer);
+            var connection = new WebSocketConnection(thread, context.channel(), writer);
             context.pipeline().replace(this, null, connection);
             connection.open();
             // The decoder passes on the bytes that followed the request.

@@ -230,7 +230,7 @@ public final class NodeRegistry implements AutoCloseable {
     private void readDefinition(CuratorFramework client) throws Exception {
         if (client.checkExists().usingWatcher(watcher).forPath(DEFINITION_PATH) != null) {
             definition.complete(DefinitionFormat.decode(client.getData().forPath(DEFINITION_PATH)));
-        } else if (node.nodeId() == 1) {
+        } else if (node.nodeId() == 1 && node.hasWorld()) {
             createDefinition(client);
         } else {
             logState("Waiting for node 1 to create the cluster");
@@ -250,7 +250,12 @@ public final class NodeRegistry implements AutoCloseable {
         }
         List<NodeDescriptor> founders = new ArrayList<>();
         for (int nodeId = 1; nodeId <= founderCount; nodeId++) {
-            founders.add(readDescriptor(client, nodeId));
+            NodeDescriptor founder = readDescriptor(client, nodeId);
+            if (!founder.hasWorld()) {
+                logState("Waiting for the founder with nodeId=%d, which a gateway uses".formatted(nodeId));
+                return;
+            }
+            founders.add(founder);
         }
         long domainCount =
                 founders.stream().map(NodeDescriptor::failureDomain).distinct().count();

@@ -97,7 +97,7 @@ class AdminApiTest {
         }
 
         @Override
-        public List<NodeDescriptor> listAvailableNodes() {
+        public List<NodeDescriptor> listAvailableGateways() {
             return List.of(NODE);
         }
 

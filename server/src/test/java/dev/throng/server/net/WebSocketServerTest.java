@@ -3,6 +3,7 @@ package dev.throng.server.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.throng.client.netty.WebSocketConnection;
 import dev.throng.gateway.ClientConnection;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.server.fault.NetworkPartition;
@@ -61,7 +62,8 @@ class WebSocketServerTest {
     private final BlockingQueue<ClientConnection> accepted = new LinkedBlockingQueue<>();
     private final AtomicInteger closedCount = new AtomicInteger();
     private final NetworkCounters counters = new NetworkCounters();
-    private final WebSocketServer server = new WebSocketServer(loop, counters, MAX_SOCKET_COUNT, this::acceptEcho);
+    private final WebSocketServer server = new WebSocketServer(
+            List.of(new SessionThread(loop, counters, this::acceptEcho, () -> 0)), counters, MAX_SOCKET_COUNT);
     private final int port =
             server.bind(new Sockets(null, null), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     private final HttpClient http = HttpClient.newHttpClient();
@@ -111,6 +113,7 @@ class WebSocketServerTest {
     @AfterEach
     void stop() {
         http.shutdownNow();
+        server.close();
         loop.close();
         assertThat(failures).isEmpty();
     }

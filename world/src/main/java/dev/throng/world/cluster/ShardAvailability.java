@@ -1,6 +1,7 @@
 package dev.throng.world.cluster;
 
 import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.Leaf;
@@ -8,25 +9,29 @@ import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.UnavailableShard;
 import dev.throng.protocol.node.WorldStatus;
-import dev.throng.world.shard.NodeContext;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
-/** Derives from a node's directory which shards of the whole cluster cannot commit. */
+/** Derives from a server's directory which shards of the whole cluster cannot commit. */
 public final class ShardAvailability {
     /** How long a node that has just joined waits for the whole world before it serves a part. It exceeds a recovery election. */
     private static final long PARTIAL_SERVICE_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
 
-    private final NodeContext context;
+    private final int ownNodeId;
     private final Directory directory;
-    private final Gossip gossip;
+    private final Clock clock;
+    private final Supplier<OptionalLong> connectedSinceNs;
 
-    public ShardAvailability(NodeContext context, Gossip gossip) {
-        this.context = context;
-        this.directory = context.getDirectory();
-        this.gossip = gossip;
+    /** {@code connectedSinceNs} is empty while the server hears no node. */
+    public ShardAvailability(int ownNodeId, Directory directory, Clock clock, Supplier<OptionalLong> connectedSinceNs) {
+        this.ownNodeId = ownNodeId;
+        this.directory = directory;
+        this.clock = clock;
+        this.connectedSinceNs = connectedSinceNs;
     }
 
     /** Returns the shards in order of identifier. To a node that hears no peer, all are unavailable. */
@@ -46,7 +51,7 @@ public final class ShardAvailability {
                                 shard.replication().memberNodeIds()));
             }
         }
-        ClusterDefinition cluster = context.getCluster();
+        ClusterDefinition cluster = directory.getCluster();
         collectUnadvertisedShards(cluster.getRootRegionId(), 0, List.of(Rectangle.WORLD), shards);
         for (int index = 0; index < cluster.getHomeCount(); index++) {
             collectUnadvertisedShards(cluster.getHomeShardId(index), 0, List.of(), shards);
@@ -57,9 +62,9 @@ public final class ShardAvailability {
     public WorldStatus.Health getHealth(List<WorldStatus.ShardStatus> ledShards) {
         List<Integer> unavailableIds =
                 listUnavailableShards().stream().map(UnavailableShard::shardId).toList();
-        long nowNs = context.nanoTime();
+        long nowNs = clock.nanoTime();
         boolean serving = unavailableIds.isEmpty()
-                || (nowNs - gossip.findConnectedSinceNs().orElse(nowNs) >= PARTIAL_SERVICE_DELAY_NS
+                || (nowNs - connectedSinceNs.get().orElse(nowNs) >= PARTIAL_SERVICE_DELAY_NS
                         && directory.getShards().stream().anyMatch(this::isAvailable));
         int ledCount = (int) ledShards.stream()
                 .filter(shard -> shard.healthyNodeIds().size() < ReplicaPlacement.REPLICA_COUNT
@@ -71,14 +76,16 @@ public final class ShardAvailability {
     }
 
     private boolean isAvailable(Advertisement.Shard shard) {
-        return gossip.isConnected() && shard.replication().committing() && directory.isLive(shard.leaderNodeId());
+        return connectedSinceNs.get().isPresent()
+                && shard.replication().committing()
+                && directory.isLive(shard.leaderNodeId());
     }
 
     private boolean hasLowestLiveNodeId() {
-        return !gossip.isConnected()
+        return connectedSinceNs.get().isEmpty()
                 || directory.listNodes().stream()
                         .mapToInt(node -> node.descriptor().nodeId())
-                        .noneMatch(nodeId -> nodeId < context.getNodeId() && directory.isLive(nodeId));
+                        .noneMatch(nodeId -> nodeId < ownNodeId && directory.isLive(nodeId));
     }
 
     /** Descends the split tree to the regions that a parent names and that no leader has advertised. */

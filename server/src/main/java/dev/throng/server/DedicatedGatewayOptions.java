@@ -1,0 +1,30 @@
+package dev.throng.server;
+
+import picocli.CommandLine.Option;
+
+/** The options of {@code throng gateway}. */
+final class DedicatedGatewayOptions extends ServerOptions {
+    private static final int MAX_SESSION_THREAD_COUNT = 256;
+
+    @Option(
+            names = "--session-threads",
+            paramLabel = "N",
+            description = "The threads that serve clients; by default, one per available CPU but one.")
+    int sessionThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 1L, 1, MAX_SESSION_THREAD_COUNT);
+
+    @Override
+    void validate() {
+        super.validate();
+        UsageException.requireRange("--session-threads", sessionThreadCount, 1, MAX_SESSION_THREAD_COUNT);
+    }
+
+    @Override
+    int getAvatarCapacity() {
+        return 0;
+    }
+
+    @Override
+    boolean hasGateway() {
+        return true;
+    }
+}

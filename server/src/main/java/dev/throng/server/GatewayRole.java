@@ -1,0 +1,33 @@
+package dev.throng.server;
+
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.server.net.ClusterIdentity;
+import dev.throng.server.net.PeerNetwork;
+import dev.throng.server.registry.Coordination;
+import dev.throng.server.registry.NodeRegistry;
+import dev.throng.world.shard.VersionedRules;
+
+/** Starts a dedicated gateway. It has no disk, so each start reads the cluster definition from ZooKeeper. */
+record GatewayRole(DedicatedGatewayOptions options, ServerContext context) implements ServerRole {
+    @Override
+    public Coordination createCoordination() {
+        return new Coordination(new NodeRegistry(options.getEnsemble(), context.descriptor(), 0, null), null);
+    }
+
+    @Override
+    public void storeDefinition(ClusterDefinition definition) {}
+
+    @Override
+    public Components startComponents(ClusterDefinition definition, PeerNetwork network) {
+        definition.founders().forEach(founder -> GatewayComponents.requireDistinctId(options.nodeId, founder));
+        network.setIdentity(new ClusterIdentity(definition.clusterId(), VersionedRules.NO_RULES_ID));
+        return new GatewayComponents(
+                context,
+                RunningGateway.startDedicated(
+                        context,
+                        definition,
+                        network.getGatewayTransport(),
+                        options.createGatewayOptions(),
+                        options.sessionThreadCount));
+    }
+}

@@ -1,0 +1,106 @@
+package dev.throng.server;
+
+import java.util.List;
+import dev.throng.protocol.telemetry.StageRecorder;
+import java.util.stream.Stream;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.server.net.PeerTransport;
+import dev.throng.world.WorldNode;
+import dev.throng.world.cluster.ShardAvailability;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The world of a node, and its embedded gateway if it has one. */
+final class NodeComponents extends Components {
+    private static final Duration GRANT_TIMEOUT = Duration.ofSeconds(10);
+
+    private final PeerTransport transport;
+    private final WorldNode world;
+    private final DecommissionControl decommission;
+
+    NodeComponents(
+            ServerContext context,
+            PeerTransport transport,
+            WorldNode world,
+            @Nullable RunningGateway gateway,
+            DecommissionControl decommission) {
+        super(context, transport.getLoop(), world.getDirectory(), gateway);
+        this.transport = transport;
+        this.world = world;
+        this.decommission = decommission;
+    }
+
+    @Override
+    Report createWorldReport() {
+        WorldStatus status = world.getStatus();
+        Map<String, Long> counters = new TreeMap<>(world.getCounters());
+        counters.putAll(transport.getCounters());
+        counters.keySet().removeAll(status.counters().keySet());
+        counters.put("worldCycleMaxMicros", directoryLoop.getRecentMaxCycleNs() / 1000);
+        return new Report(status, 0, status.draining() && world.isDrained(), counters);
+    }
+
+    @Override
+    ShardAvailability getAvailability() {
+        return world.getAvailability();
+    }
+
+    @Override
+    OptionalLong findConnectedSinceNs() {
+        return world.findConnectedSinceNs();
+    }
+
+    @Override
+List<StageRecorder> listStages() { return Stream.concat(Stream.of(world.getStages()), super.listStages().stream()).toList(); }
+
+@Override void addNode(NodeDescriptor node) {
+        world.addPeer(node);
+    }
+
+    @Override
+    boolean hasDrainTarget() {
+        return callDirectoryThread(() -> directory.listAvailableNodes().stream()
+                .anyMatch(node -> node.descriptor().nodeId() != getNodeId()));
+    }
+
+    @Override
+    void requestDrain(boolean draining) {
+        decommission.setDraining(this, draining);
+    }
+
+    @Override
+    void requestDecommission(boolean decommissioning) {
+        decommission.setDecommissioning(this, decommissioning);
+    }
+
+    @Override
+    boolean grantItem(long avatarId, long itemId) {
+        var result = new CompletableFuture<Boolean>();
+        directoryLoop.execute(() -> world.grantItem(avatarId, itemId, result::complete));
+        return LoopCalls.waitForResult(result, GRANT_TIMEOUT, "the grant");
+    }
+
+    @Override
+    void setDraining(boolean draining) {
+        directoryLoop.execute(() -> world.setDraining(draining));
+        super.setDraining(draining);
+    }
+
+    void setDecommissioning(boolean decommissioning) {
+        directoryLoop.execute(() -> world.getLifecycle().setDecommissioning(decommissioning));
+        setDraining(decommissioning);
+    }
+
+    @Nullable
+    String findDecommissionBlockedReason() {
+        return callDirectoryThread(
+                        () -> Optional.ofNullable(world.getLifecycle().findBlockedReason()))
+                .orElse(null);
+    }
+}

@@ -1,0 +1,92 @@
+package dev.throng.server;
+
+import dev.throng.gateway.stream.StreamPublisher;
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.replication.ReplicationLimits;
+import dev.throng.replication.ShardHosts;
+import dev.throng.replication.storage.FileStorage;
+import dev.throng.server.net.ClusterIdentity;
+import dev.throng.server.net.PeerNetwork;
+import dev.throng.server.net.PeerTransport;
+import dev.throng.server.registry.Coordination;
+import dev.throng.server.registry.EmbeddedZooKeeper;
+import dev.throng.server.registry.Ensemble;
+import dev.throng.server.registry.NodeRegistry;
+import dev.throng.world.WorldNode;
+import dev.throng.world.cluster.DirectoryTopology;
+import dev.throng.world.shard.VersionedRules;
+import dev.throng.world.shard.WorldTiming;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** Starts a node: its data directory and rules, the world component and, by default, an embedded gateway. */
+final class NodeRole implements ServerRole {
+    private final NodeOptions options;
+    private final ServerContext context;
+    private final DataDirectory data;
+    private final long rulesId;
+    private final VersionedRules rules;
+
+    NodeRole(NodeOptions options, ServerContext context) throws IOException {
+        this.options = options;
+        this.context = context;
+        // An invalid jar fails here, before it is archived.
+        var _ = RulesLoader.load(options.rulesJar);
+        data = DataDirectory.open(options.getDataDirectory(), options.nodeId);
+        var archive = new RulesArchive(data);
+        rulesId = archive.addJar(options.rulesJar);
+        rules = new VersionedRules(rulesId, archive::getRules);
+    }
+
+    @Override
+    public Coordination createCoordination() throws IOException {
+        Ensemble ensemble = options.getEnsemble();
+        Path zooKeeperDirectory = options.getDataDirectory().resolve(DataDirectory.ZOOKEEPER_DIRECTORY);
+        return new Coordination(
+                new NodeRegistry(ensemble, context.descriptor(), options.founderCount, data.findDefinition()),
+                isZooKeeperMember()
+                        ? new EmbeddedZooKeeper(
+                                ensemble, options.nodeId, options.resolveBindAddress(), zooKeeperDirectory)
+                        : null);
+    }
+
+    @Override
+    public void storeDefinition(ClusterDefinition definition) throws IOException {
+        data.writeDefinition(definition);
+    }
+
+    @Override
+    public Components startComponents(ClusterDefinition definition, PeerNetwork network) {
+        network.setIdentity(new ClusterIdentity(definition.clusterId(), rulesId));
+        PeerTransport transport = network.getWorldTransport();
+        FileStorage storage = FileStorage.open(
+                DataDirectory.getReplicaDirectory(options.getDataDirectory()), transport.getLoop()::requestCycle);
+        // The gateway starts first, so that it exists when the world sends its first notice.
+        RunningGateway gateway = options.embeddedGateway
+                ? RunningGateway.startEmbedded(
+                        context, definition, network.getGatewayTransport(), options.createGatewayOptions())
+                : null;
+        NodeEnvironment environment = context.createEnvironment(transport);
+        WorldNode world = transport.startComponent(
+                () -> new WorldNode(
+                        environment,
+                        context.descriptor(),
+                        definition,
+                        ShardHosts.createFactory(
+                                storage, ReplicationLimits.DEFAULT, Duration.ofMillis(options.failureTimeoutMs)),
+                        new StreamPublisher(environment),
+                        rules,
+                        WorldTiming.DEFAULT),
+                created -> new DirectoryTopology(created.getDirectory(), context.clock()));
+        var decommission = new DecommissionControl(data, isZooKeeperMember());
+        var components = new NodeComponents(context, transport, world, gateway, decommission);
+        decommission.resumeDecommission(components);
+        return components;
+    }
+
+    private boolean isZooKeeperMember() {
+        return options.nodeId <= options.getEnsemble().members().size();
+    }
+}

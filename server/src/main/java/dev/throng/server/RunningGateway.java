@@ -1,0 +1,93 @@
+package dev.throng.server;
+
+import dev.throng.gateway.EmbeddedGateway;
+import dev.throng.gateway.Gateway;
+import dev.throng.gateway.GatewayOptions;
+import dev.throng.gateway.SessionWorker;
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.server.net.ComponentLoop;
+import dev.throng.server.net.PeerTransport;
+import dev.throng.server.net.SessionThread;
+import dev.throng.world.cluster.DirectoryTopology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** A gateway and its threads. In a node, the cluster thread is also the only session thread. */
+record RunningGateway(Gateway gateway, PeerTransport transport, List<SessionThread> sessionThreads) {
+    static RunningGateway startEmbedded(
+            ServerContext context, ClusterDefinition definition, PeerTransport transport, GatewayOptions options) {
+        EmbeddedGateway embedded = transport.startComponent(
+                () -> new EmbeddedGateway(
+                        context.createEnvironment(transport),
+                        context.descriptor(),
+                        definition,
+                        context.tokens(),
+                        options),
+                created -> new DirectoryTopology(created.getGateway().getDirectory(), context.clock()));
+        Gateway gateway = embedded.getGateway();
+        var thread = new SessionThread(
+                transport.getLoop(), context.counters(), embedded::acceptConnection, gateway::getSessionCount);
+        return new RunningGateway(gateway, transport, List.of(thread));
+    }
+
+    static RunningGateway startDedicated(
+            ServerContext context,
+            ClusterDefinition definition,
+            PeerTransport transport,
+            GatewayOptions options,
+            int sessionThreadCount) {
+        ComponentLoop clusterLoop = transport.getLoop();
+        Gateway gateway = transport.startComponent(
+                () -> new Gateway(
+                        context.createEnvironment(transport),
+                        context.descriptor(),
+                        definition,
+                        context.tokens(),
+                        options,
+                        clusterLoop::wakeUp),
+                created -> new DirectoryTopology(created.getDirectory(), context.clock()));
+        Executor tokenExecutor = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().daemon().name("token").factory());
+        List<SessionThread> threads = new ArrayList<>();
+        for (int index = 0; index < sessionThreadCount; index++) {
+            ComponentLoop loop = context.createLoop("session-" + index);
+            SessionWorker worker =
+                    clusterLoop.call(() -> gateway.addWorker(loop::wakeUp)).join();
+            loop.startDutyCycle(worker);
+            threads.add(new SessionThread(
+                    loop,
+                    context.counters(),
+                    connection -> worker.acceptConnection(connection, tokenExecutor),
+                    worker::getSessionCount));
+        }
+        return new RunningGateway(gateway, transport, threads);
+    }
+
+    void setDraining(boolean draining) {
+        transport.getLoop().execute(() -> gateway.setDraining(draining));
+    }
+
+    /** It calls every thread, so it throws if one has stalled. */
+    Map<String, Long> readCounters() {
+        Map<String, Long> counters = LoopCalls.callLoop(transport.getLoop(), () -> {
+            Map<String, Long> values = new TreeMap<>();
+            gateway.getCounters().forEach((name, value) -> values.put("gateway." + name, value));
+            transport.getCounters().forEach((name, value) -> values.put("gateway." + name, value));
+            return values;
+        });
+        counters.put("clientConnections", (long) gateway.getConnectionCount());
+        counters.put("gatewayCycleMaxMicros", transport.getLoop().getRecentMaxCycleNs() / 1000);
+        counters.put("sessionThreads", (long) sessionThreads.size());
+        for (SessionThread thread : sessionThreads) {
+            ComponentLoop loop = thread.getLoop();
+            counters.merge(
+                    "sessionCycleMaxMicros", LoopCalls.callLoop(loop, loop::getRecentMaxCycleNs) / 1000, Math::max);
+            counters.merge("maxSessionsPerThread", (long) thread.getSessionCount(), Math::max);
+        }
+        return counters;
+    }
+}

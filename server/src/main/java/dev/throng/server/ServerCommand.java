@@ -1,0 +1,74 @@
+package dev.throng.server;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.OptionSpec;
+
+/** Runs a server until SIGTERM or a failure. Each subclass is also a main class, so that a server loads no other command. */
+abstract class ServerCommand implements Callable<Integer> {
+    static final String SOURCES_DESCRIPTION =
+            "An omitted option, such as --node-id, is read from THRONG_NODE_ID, then from the --config file.";
+
+    abstract ServerOptions getOptions();
+
+    abstract ServerRole createRole(ServerContext context) throws IOException;
+
+    static void executeAndExit(ServerCommand command, String[] arguments) {
+        System.setProperty(LogConfigurator.NODE_PROPERTY, "true");
+        System.exit(createCommandLine(command, System.getenv()).execute(arguments));
+    }
+
+    static CommandLine createCommandLine(ServerCommand command, Map<String, String> environment) {
+        CommandLine commandLine =
+                CommandLines.create(command).setDefaultValueProvider(new ConfigurationSources(environment));
+        commandLine
+                .setCommandName("throng " + commandLine.getCommandName())
+                .getCommandSpec()
+                .addOption(OptionSpec.builder("-h", "--help")
+                        .usageHelp(true)
+                        .description("Shows this help.")
+                        .build());
+        return commandLine;
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        getOptions().validate();
+        Server server = Server.start(getOptions(), this::createRole, ServerCommand::haltOnFailure);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> drainAndHalt(server), "drain"));
+        // The server's threads are daemons, and the process ends only by a halt.
+        Thread.currentThread().join();
+        return 0;
+    }
+
+    private void drainAndHalt(Server server) {
+        server.drain(Duration.ofSeconds(getOptions().drainTimeoutSeconds));
+        halt(0);
+    }
+
+    /** Continuing after a violated invariant or a failed fsync could give a wrong answer; the other replicas take over. */
+    private static void haltOnFailure(Throwable cause) {
+        // A supervisor does not restart a server that exits with the status of an invalid configuration.
+        boolean misconfigured = cause instanceof UsageException;
+        try {
+            LoggerFactory.getLogger(ServerCommand.class)
+                    .atError()
+                    .setCause(misconfigured ? null : cause)
+                    .log("Halting the node: " + (misconfigured ? cause.getMessage() : cause));
+        } finally {
+            halt(misconfigured ? CommandLine.ExitCode.USAGE : 1);
+        }
+    }
+
+    private static void halt(int exitStatus) {
+        try {
+            LogConfigurator.flush();
+        } finally {
+            Runtime.getRuntime().halt(exitStatus);
+        }
+    }
+}

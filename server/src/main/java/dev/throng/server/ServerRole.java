@@ -1,0 +1,21 @@
+package dev.throng.server;
+
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.server.net.PeerNetwork;
+import dev.throng.server.registry.Coordination;
+import java.io.IOException;
+
+/** The steps of a {@link Server}'s start in which a node and a dedicated gateway differ. */
+interface ServerRole {
+    /** Creates the role, and opens any files that it needs. */
+    interface Factory {
+        ServerRole createRole(ServerContext context) throws IOException;
+    }
+
+    Coordination createCoordination() throws IOException;
+
+    /** Receives the definition that was read from ZooKeeper. */
+    void storeDefinition(ClusterDefinition definition) throws IOException;
+
+    Components startComponents(ClusterDefinition definition, PeerNetwork network);
+}
