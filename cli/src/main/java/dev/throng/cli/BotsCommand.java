@@ -38,7 +38,7 @@ final class BotsCommand implements Callable<Integer> {
             required = true,
             split = ",",
             paramLabel = "ADDRESSES",
-            description = "The client addresses of some nodes: ws:// or wss:// URLs, or HOST:PORT for ws://.",
+            description = "The client addresses of some gateways: ws:// or wss:// URLs, or HOST:PORT for ws://.",
             showDefaultValue = Visibility.NEVER)
     List<String> gatewayAddresses = new ArrayList<>();
 
@@ -70,7 +70,8 @@ final class BotsCommand implements Callable<Integer> {
             names = "--admin",
             split = ",",
             paramLabel = "ADDRESSES",
-            description = "The admin URLs of all nodes, whose status P7 and P8 need. Give it to one shard.",
+            description =
+                    "The admin URLs of all nodes and gateways, whose status P7 and P8 need. Give it to one shard.",
             showDefaultValue = Visibility.NEVER)
     List<String> adminAddresses = new ArrayList<>();
 

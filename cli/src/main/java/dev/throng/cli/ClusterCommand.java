@@ -24,14 +24,23 @@ import picocli.CommandLine.Option;
 /** Starts, inspects and stops a local cluster. */
 @Command(
         name = "cluster",
-        description = "Manages a local cluster with one process per node.",
+        description = "Manages a local cluster with one process per node and gateway.",
         subcommands = {ClusterCommand.Up.class, ClusterCommand.Status.class, ClusterCommand.Down.class})
 final class ClusterCommand {
     private ClusterCommand() {}
 
+    private static String describeServers(List<Integer> serverIds) {
+        long gatewayCount =
+                serverIds.stream().filter(ClusterManifest::isGateway).count();
+        return "%d nodes%s"
+                .formatted(
+                        serverIds.size() - gatewayCount,
+                        gatewayCount == 0 ? "" : " and %d gateways".formatted(gatewayCount));
+    }
+
     @Command(
             name = "up",
-            description = "Starts the nodes, and returns when the world accepts logins.",
+            description = "Starts the servers, and returns when the world accepts logins.",
             showDefaultValues = true)
     static final class Up implements Callable<Integer> {
         @Mixin
@@ -40,14 +49,17 @@ final class ClusterCommand {
         @Mixin
         LocalNodeOptions nodes = new LocalNodeOptions();
 
-        @Option(names = "--server-cpus", paramLabel = "LIST", description = "The CPUs of the nodes, such as 0-3,8.")
+        @Option(
+                names = "--server-cpus",
+                paramLabel = "LIST",
+                description = "The CPUs of the nodes and gateways, such as 0-3,8.")
         @Nullable
         String cpuList;
 
         @Option(
                 names = "--base-port",
                 paramLabel = "PORT",
-                description = "The first of 8 ports per node; 0 finds free ones.")
+                description = "The first of 8 ports per node; gateways take those below it. 0 finds free ones.")
         int basePort;
 
         @Option(names = "--fault-injection", description = "Enables the /api/faults endpoints.")
@@ -65,6 +77,7 @@ final class ClusterCommand {
             LocalCluster cluster = LocalCluster.start(new ClusterOptions(
                     state.directory,
                     nodes.count,
+                    nodes.gatewayCount,
                     nodes.capacity,
                     CpuList.parseOptional("--server-cpus", cpuList),
                     nodes.tls,
@@ -73,7 +86,7 @@ final class ClusterCommand {
                     faultInjection,
                     zooKeeper));
             cluster.detach();
-            System.out.printf("%d nodes accept logins.%n", nodes.count);
+            System.out.printf("%s accept logins.%n", describeServers(cluster.listServerIds()));
             System.out.println("Clients:     " + String.join(",", cluster.getClientAddresses()));
             System.out.println("Viewer:      " + cluster.getViewerUrl());
             System.out.println("Console:     " + cluster.getConsoleUrl());
@@ -84,9 +97,9 @@ final class ClusterCommand {
 
     @Command(
             name = "status",
-            description = "Prints one line per node and unavailable shard. Exits with status 1 unless all are ready.")
+            description = "Prints one line per server and unavailable shard. Exits with status 1 unless all are ready.")
     static final class Status implements Callable<Integer> {
-        private static final String ROW_FORMAT = "%-5s %-15s %7s %8s %9s %8s %7s  %s%n";
+        private static final String ROW_FORMAT = "%-5s %-15s %7s %8s %9s %8s %7s  %-23s %s%n";
 
         @Mixin
         StateDirectoryOption state = new StateDirectoryOption();
@@ -116,14 +129,32 @@ final class ClusterCommand {
                 }
             }
             System.out.printf(
-                    ROW_FORMAT, "NODE", "STATE", "REGIONS", "AVATARS", "SESSIONS", "CPU (s)", "RSS (M)", "ADMIN");
-            for (int nodeId : manifest.listNodeIds()) {
+                    ROW_FORMAT,
+                    "NODE",
+                    "STATE",
+                    "REGIONS",
+                    "AVATARS",
+                    "SESSIONS",
+                    "CPU (s)",
+                    "RSS (M)",
+                    "ADMIN",
+                    "ROLE");
+            for (int nodeId : manifest.listServerIds()) {
                 NodeStatus status = statuses.get(nodeId);
                 if (status == null) {
                     String stoppedDescription = removedNodeIds.contains(nodeId) ? "removed" : "stopped";
                     String description = runningNodeIds.contains(nodeId) ? "unreachable" : stoppedDescription;
                     System.out.printf(
-                            ROW_FORMAT, nodeId, description, "-", "-", "-", "-", "-", manifest.getAdminAddress(nodeId));
+                            ROW_FORMAT,
+                            nodeId,
+                            description,
+                            "-",
+                            "-",
+                            "-",
+                            "-",
+                            "-",
+                            manifest.getAdminAddress(nodeId),
+                            ClusterManifest.getRoleName(nodeId));
                 } else {
                     printRow(status);
                 }
@@ -132,7 +163,11 @@ final class ClusterCommand {
             long readyCount = statuses.values().stream()
                     .filter(status -> status.world().ready())
                     .count();
-            return unavailableShards.isEmpty() && readyCount + removedNodeIds.size() == manifest.nodeCount() ? 0 : 1;
+            return unavailableShards.isEmpty()
+                            && readyCount + removedNodeIds.size()
+                                    == manifest.listServerIds().size()
+                    ? 0
+                    : 1;
         }
 
         private static void printUnavailableShard(UnavailableShard shard) {
@@ -157,7 +192,8 @@ final class ClusterCommand {
                     status.sessionCount(),
                     "%.1f".formatted(status.cpuSeconds()),
                     status.residentBytes() >> 20,
-                    world.node().adminAddress());
+                    world.node().adminAddress(),
+                    ClusterManifest.getRoleName(world.node().nodeId()));
         }
 
         private static String describeState(NodeStatus status) {
@@ -174,14 +210,14 @@ final class ClusterCommand {
         }
     }
 
-    @Command(name = "down", description = "Stops the nodes. The world stays on disk, and 'up' resumes it.")
+    @Command(name = "down", description = "Stops the servers. The world stays on disk, and 'up' resumes it.")
     static final class Down implements Callable<Integer> {
         @Mixin
         StateDirectoryOption state = new StateDirectoryOption();
 
         @Override
         public Integer call() throws IOException {
-            System.out.printf("Stopped %d nodes.%n", LocalCluster.stop(state.directory));
+            System.out.printf("Stopped %s.%n", describeServers(LocalCluster.stop(state.directory)));
             return 0;
         }
     }

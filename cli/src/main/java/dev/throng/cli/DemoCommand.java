@@ -25,6 +25,8 @@ final class DemoCommand implements Callable<Integer> {
     private static final int MAX_AVATAR_COUNT = 3_000;
     private static final int CORES_PER_NODE = 3;
     private static final int MAX_NODE_COUNT = 12;
+    /** One for each client's session, and two for its standbys. */
+    private static final int GATEWAY_COUNT = 3;
 
     /** Each region has a fixed cost, and smaller nodes would need many regions for the scenario's groups. */
     private static final int MIN_NODE_CAPACITY = 50;
@@ -53,8 +55,9 @@ final class DemoCommand implements Callable<Integer> {
 
         RunDirectory directory = RunDirectory.create(RunDirectory.DEFAULT_PARENT);
         var cpus = CpuAssignment.complete(null, null);
-        var options =
-                ClusterOptions.forLoadTest(directory.getClusterDirectory(), nodeCount, nodeCapacity, cpus.serverCpus());
+        var options = ClusterOptions.forLoadTest(
+                        directory.getClusterDirectory(), nodeCount, nodeCapacity, cpus.serverCpus())
+                .withGateways(GATEWAY_COUNT);
         RunReport report;
         try (LocalCluster cluster = RunCommand.startCluster(options, source.load())) {
             System.out.printf(

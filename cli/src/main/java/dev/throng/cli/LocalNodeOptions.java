@@ -5,10 +5,17 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of a local cluster's nodes that {@code run} and {@code cluster up} share. */
+/** The options of a local cluster's servers that {@code run} and {@code cluster up} share. */
 final class LocalNodeOptions {
     @Option(names = "--nodes", paramLabel = "N", description = "The node count.")
     int count = ClusterOptions.MIN_NODE_COUNT;
+
+    @Option(
+            names = "--gateways",
+            paramLabel = "G",
+            description =
+                    "The count of dedicated gateways, which then serve all clients; with 0, every node serves some.")
+    int gatewayCount;
 
     @Option(names = "--node-capacity", paramLabel = "AVATARS", description = "The most avatars that a node is given.")
     int capacity = ClusterOptions.DEFAULT_NODE_CAPACITY;

@@ -39,7 +39,8 @@ final class RunCommand implements Callable<Integer> {
     @Option(
             names = "--server-cpus",
             paramLabel = "LIST",
-            description = "The CPUs of the nodes, such as 0-9. By default they and the bots get half each.")
+            description =
+                    "The CPUs of the nodes and gateways, such as 0-9. By default they and the bots get half each.")
     @Nullable
     String serverCpus;
 
@@ -57,7 +58,7 @@ final class RunCommand implements Callable<Integer> {
                 CpuList.parseOptional("--server-cpus", serverCpus), scenarioOptions.parseBotCpus());
         // Validates the options before anything is created.
         var _ = createClusterOptions(outputDirectory, cpus);
-        LocalRun.requireFaultTargets(scenario, nodes.count);
+        LocalRun.requireFaultTargets(scenario, nodes.count, nodes.gatewayCount);
         reportOption.prepareDirectory();
 
         RunDirectory directory = RunDirectory.create(outputDirectory);
@@ -75,9 +76,10 @@ final class RunCommand implements Callable<Integer> {
     /** Starts the cluster, and prints what will run on it and where to watch it. */
     static LocalCluster startCluster(ClusterOptions options, Scenario scenario) throws IOException {
         System.out.printf(
-                "Starting %d nodes of capacity %d for %d avatars (%.0f s, seed %d).%n",
+                "Starting %d nodes of capacity %d%s for %d avatars (%.0f s, seed %d).%n",
                 options.nodeCount(),
                 options.nodeCapacity(),
+                options.gatewayCount() == 0 ? "" : " and %d gateways".formatted(options.gatewayCount()),
                 scenario.getAvatarCount(),
                 scenario.durationSeconds(),
                 scenario.seed());
@@ -97,6 +99,7 @@ final class RunCommand implements Callable<Integer> {
         return new ClusterOptions(
                 stateDirectory,
                 nodes.count,
+                nodes.gatewayCount,
                 nodes.capacity,
                 cpus.serverCpus(),
                 nodes.tls,

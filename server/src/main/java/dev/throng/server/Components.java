@@ -1,11 +1,11 @@
 package dev.throng.server;
 
-import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeState;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.server.admin.NodeControl;
 import dev.throng.server.admin.ProcessIdentity;
 import dev.throng.server.net.ComponentLoop;
@@ -127,9 +127,11 @@ abstract class Components implements NodeRegistry.Member {
     }
 
     /** Returns the latency stages of each component. */
-List<StageRecorder> listStages() { return gateway == null ? List.of() : List.of(gateway.gateway().getStages()); }
+    List<StageRecorder> listStages() {
+        return gateway == null ? List.of() : List.of(gateway.gateway().getStages());
+    }
 
-boolean isDrained() {
+    boolean isDrained() {
         return createReport().drained();
     }
 

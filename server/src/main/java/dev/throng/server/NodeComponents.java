@@ -1,19 +1,19 @@
 package dev.throng.server;
 
-import java.util.List;
-import dev.throng.protocol.telemetry.StageRecorder;
-import java.util.stream.Stream;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.server.net.PeerTransport;
 import dev.throng.world.WorldNode;
 import dev.throng.world.cluster.ShardAvailability;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The world of a node, and its embedded gateway if it has one. */
@@ -57,9 +57,13 @@ final class NodeComponents extends Components {
     }
 
     @Override
-List<StageRecorder> listStages() { return Stream.concat(Stream.of(world.getStages()), super.listStages().stream()).toList(); }
+    List<StageRecorder> listStages() {
+        return Stream.concat(Stream.of(world.getStages()), super.listStages().stream())
+                .toList();
+    }
 
-@Override void addNode(NodeDescriptor node) {
+    @Override
+    void addNode(NodeDescriptor node) {
         world.addPeer(node);
     }
 

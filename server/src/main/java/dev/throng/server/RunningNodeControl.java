@@ -2,6 +2,7 @@ package dev.throng.server;
 
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.server.admin.AdminMessages;
 import dev.throng.server.admin.ApiException;
 import dev.throng.server.admin.NodeControl;
@@ -59,8 +60,7 @@ record RunningNodeControl(
                 ManagementFactory.getRuntimeMXBean().getUptime() / 1e3,
                 coordination.isLeader(),
                 counters,
-                TELEMETRY_PROBE.read(
-                        running.listStages()));
+                TELEMETRY_PROBE.read(running.listStages().toArray(StageRecorder[]::new)));
     }
 
     @Override

@@ -10,10 +10,15 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** The record of a local cluster in its state directory, by which later commands find its nodes. */
-public record ClusterManifest(int formatVersion, int nodeCount, int founderCount, int basePort, boolean tls) {
+/** The record of a local cluster in its state directory, by which later commands find its servers. */
+public record ClusterManifest(
+        int formatVersion, int nodeCount, int gatewayCount, int founderCount, int basePort, boolean tls) {
     static final int FORMAT_VERSION = 1;
+    /** Gateway identifiers start above this, so a world can be resumed with more nodes. */
+    static final int GATEWAY_ID_OFFSET = ClusterOptions.MAX_NODE_COUNT;
+
     private static final String FILE_NAME = "cluster.json";
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -35,6 +40,26 @@ public record ClusterManifest(int formatVersion, int nodeCount, int founderCount
         return IntStream.rangeClosed(1, nodeCount).boxed().toList();
     }
 
+    public List<Integer> listGatewayIds() {
+        return IntStream.rangeClosed(GATEWAY_ID_OFFSET + 1, GATEWAY_ID_OFFSET + gatewayCount)
+                .boxed()
+                .toList();
+    }
+
+    /** Returns the nodes, and then the dedicated gateways. */
+    public List<Integer> listServerIds() {
+        return Stream.concat(listNodeIds().stream(), listGatewayIds().stream()).toList();
+    }
+
+    public static boolean isGateway(int serverId) {
+        return serverId > GATEWAY_ID_OFFSET;
+    }
+
+    /** Returns {@code node} or {@code gateway}. */
+    public static String getRoleName(int serverId) {
+        return isGateway(serverId) ? "gateway" : "node";
+    }
+
     public String getClientAddress(int nodeId) {
         return "%s://%s:%d"
                 .formatted(tls ? "wss" : "ws", PortLayout.HOST, getPorts().getClientPort(nodeId));
@@ -43,6 +68,10 @@ public record ClusterManifest(int formatVersion, int nodeCount, int founderCount
     public String getAdminAddress(int nodeId) {
         return "%s://%s:%d"
                 .formatted(tls ? "https" : "http", PortLayout.HOST, getPorts().getAdminPort(nodeId));
+    }
+
+    ClusterManifest withCounts(int newNodeCount, int newGatewayCount) {
+        return new ClusterManifest(formatVersion, newNodeCount, newGatewayCount, founderCount, basePort, tls);
     }
 
     PortLayout getPorts() {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The settings of a {@link LocalCluster}.
  *
  * @param stateDirectory holds the credentials, and each node's data directory and log; an existing world is resumed
- * @param cpus the CPUs of all nodes, or null for any
+ * @param gatewayCount the dedicated gateways, or 0 for a gateway in each node
+ * @param cpus the CPUs of all servers, or null for any
  * @param basePort the first of 8 consecutive ports per node, or 0 for a free range
  * @param faultInjection enables the admin endpoints that partitions and clock skew need
  * @param zooKeeper the connect string of an external ensemble, or null to embed one in nodes 1..5
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterOptions(
         Path stateDirectory,
         int nodeCount,
+        int gatewayCount,
         int nodeCapacity,
         @Nullable CpuList cpus,
         boolean tls,
@@ -29,27 +31,62 @@ public record ClusterOptions(
     public static final int MIN_NODE_COUNT = NodeRegistry.MIN_FAILURE_DOMAIN_COUNT;
     public static final int MAX_NODE_COUNT = 1000;
     public static final int DEFAULT_NODE_CAPACITY = NodeOptions.DEFAULT_CAPACITY;
+    private static final int MAX_GATEWAY_COUNT = 200;
     private static final int LARGE_NODE_CAPACITY = 1000;
 
     public ClusterOptions {
         stateDirectory = stateDirectory.toAbsolutePath().normalize();
         UsageException.requireRange("--nodes", nodeCount, MIN_NODE_COUNT, MAX_NODE_COUNT);
+        UsageException.requireRange("--gateways", gatewayCount, 0, MAX_GATEWAY_COUNT);
         NodeOptions.validateCapacity(nodeCapacity);
         if (basePort != 0) {
-            UsageException.requireRange("--base-port", basePort, 1024, 65_536 - nodeCount * PortLayout.PORTS_PER_NODE);
+            UsageException.requireRange(
+                    "--base-port",
+                    basePort,
+                    1024 + gatewayCount * PortLayout.PORTS_PER_NODE,
+                    65_536 - nodeCount * PortLayout.PORTS_PER_NODE);
         }
         if (rulesJar != null && !Files.isRegularFile(rulesJar)) {
             throw new UsageException("--rules=%s is not a file".formatted(rulesJar));
         }
     }
 
-    /**
-     * Returns whether C2's code repays its compilation: with a CPU per node, or with half of one and large nodes. Without
-     * {@code cpus}, half of the CPUs count as the clients'.
-     */
+    /** Creates the options of a cluster whose nodes serve the clients. */
+    public ClusterOptions(
+            Path stateDirectory,
+            int nodeCount,
+            int nodeCapacity,
+            @Nullable CpuList cpus,
+            boolean tls,
+            @Nullable Path rulesJar,
+            int basePort,
+            boolean faultInjection,
+            @Nullable String zooKeeper) {
+        this(stateDirectory, nodeCount, 0, nodeCapacity, cpus, tls, rulesJar, basePort, faultInjection, zooKeeper);
+    }
+
+    /** Without {@code cpus}, half of the machine's CPUs count as the clients'. */
+    int getCpuCount() {
+        return cpus == null ? Runtime.getRuntime().availableProcessors() / 2 : cpus.count();
+    }
+
+    /** Returns whether C2's code repays its compilation in a node: with a CPU each, or with half of one and large nodes. */
     boolean benefitsFromC2() {
-        int cpuCount = cpus == null ? Runtime.getRuntime().availableProcessors() / 2 : cpus.count();
-        return cpuCount * (nodeCapacity >= LARGE_NODE_CAPACITY ? 2 : 1) >= nodeCount;
+        return getCpuCount() * (nodeCapacity >= LARGE_NODE_CAPACITY ? 2 : 1) >= nodeCount;
+    }
+
+    public ClusterOptions withGateways(int count) {
+        return new ClusterOptions(
+                stateDirectory,
+                nodeCount,
+                count,
+                nodeCapacity,
+                cpus,
+                tls,
+                rulesJar,
+                basePort,
+                faultInjection,
+                zooKeeper);
     }
 
     /** Returns the options of a load test: free ports, plaintext, no rules jar, and fault injection. */

@@ -21,13 +21,15 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * A cluster on loopback with one process per node, and the faults of the scenario format. Node identifiers are 1..N,
- * and by default nodes 1..5 embed ZooKeeper. Unless it is detached, no node outlives this process, however that ends.
+ * A cluster on loopback with one process per server, and the faults of the scenario format. Node identifiers are 1..N,
+ * and by default nodes 1..5 embed ZooKeeper. A {@code nodeId} may also be that of a dedicated gateway. Unless it is
+ * detached, no server outlives this process, however that ends.
  *
  * <p>It is thread-safe. Faults touch only the processes and directories under the state directory.
  */
@@ -41,7 +43,7 @@ public final class LocalCluster implements AutoCloseable {
     private final ClusterOptions options;
     private final Credentials credentials;
     private final AdminClient admin;
-    private final List<NodeProcess> nodes = new CopyOnWriteArrayList<>();
+    private final Map<Integer, NodeProcess> processes = new ConcurrentHashMap<>();
     private final Thread shutdownHook = new Thread(this::killAll, "local-cluster-shutdown");
     private volatile ClusterManifest manifest;
     private volatile boolean closed;
@@ -51,7 +53,6 @@ public final class LocalCluster implements AutoCloseable {
         this.manifest = manifest;
         this.credentials = credentials;
         admin = new AdminClient(credentials);
-        nodes.addAll(listProcesses(options.stateDirectory(), manifest));
     }
 
     /** Starts the nodes and returns when the world accepts logins. A failed start leaves no process. */
@@ -73,31 +74,41 @@ public final class LocalCluster implements AutoCloseable {
         return cluster;
     }
 
-    /** Returns the nodes that run in a state directory, whichever process started them. */
+    /** Returns the servers that run in a state directory, whichever process started them. */
     public static List<Integer> listRunningNodeIds(Path stateDirectory) throws IOException {
         Path directory = stateDirectory.toAbsolutePath().normalize();
-        return ClusterManifest.find(directory).map(ClusterManifest::listNodeIds).orElse(List.of()).stream()
+        return ClusterManifest.find(directory).map(ClusterManifest::listServerIds).orElse(List.of()).stream()
                 .filter(nodeId ->
                         new NodeProcess(directory, nodeId).findProcess().isPresent())
                 .toList();
     }
 
-    /** Kills the nodes in a state directory and returns their count. Everything acknowledged is already on disk. */
-    public static int stop(Path stateDirectory) throws IOException {
-        List<NodeProcess> running = listRunningNodeIds(stateDirectory).stream()
+    /** Kills the servers in a state directory and returns their identifiers. Everything acknowledged is already on disk. */
+    public static List<Integer> stop(Path stateDirectory) throws IOException {
+        List<Integer> runningIds = listRunningNodeIds(stateDirectory);
+        List<NodeProcess> running = runningIds.stream()
                 .map(nodeId -> new NodeProcess(stateDirectory.toAbsolutePath().normalize(), nodeId))
                 .toList();
         killProcesses(running);
-        return running.size();
+        return runningIds;
     }
 
     public List<Integer> listNodeIds() {
         return manifest.listNodeIds();
     }
 
-    /** Returns the WebSocket URL of every node, running or not. */
+    public List<Integer> listGatewayIds() {
+        return manifest.listGatewayIds();
+    }
+
+    public List<Integer> listServerIds() {
+        return manifest.listServerIds();
+    }
+
+    /** Returns the WebSocket URL of every server that accepts clients, running or not. */
     public List<String> getClientAddresses() {
-        return listNodeIds().stream().map(manifest::getClientAddress).toList();
+        return (options.gatewayCount() == 0 ? listServerIds() : listGatewayIds())
+                .stream().map(manifest::getClientAddress).toList();
     }
 
     public String getAdminAddress(int nodeId) {
@@ -137,9 +148,9 @@ public final class LocalCluster implements AutoCloseable {
         return getNode(nodeId).findProcess().isPresent();
     }
 
-    /** Returns the status of each node that answers. A paused node delays the call by 2 s. */
+    /** Returns the status of each server that answers. A paused one delays the call by 2 s. */
     public List<NodeStatus> fetchStatuses() {
-        return admin.fetchStatuses(listNodeIds().stream()
+        return admin.fetchStatuses(listServerIds().stream()
                 .filter(this::isRunning)
                 .map(this::getAdminAddress)
                 .toList());
@@ -152,7 +163,7 @@ public final class LocalCluster implements AutoCloseable {
         Polling.waitUntil(description, READY_TIMEOUT, POLL_INTERVAL, () -> {
             for (int nodeId : nodeIds) {
                 if (!isRunning(nodeId)) {
-                    throw new IOException("node %d exited; %s ends with:%n%s"
+                    throw new IOException("server %d exited; %s ends with:%n%s"
                             .formatted(
                                     nodeId, getLogFile(nodeId), getNode(nodeId).readLogTail()));
                 }
@@ -170,13 +181,20 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts one more node and returns its identifier without waiting for it. */
     public synchronized int addNode() throws IOException {
-        int nodeId = manifest.nodeCount() + 1;
-        nodes.add(new NodeProcess(options.stateDirectory(), nodeId));
-        manifest = new ClusterManifest(
-                manifest.formatVersion(), nodeId, manifest.founderCount(), manifest.basePort(), manifest.tls());
+        manifest = manifest.withCounts(manifest.nodeCount() + 1, manifest.gatewayCount());
+        return startAddedServer(listNodeIds().getLast());
+    }
+
+    /** Starts one more dedicated gateway and returns its identifier without waiting for it. */
+    public synchronized int addGateway() throws IOException {
+        manifest = manifest.withCounts(manifest.nodeCount(), manifest.gatewayCount() + 1);
+        return startAddedServer(listGatewayIds().getLast());
+    }
+
+    private int startAddedServer(int serverId) throws IOException {
         manifest.write(options.stateDirectory());
-        restart(nodeId);
-        return nodeId;
+        restart(serverId);
+        return serverId;
     }
 
     /** Sends SIGKILL and waits for the exit. */
@@ -202,7 +220,7 @@ public final class LocalCluster implements AutoCloseable {
             throw new IOException("the cluster is closed");
         }
         NodeProcess node = getNode(nodeId);
-        node.start(NodeCommandLine.create(options, manifest, nodeId, node.getDataDirectory()));
+        node.start(ServerCommandLine.create(options, manifest, nodeId, node));
     }
 
     /** Kills the node and deletes its disk. */
@@ -211,11 +229,11 @@ public final class LocalCluster implements AutoCloseable {
         Directories.delete(getNode(nodeId).getDataDirectory());
     }
 
-    /** Copies the node's disk without stopping it, for {@link #restoreDiskCopy}. It replaces an earlier copy. */
+    /** Copies the node's disk without stopping it, for {@link #restoreDiskCopy}. It replaces an earlier copy. A gateway's is empty. */
     public void takeDiskCopy(int nodeId) throws IOException {
         NodeProcess node = getNode(nodeId);
         Directories.delete(node.getDiskCopyDirectory());
-        Directories.copyLive(node.getDataDirectory(), node.getDiskCopyDirectory());
+        Directories.copyLive(Files.createDirectories(node.getDataDirectory()), node.getDiskCopyDirectory());
     }
 
     /** Kills the node and replaces its disk with the last copy. */
@@ -273,7 +291,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Leaves the nodes running after this process exits; {@link #stop} ends them. */
     public void detach() {
         Runtime.getRuntime().removeShutdownHook(shutdownHook);
-        nodes.forEach(NodeProcess::detach);
+        processes.values().forEach(NodeProcess::detach);
         admin.close();
     }
 
@@ -292,10 +310,10 @@ public final class LocalCluster implements AutoCloseable {
     private void startAll() throws IOException {
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         try {
-            for (int nodeId : listNodeIds()) {
+            for (int nodeId : listServerIds()) {
                 restart(nodeId);
             }
-            waitUntilReady(listNodeIds());
+            waitUntilReady(listServerIds());
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
@@ -305,14 +323,14 @@ public final class LocalCluster implements AutoCloseable {
     private synchronized void killAll() {
         closed = true;
         try {
-            killProcesses(nodes);
+            killProcesses(List.copyOf(processes.values()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     private NodeProcess getNode(int nodeId) {
-        return nodes.get(nodeId - 1);
+        return processes.computeIfAbsent(nodeId, _ -> new NodeProcess(options.stateDirectory(), nodeId));
     }
 
     private static void killProcesses(List<NodeProcess> processes) throws IOException {
@@ -320,12 +338,6 @@ public final class LocalCluster implements AutoCloseable {
         for (NodeProcess process : processes) {
             process.waitUntilExited();
         }
-    }
-
-    private static List<NodeProcess> listProcesses(Path stateDirectory, ClusterManifest manifest) {
-        return manifest.listNodeIds().stream()
-                .map(nodeId -> new NodeProcess(stateDirectory, nodeId))
-                .toList();
     }
 
     /** An existing world keeps its founders and its ports, which its nodes have stored. */
@@ -348,13 +360,19 @@ public final class LocalCluster implements AutoCloseable {
             founderCount = existing.founderCount();
             basePort = existing.basePort();
         }
-        PortLayout ports = basePort == 0 ? PortLayout.findFree(nodeCount) : new PortLayout(basePort);
-        int usedPort = ports.findUsedPort(nodeCount);
+        PortLayout ports =
+                basePort == 0 ? PortLayout.findFree(nodeCount, options.gatewayCount()) : new PortLayout(basePort);
+        int usedPort = ports.findUsedPort(nodeCount, options.gatewayCount());
         if (usedPort != 0) {
             throw new UsageException(
                     "--base-port=%d needs port=%d, which is in use".formatted(ports.basePort(), usedPort));
         }
         return new ClusterManifest(
-                ClusterManifest.FORMAT_VERSION, nodeCount, founderCount, ports.basePort(), options.tls());
+                ClusterManifest.FORMAT_VERSION,
+                nodeCount,
+                options.gatewayCount(),
+                founderCount,
+                ports.basePort(),
+                options.tls());
     }
 }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The process and files of one local node. Its process identifier is kept in a file, so any command can stop it. */
+/** The process and files of one local node or gateway. Its process identifier is kept in a file, so any command can stop it. */
 final class NodeProcess {
     /**
      * Kills process {@code $1} when standard input closes without a line. The launcher holds the other end, so this
@@ -22,11 +22,20 @@ final class NodeProcess {
     private static final int LOG_TAIL_LINE_COUNT = 5;
 
     private final Path directory;
+    private final int serverId;
     private volatile @Nullable Process child;
     private volatile @Nullable Process watchdog;
 
-    NodeProcess(Path stateDirectory, int nodeId) {
-        directory = stateDirectory.resolve("node-" + nodeId);
+    NodeProcess(Path stateDirectory, int serverId) {
+        this.serverId = serverId;
+        directory = stateDirectory.resolve(ClusterManifest.getRoleName(serverId) + "-" + serverId);
+    }
+
+    /** Returns the command line argument that no other process has. */
+    String getIdentifyingArgument() {
+        return ClusterManifest.isGateway(serverId)
+                ? "-Dthrong.local.directory=" + directory
+                : getDataDirectory().toString();
     }
 
     Path getDataDirectory() {
@@ -38,10 +47,10 @@ final class NodeProcess {
     }
 
     Path getLogFile() {
-        return directory.resolve("node.log");
+        return directory.resolve(ClusterManifest.getRoleName(serverId) + ".log");
     }
 
-    /** Starts {@code command}, which names the data directory as an argument. */
+    /** Starts {@code command}, which contains {@link #getIdentifyingArgument}. */
     synchronized void start(List<String> command) throws IOException {
         if (findProcess().isPresent()) {
             throw new IllegalStateException("the node in directory=%s is already running".formatted(directory));
@@ -80,11 +89,11 @@ final class NodeProcess {
             return Optional.of(current.toHandle()).filter(_ -> current.isAlive());
         }
         try {
-            // The identifier may have been reused, so the process must also name the data directory.
+            // The identifier may have been reused, so the process must also have the argument.
             return ProcessHandle.of(Long.parseLong(
                             Files.readString(directory.resolve("pid")).strip()))
                     .filter(process -> Arrays.asList(process.info().arguments().orElse(new String[0]))
-                            .contains(getDataDirectory().toString()));
+                            .contains(getIdentifyingArgument()));
         } catch (IOException | NumberFormatException e) {
             return Optional.empty();
         }

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The loopback ports of a local cluster: one block per node. */
+/** The loopback ports of a local cluster: one block per server. Nodes count up from {@code basePort}, and gateways down. */
 record PortLayout(int basePort) {
     static final String HOST = "127.0.0.1";
     static final int PORTS_PER_NODE = 8;
@@ -45,8 +45,8 @@ record PortLayout(int basePort) {
         return larger.getSize() >= 2 * portCount ? larger : new Range(MIN_PORT, PORT_LIMIT);
     }
 
-    static PortLayout findFree(int nodeCount) throws IOException {
-        int portCount = nodeCount * PORTS_PER_NODE;
+    static PortLayout findFree(int nodeCount, int gatewayCount) throws IOException {
+        int portCount = (nodeCount + gatewayCount) * PORTS_PER_NODE;
         // Files.readString starts with a one-byte read of a file of size 0, after which this file reports its end.
         Range range = selectRange(
                 Files.isReadable(EPHEMERAL_RANGE_FILE)
@@ -54,8 +54,9 @@ record PortLayout(int basePort) {
                         : DEFAULT_EPHEMERAL_RANGE,
                 portCount);
         for (int attempt = 0; attempt < MAX_SEARCH_ATTEMPTS; attempt++) {
-            var layout = new PortLayout(ThreadLocalRandom.current().nextInt(range.start(), range.end() - portCount));
-            if (layout.findUsedPort(nodeCount) == 0) {
+            var layout = new PortLayout(ThreadLocalRandom.current().nextInt(range.start(), range.end() - portCount)
+                    + gatewayCount * PORTS_PER_NODE);
+            if (layout.findUsedPort(nodeCount, gatewayCount) == 0) {
                 return layout;
             }
         }
@@ -63,8 +64,10 @@ record PortLayout(int basePort) {
     }
 
     /** Returns a port of the layout that cannot be bound, or 0. */
-    int findUsedPort(int nodeCount) {
-        for (int port = basePort; port < basePort + nodeCount * PORTS_PER_NODE; port++) {
+    int findUsedPort(int nodeCount, int gatewayCount) {
+        for (int port = basePort - gatewayCount * PORTS_PER_NODE;
+                port < basePort + nodeCount * PORTS_PER_NODE;
+                port++) {
             try (var socket = new ServerSocket()) {
                 socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
             } catch (IOException e) {
@@ -75,7 +78,8 @@ record PortLayout(int basePort) {
     }
 
     int getClientPort(int nodeId) {
-        return basePort + (nodeId - 1) * PORTS_PER_NODE;
+        int blockIndex = ClusterManifest.isGateway(nodeId) ? ClusterManifest.GATEWAY_ID_OFFSET - nodeId : nodeId - 1;
+        return basePort + blockIndex * PORTS_PER_NODE;
     }
 
     int getAdminPort(int nodeId) {

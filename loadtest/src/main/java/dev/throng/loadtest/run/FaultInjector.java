@@ -87,9 +87,9 @@ final class FaultInjector implements AutoCloseable {
 
     /** Reports, once, each node that has exited without a fault. */
     synchronized void detectCrashes() {
-        for (int nodeId : cluster.listNodeIds()) {
+        for (int nodeId : cluster.listServerIds()) {
             if (!cluster.isRunning(nodeId) && unavailableNodeIds.add(nodeId)) {
-                journal.addError("node %d exited by itself; see %s".formatted(nodeId, cluster.getLogFile(nodeId)));
+                journal.addError("server %d exited by itself; see %s".formatted(nodeId, cluster.getLogFile(nodeId)));
             }
         }
     }
@@ -106,7 +106,7 @@ final class FaultInjector implements AutoCloseable {
     }
 
     private synchronized List<Integer> reserveNodes(Fault fault, RandomGenerator random) {
-        List<Integer> availableNodeIds = new ArrayList<>(cluster.listNodeIds());
+        List<Integer> availableNodeIds = new ArrayList<>(cluster.listServerIds());
         availableNodeIds.removeAll(unavailableNodeIds);
         List<Integer> nodeIds = FaultTargets.select(fault, availableNodeIds, statuses.get(), random);
         unavailableNodeIds.addAll(nodeIds);

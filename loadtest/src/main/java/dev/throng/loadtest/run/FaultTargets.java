@@ -1,5 +1,6 @@
 package dev.throng.loadtest.run;
 
+import dev.throng.loadtest.cluster.ClusterManifest;
 import dev.throng.loadtest.scenario.Fault;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.admin.NodeStatus;
@@ -11,7 +12,7 @@ import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Chooses the nodes of a fault. */
+/** Chooses the servers of a fault. Only the targets {@code gateway} and {@code all} include dedicated gateways. */
 final class FaultTargets {
     private static final int ENSEMBLE_SIZE = 5;
 
@@ -26,13 +27,19 @@ final class FaultTargets {
         List<NodeStatus> statuses = allStatuses.stream()
                 .filter(status -> availableNodeIds.contains(getNodeId(status)))
                 .toList();
+        List<NodeStatus> nodeStatuses =
+                statuses.stream().filter(NodeStatus::hasWorld).toList();
         List<Integer> shuffledNodeIds = new ArrayList<>(availableNodeIds);
+        shuffledNodeIds.removeIf(ClusterManifest::isGateway);
         Collections.shuffle(shuffledNodeIds, random);
         Stream<Integer> preferredNodeIds = switch (fault.target()) {
-            case BUSIEST -> rank(statuses, FaultTargets::countAvatars).map(FaultTargets::getNodeId);
+            case BUSIEST -> rank(nodeStatuses, FaultTargets::countAvatars).map(FaultTargets::getNodeId);
             case BUSIEST_AND_REPLICA ->
-                rank(statuses, FaultTargets::countAvatars).limit(1).flatMap(FaultTargets::listReplicas);
-            case GATEWAY -> rank(statuses, NodeStatus::sessionCount).map(FaultTargets::getNodeId);
+                rank(nodeStatuses, FaultTargets::countAvatars).limit(1).flatMap(FaultTargets::listReplicas);
+            case GATEWAY ->
+                rank(statuses, NodeStatus::sessionCount)
+                        .filter(status -> status.world().node().hasGateway())
+                        .map(FaultTargets::getNodeId);
             case COORDINATOR ->
                 Stream.concat(
                         statuses.stream().filter(NodeStatus::zooKeeperLeader).map(FaultTargets::getNodeId),

@@ -32,12 +32,15 @@ public final class LocalRun {
         this.output = output;
     }
 
-    /** Throws unless a cluster of {@code nodeCount} nodes has enough of them for each fault. */
-    public static void requireFaultTargets(Scenario scenario, int nodeCount) {
+    /** Throws unless a cluster of {@code nodeCount} nodes and {@code gatewayCount} dedicated gateways has enough targets for each fault. */
+    public static void requireFaultTargets(Scenario scenario, int nodeCount, int gatewayCount) {
         for (Fault fault : scenario.faults()) {
-            if (fault.target() != Fault.Target.ALL && fault.count() > nodeCount) {
-                throw new UsageException("faults: count=%d of the fault with atSeconds=%s exceeds --nodes=%d"
-                        .formatted(fault.count(), fault.atSeconds(), nodeCount));
+            boolean dedicated = fault.target() == Fault.Target.GATEWAY && gatewayCount > 0;
+            int targetCount = dedicated ? gatewayCount : nodeCount;
+            if (fault.target() != Fault.Target.ALL && fault.count() > targetCount) {
+                throw new UsageException("faults: count=%d of the fault with atSeconds=%s exceeds %s=%d"
+                        .formatted(
+                                fault.count(), fault.atSeconds(), dedicated ? "--gateways" : "--nodes", targetCount));
             }
         }
     }
@@ -52,8 +55,9 @@ public final class LocalRun {
             workers.startScenario(start);
             RunClock clock = RunClock.startingAt(start);
             var journal = new RunJournal(clock, output);
-            List<String> adminAddresses =
-                    cluster.listNodeIds().stream().map(cluster::getAdminAddress).toList();
+            List<String> adminAddresses = cluster.listServerIds().stream()
+                    .map(cluster::getAdminAddress)
+                    .toList();
             try (var recorder = ClusterHistory.createRecorder(settings, layout, clock);
                     var sampler = new StatusSampler(cluster.getAdminClient(), adminAddresses, clock, recorder);
                     var injector = new FaultInjector(cluster, sampler::getStatuses, clock, recorder, journal)) {
@@ -67,7 +71,7 @@ public final class LocalRun {
 
     /** Restarts any stopped node, and then repeats the scenario without its faults until the process is stopped. */
     public void repeatUnchecked(Path historyDirectory) throws IOException, InterruptedException {
-        for (int nodeId : cluster.listNodeIds()) {
+        for (int nodeId : cluster.listServerIds()) {
             if (!cluster.isRunning(nodeId)) {
                 cluster.restart(nodeId);
             }

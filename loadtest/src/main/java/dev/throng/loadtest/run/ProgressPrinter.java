@@ -50,7 +50,7 @@ final class ProgressPrinter {
     private void printRow(int second, List<Progress> progress) {
         if (rowCount++ % ROWS_PER_HEADER == 0) {
             output.printf(
-                    ROW_FORMAT, "time", "avatars", "regions", "nodes", "handoffs", "p99 ms", "refused", "violations");
+                    ROW_FORMAT, "time", "avatars", "regions", "servers", "handoffs", "p99 ms", "refused", "violations");
         }
         List<NodeStatus> nodes = statuses.get();
         long regionCount = nodes.stream()

@@ -1,6 +1,7 @@
 package dev.throng.loadtest.run;
 
 import dev.throng.loadtest.history.HistoryRecorder;
+import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.server.admin.AdminClient;
 import dev.throng.server.admin.NodeStatus;
 import java.io.IOException;
@@ -10,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Records each node's status once a second. Each node has its own thread, so a paused one delays no other. */
+/** Records each server's status once a second. Each has its own thread, so a paused one delays no other. */
 final class StatusSampler implements AutoCloseable {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<String, NodeStatus> statusesByAddress = new ConcurrentHashMap<>();
@@ -45,9 +46,14 @@ final class StatusSampler implements AutoCloseable {
         try {
             NodeStatus status = admin.fetchStatus(address);
             statusesByAddress.put(address, status);
-            recorder.recordServerStatus(status.world(), status.cpuSeconds(), status.residentBytes());
-            recorder.recordTelemetry(
-                    status.world().node().nodeId(), status.world().node().bootNonce(), status.telemetry());
+            NodeDescriptor server = status.world().node();
+            if (server.hasWorld()) {
+                recorder.recordServerStatus(status.world(), status.cpuSeconds(), status.residentBytes());
+            } else {
+                recorder.recordGatewayStatus(
+                        server.nodeId(), server.bootNonce(), status.cpuSeconds(), status.residentBytes());
+            }
+            recorder.recordTelemetry(server.nodeId(), server.bootNonce(), status.telemetry());
         } catch (IOException _) {
             statusesByAddress.remove(address);
         }

@@ -2,6 +2,7 @@ package dev.throng.loadtest.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.loadtest.cluster.ClusterManifest;
 import dev.throng.loadtest.scenario.Fault;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.ShardIds;
@@ -11,6 +12,7 @@ import dev.throng.server.admin.NodeStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class FaultTargetsTest {
@@ -46,6 +48,33 @@ class FaultTargetsTest {
         assertThat(selectLinkEnds(Fault.Target.BUSIEST, 1)).containsExactly(7, 1);
         assertThat(selectLinkEnds(Fault.Target.GATEWAY, 1)).containsExactly(1, 2);
         assertThat(selectLinkEnds(Fault.Target.BUSIEST, 2)).containsExactly(7, 3);
+    }
+
+    @Test
+    void selectsDedicatedGatewaysOnlyForTargetsThatNameThem() {
+        List<Integer> serverIds = List.of(1, 2, 1001, 1002);
+        List<NodeStatus> statuses = serverIds.stream()
+                .map(serverId -> {
+                    boolean gateway = ClusterManifest.isGateway(serverId);
+                    var server = new NodeDescriptor(
+                            serverId, 1, "domain", "peer", gateway ? "client" : "", "admin", gateway ? 0 : 100);
+                    var world =
+                            new WorldStatus(server, true, false, 0, List.of(), Map.of(), 0, 0, List.of(), List.of());
+                    return new NodeStatus(
+                            world, serverId == 1002 ? 1 : 0, false, false, 0, 0, 0, false, Map.of(), Telemetry.EMPTY);
+                })
+                .toList();
+        Function<Fault, List<Integer>> select =
+                fault -> FaultTargets.select(fault, serverIds, statuses, new SplittableRandom(1));
+
+        assertThat(select.apply(new Fault(0, Fault.Kind.KILL, Fault.Target.GATEWAY, 2, 1)))
+                .containsExactly(1002, 1001);
+        assertThat(select.apply(new Fault(0, Fault.Kind.CUT_LINK, Fault.Target.BUSIEST, 1, 1)))
+                .containsExactly(1, 1002);
+        assertThat(select.apply(new Fault(0, Fault.Kind.KILL, Fault.Target.RANDOM, 4, 1)))
+                .containsOnly(1, 2);
+        assertThat(select.apply(new Fault(0, Fault.Kind.KILL, Fault.Target.ALL, 1, 1)))
+                .isEqualTo(serverIds);
     }
 
     private static List<Integer> selectLinkEnds(Fault.Target target, int count) {

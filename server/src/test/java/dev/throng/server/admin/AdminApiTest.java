@@ -52,7 +52,7 @@ class AdminApiTest {
         final List<String> calls = new CopyOnWriteArrayList<>();
         volatile List<NodeDescriptor> knownNodes = List.of();
         volatile boolean draining;
-        volatile GossipView view = new GossipView(List.of(), List.of());
+        volatile GossipView view = new GossipView(List.of(), List.of(), List.of());
         volatile boolean serving = true;
 
         @Override
@@ -202,7 +202,7 @@ class AdminApiTest {
     @Test
     void unavailableShardIsReportedWithoutRemovingNodeFromLoadBalancer() throws Exception {
         var shard = new UnavailableShard(129, false, 65, List.of(), 160, 2, List.of(2, 3, 4, 5, 6));
-        control.view = new NodeControl.GossipView(List.of(shard), List.of());
+        control.view = new NodeControl.GossipView(List.of(shard), List.of(), List.of());
 
         assertThat(send("GET /ready", "", "").statusCode()).isEqualTo(200);
         assertThat(send("GET /health/cluster", "", "").statusCode()).isEqualTo(503);
