@@ -69,6 +69,22 @@ groups:
         annotations:
           summary: "The cluster is over 70% full"
           runbook: A full hotspot
+      - alert: ThrongGatewaysNearCapacity
+        expr: sum(throng_sessions) / sum(throng_capacity_sessions and throng_draining == 0) > 0.7
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The gateways are over 70% full"
+          runbook: Full or lost gateways
+      - alert: ThrongSlowSessionThread
+        expr: throng_statistic{name="sessionCycleMaxMicros"} > 50000
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "A session thread of {{ $labels.instance }} takes longer than a tick"
+          runbook: Full or lost gateways
       - alert: ThrongRefusals
         expr: sum(increase(throng_world_refusals_total[1m])) > 0
         labels:
@@ -89,5 +105,5 @@ groups:
         labels:
           severity: warning
         annotations:
-          summary: "No node reaches ZooKeeper, so no new node can join"
+          summary: "No server reaches ZooKeeper, so no gateway or new node can start"
           runbook: ZooKeeper is down

@@ -10,4 +10,4 @@ scrape_configs:
     tls_config:
       ca_file: /etc/throng/credentials/ca.pem
     static_configs:
-      - targets: [node1.throng.example:7401, node2.throng.example:7401]
+      - targets: [node1.throng.example:7401, node2.throng.example:7401, gateway1.throng.example:7401]

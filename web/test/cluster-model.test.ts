@@ -105,3 +105,21 @@ test("only a node that reports it is shown as removable", () => {
     ["draining", "decommissioning", "decommission blocked", "removable"],
   );
 });
+
+test("dedicated gateways have rows of their own and do not count as nodes", () => {
+  const model = new ClusterModel();
+  const node = { ...createWorldStatus(1_001).node, capacity: 0 };
+  model.update({
+    ...createReport(1_000, createWorldStatus(1)),
+    gateways: [{ world: createWorldStatus(1_001, { node, draining: true }), sessionCount: 7, removable: false }],
+    unreachableGateways: [{ ...node, nodeId: 1_002 }],
+  });
+  assert.deepEqual(
+    model.gateways.map((row) => [row.node.nodeId, row.state, row.sessionCount]),
+    [
+      [1_001, "draining", 7],
+      [1_002, "down", 0],
+    ],
+  );
+  assert.equal(model.samples.at(-1)?.upNodeCount, 1);
+});

@@ -77,6 +77,9 @@ export interface ClusterReport {
   nodes: NodeStatus[];
   unreachableNodes: NodeDescriptor[];
   unavailableShards: UnavailableShard[];
+  /** The dedicated gateways. Each has `capacity` 0 and no shards. */
+  gateways: NodeStatus[];
+  unreachableGateways: NodeDescriptor[];
 }
 
 export interface MapRegion extends Pick<ShardStatus, "shardId" | "area" | "occupied" | "avatarCount"> {

@@ -37,6 +37,10 @@ export interface TimelineEvent {
   bounds?: Rectangle;
 }
 
+export function getRoleName(server: NodeDescriptor): "node" | "gateway" {
+  return server.capacity > 0 ? "node" : "gateway";
+}
+
 export function getReplicaSeverity(shard: Shard): Severity {
   if (shard.healthyNodeIds.length < COMMIT_QUORUM) return "critical";
   return shard.healthyNodeIds.length < shard.memberNodeIds.length ? "warning" : "healthy";
@@ -46,6 +50,7 @@ export function getReplicaSeverity(shard: Shard): Severity {
 export class ClusterModel {
   shards: Shard[] = [];
   nodes: NodeRow[] = [];
+  gateways: NodeRow[] = [];
   readonly samples: Sample[] = [];
   /** Newest first. */
   events: TimelineEvent[] = [];
@@ -58,10 +63,8 @@ export class ClusterModel {
     if (timeMs === this.previousTimeMs) return;
     const worlds = report.nodes.map(({ world }) => world);
     this.shards = listShards(report);
-    this.nodes = [
-      ...report.nodes.map((status) => this.createRow(status)),
-      ...report.unreachableNodes.map(createUnreachableRow),
-    ].sort((left, right) => left.node.nodeId - right.node.nodeId);
+    this.nodes = this.createRows(report.nodes, report.unreachableNodes);
+    this.gateways = this.createRows(report.gateways, report.unreachableGateways);
 
     const elapsedSeconds = Math.max(1, timeMs - this.previousTimeMs) / 1000;
     this.samples.push({
@@ -116,6 +119,12 @@ export class ClusterModel {
       reason: `clusterLoad=${refusal.clusterLoad} clusterCapacity=${refusal.clusterCapacity}`,
     }));
     return [...changes, ...refusals];
+  }
+
+  private createRows(statuses: NodeStatus[], unreachable: NodeDescriptor[]): NodeRow[] {
+    return [...statuses.map((status) => this.createRow(status)), ...unreachable.map(createUnreachableRow)].sort(
+      (left, right) => left.node.nodeId - right.node.nodeId,
+    );
   }
 
   private createRow({ world: status, sessionCount, removable }: NodeStatus): NodeRow {

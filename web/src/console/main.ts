@@ -84,7 +84,7 @@ async function pollCluster(): Promise<void> {
     showConnection("healthy", "● live");
     renderMetricTiles(getElement("tiles"), model);
     renderOutage();
-    nodePanel.update(model.nodes);
+    nodePanel.update([...model.nodes, ...model.gateways]);
     timeline.update(model.events);
     selectShard(selectedShardId);
   } catch (error) {

@@ -1,6 +1,6 @@
 import { createElement, formatCount, getElement, updateChildren } from "../common/dom.js";
 import type { Shard } from "../common/regions.js";
-import type { NodeRow } from "./cluster-model.js";
+import { getRoleName, type NodeRow } from "./cluster-model.js";
 
 const MAX_ROW_COUNT = 100;
 const SEVERITY_RANKS = { critical: 2, warning: 1, healthy: 0 };
@@ -10,7 +10,7 @@ const SORT_KEYS: Record<string, (row: NodeRow) => number> = {
   id: (row) => -row.node.nodeId,
 };
 
-/** One cell for every node, and a table of the first rows that match the filter. */
+/** One cell for every node and gateway, and a table of the first rows that match the filter. */
 export class NodePanel {
   private readonly filter = getElement<HTMLInputElement>("node-filter");
   private readonly order = getElement<HTMLSelectElement>("node-order");
@@ -42,7 +42,7 @@ export class NodePanel {
       .filter(({ node, state }) =>
         /^\d+$/.test(query)
           ? node.nodeId === Number(query)
-          : `${state} ${node.failureDomain}`.toLowerCase().includes(query),
+          : `${getRoleName(node)} ${state} ${node.failureDomain}`.toLowerCase().includes(query),
       )
       .sort((left, right) => getSortKey(right) - getSortKey(left));
     updateChildren(getElement("node-rows"), matches.slice(0, MAX_ROW_COUNT).map(createTableRow));
@@ -68,7 +68,7 @@ function getLoadFraction({ load, node }: NodeRow): number {
 function createCell(row: NodeRow): HTMLElement {
   const cell = createElement("i", row.severity);
   cell.dataset.nodeId = String(row.node.nodeId);
-  cell.title = `node ${row.node.nodeId}: ${row.state}, load ${row.load}`;
+  cell.title = `${getRoleName(row.node)} ${row.node.nodeId}: ${row.state}, load ${row.load}`;
   if (row.severity === "healthy") cell.style.opacity = (0.22 + 0.78 * getLoadFraction(row)).toFixed(2);
   return cell;
 }
@@ -77,9 +77,11 @@ function createTableRow(row: NodeRow): HTMLElement {
   const loadBar = createElement("span", "load-bar", formatCount(row.load));
   loadBar.style.setProperty("--load", `${Math.round(getLoadFraction(row) * 100)}%`);
   const leastHealthy = row.shards.toSorted((a, b) => a.healthyNodeIds.length - b.healthyNodeIds.length)[0];
-  const cells = [
+  const state = createElement("span", row.severity, row.state);
+  const gatewayCells = [String(row.node.nodeId), state, "gateway", formatCount(row.sessionCount), "", "", "", ""];
+  const nodeCells = [
     String(row.node.nodeId),
-    createElement("span", row.severity, row.state),
+    state,
     loadBar,
     formatCount(row.sessionCount),
     String(row.shards.filter((shard) => shard.area.length > 0).length),
@@ -87,6 +89,7 @@ function createTableRow(row: NodeRow): HTMLElement {
     row.tickMs.toFixed(1),
     row.skewMs.toFixed(1),
   ];
+  const cells = getRoleName(row.node) === "node" ? nodeCells : gatewayCells;
   const element = createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell)));
   element.dataset.nodeId = String(row.node.nodeId);
   element.title = `failure domain ${row.node.failureDomain}, capacity ${row.node.capacity}`;

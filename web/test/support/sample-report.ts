@@ -47,5 +47,7 @@ export function createReport(generatedAtMs: number, ...worlds: WorldStatus[]): C
     nodes: worlds.map((world) => ({ world, sessionCount: world.load, removable: false })),
     unreachableNodes: [],
     unavailableShards: [],
+    gateways: [],
+    unreachableGateways: [],
   };
 }

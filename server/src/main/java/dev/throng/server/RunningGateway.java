@@ -5,6 +5,7 @@ import dev.throng.gateway.Gateway;
 import dev.throng.gateway.GatewayOptions;
 import dev.throng.gateway.SessionWorker;
 import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.server.admin.NodeStatus;
 import dev.throng.server.net.ComponentLoop;
 import dev.throng.server.net.PeerTransport;
 import dev.throng.server.net.SessionThread;
@@ -17,7 +18,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
 /** A gateway and its threads. In a node, the cluster thread is also the only session thread. */
-record RunningGateway(Gateway gateway, PeerTransport transport, List<SessionThread> sessionThreads) {
+record RunningGateway(
+        Gateway gateway, PeerTransport transport, List<SessionThread> sessionThreads, int sessionCapacity) {
     static RunningGateway startEmbedded(
             ServerContext context, ClusterDefinition definition, PeerTransport transport, GatewayOptions options) {
         EmbeddedGateway embedded = transport.startComponent(
@@ -31,7 +33,7 @@ record RunningGateway(Gateway gateway, PeerTransport transport, List<SessionThre
         Gateway gateway = embedded.getGateway();
         var thread = new SessionThread(
                 transport.getLoop(), context.counters(), embedded::acceptConnection, gateway::getSessionCount);
-        return new RunningGateway(gateway, transport, List.of(thread));
+        return new RunningGateway(gateway, transport, List.of(thread), options.sessionCapacity());
     }
 
     static RunningGateway startDedicated(
@@ -64,7 +66,7 @@ record RunningGateway(Gateway gateway, PeerTransport transport, List<SessionThre
                     connection -> worker.acceptConnection(connection, tokenExecutor),
                     worker::getSessionCount));
         }
-        return new RunningGateway(gateway, transport, threads);
+        return new RunningGateway(gateway, transport, threads, options.sessionCapacity());
     }
 
     void setDraining(boolean draining) {
@@ -81,6 +83,7 @@ record RunningGateway(Gateway gateway, PeerTransport transport, List<SessionThre
         });
         counters.put("clientConnections", (long) gateway.getConnectionCount());
         counters.put("gatewayCycleMaxMicros", transport.getLoop().getRecentMaxCycleNs() / 1000);
+        counters.put(NodeStatus.SESSION_CAPACITY, (long) sessionCapacity);
         counters.put("sessionThreads", (long) sessionThreads.size());
         for (SessionThread thread : sessionThreads) {
             ComponentLoop loop = thread.getLoop();

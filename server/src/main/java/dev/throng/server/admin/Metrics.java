@@ -79,6 +79,10 @@ final class Metrics {
                 createGauge("regions", "Led regions that have an area", world.countAreaRegions()),
                 createGauge("sessions", "Client sessions", status.sessionCount()),
                 createGauge(
+                        "capacity_sessions",
+                        "The session capacity of the gateway",
+                        status.counters().getOrDefault(NodeStatus.SESSION_CAPACITY, 0L)),
+                createGauge(
                         "under_replicated_shards",
                         "This node's part of the shards with fewer than five healthy replicas",
                         world.health().underReplicatedShardCount()),

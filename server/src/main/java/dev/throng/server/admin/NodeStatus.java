@@ -24,6 +24,9 @@ public record NodeStatus(
         boolean zooKeeperLeader,
         Map<String, Long> counters,
         Telemetry telemetry) {
+    /** The key in {@code counters} of the gateway's capacity. */
+    public static final String SESSION_CAPACITY = "sessionCapacity";
+
     /** Returns false for a dedicated gateway. */
     public boolean hasWorld() {
         return world.node().hasWorld();

@@ -1,0 +1,86 @@
+package dev.throng.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.server.security.Credentials;
+import dev.throng.server.security.TlsContexts;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.WebSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ChannelTransferTest {
+    private final BlockingQueue<String> acceptingThreadNames = new LinkedBlockingQueue<>();
+    private final NetworkCounters counters = new NetworkCounters();
+
+    @Test
+    void completesTlsHandshakeWhileSessionThreadIsBlocked(@TempDir Path directory) throws Exception {
+        Credentials.generate(directory.resolve("credentials"), List.of());
+        var credentials = new Credentials(directory.resolve("credentials"));
+        var unblocked = new CompletableFuture<Boolean>();
+        try (var loop = createLoop("first");
+                var server = new WebSocketServer(List.of(createThread(loop, 0)), counters, 10)) {
+            int port = bindServer(server, TlsContexts.create(credentials));
+            loop.execute(unblocked::join);
+            try (var socket = (SSLSocket) credentials
+                    .createTrustingContext()
+                    .getSocketFactory()
+                    .createSocket(InetAddress.getLoopbackAddress(), port)) {
+                socket.setSoTimeout(20_000);
+                socket.startHandshake();
+                assertThat(socket.getSession().getProtocol()).isEqualTo("TLSv1.3");
+            } finally {
+                unblocked.complete(true);
+            }
+        }
+    }
+
+    @Test
+    void prefersThreadWithFewerSessionsAndSockets() throws Exception {
+        try (var busy = createLoop("busy");
+                var idle = createLoop("idle");
+                var server = new WebSocketServer(List.of(createThread(busy, 1), createThread(idle, 0)), counters, 10)) {
+            URI uri = URI.create("ws://127.0.0.1:" + bindServer(server, null));
+            HttpClient http = HttpClient.newHttpClient();
+            try {
+                for (String expectedName : List.of("idle", "idle", "idle", "busy", "idle")) {
+                    http.newWebSocketBuilder()
+                            .buildAsync(uri, new WebSocket.Listener() {})
+                            .join();
+                    assertThat(acceptingThreadNames.poll(20, TimeUnit.SECONDS)).startsWith(expectedName);
+                }
+            } finally {
+                http.shutdownNow();
+            }
+        }
+    }
+
+    private static ComponentLoop createLoop(String threadName) {
+        return new ComponentLoop(threadName, System::nanoTime, _ -> {});
+    }
+
+    private SessionThread createThread(ComponentLoop loop, int sessionCount) {
+        return new SessionThread(
+                loop,
+                counters,
+                _ -> {
+                    acceptingThreadNames.add(Thread.currentThread().getName());
+                    return null;
+                },
+                () -> sessionCount);
+    }
+
+    private static int bindServer(WebSocketServer server, TlsContexts tls) {
+        return server.bind(new Sockets(tls, null), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    }
+}
