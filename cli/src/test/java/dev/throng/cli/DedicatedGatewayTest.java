@@ -11,7 +11,6 @@ import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.NodeDescriptor;
-import dev.throng.rules.GameRules;
 import dev.throng.server.admin.AdminClient;
 import dev.throng.server.admin.AdminMessages;
 import dev.throng.server.admin.NodeStatus;
@@ -29,15 +28,12 @@ class DedicatedGatewayTest {
     private static final int PLAYER_COUNT = 30;
     private static final Position SPAWN = new Position(1000, 1000, 0);
 
-    /** Gives the nodes a rules identifier that the gateways lack. */
-    public static final class DefaultRules implements GameRules {}
-
     @TempDir
     Path directory;
 
     @Test
     void sessionsSurviveWhileGatewaysJoinDrainAndFail() throws Exception {
-        Path rulesJar = TestRulesJars.writeJar(directory, DefaultRules.class);
+        Path rulesJar = TestRulesJars.writeJar(directory, RulesChangeTest.EchoRules.class);
         try (LocalCluster cluster = LocalCluster.start(
                         new ClusterOptions(directory, 5, 2, 100, null, true, rulesJar, 0, false, null));
                 var clients = new TestPlayers(cluster)) {

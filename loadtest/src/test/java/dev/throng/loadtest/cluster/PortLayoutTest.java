@@ -17,6 +17,6 @@ class PortLayoutTest {
 
     @Test
     void findsPortsOnThisMachine() throws IOException {
-        assertThat(PortLayout.findFree(5).basePort()).isBetween(10_000, 65_496);
+        assertThat(PortLayout.findFree(5, 2).basePort()).isBetween(10_000, 65_496);
     }
 }

@@ -27,7 +27,7 @@ public final class WebSocketServer implements AutoCloseable {
     private static final int TLS_RECORD_BYTES = MessageFragments.MAX_FRAGMENT_BYTES + 16;
 
     private final List<SessionThread> threads;
-    private final EventLoopGroup handshakeLoops;
+    final EventLoopGroup handshakeLoops;
     private final NetworkCounters counters;
     private final Semaphore socketPermits;
 

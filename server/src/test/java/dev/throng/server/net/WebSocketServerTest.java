@@ -3,7 +3,6 @@ package dev.throng.server.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.throng.client.netty.WebSocketConnection;
 import dev.throng.gateway.ClientConnection;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.server.fault.NetworkPartition;
@@ -62,8 +61,8 @@ class WebSocketServerTest {
     private final BlockingQueue<ClientConnection> accepted = new LinkedBlockingQueue<>();
     private final AtomicInteger closedCount = new AtomicInteger();
     private final NetworkCounters counters = new NetworkCounters();
-    private final WebSocketServer server = new WebSocketServer(
-            List.of(new SessionThread(loop, counters, this::acceptEcho, () -> 0)), counters, MAX_SOCKET_COUNT);
+    private final SessionThread thread = new SessionThread(loop, counters, this::acceptEcho, () -> 0);
+    private final WebSocketServer server = new WebSocketServer(List.of(thread), counters, MAX_SOCKET_COUNT);
     private final int port =
             server.bind(new Sockets(null, null), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     private final HttpClient http = HttpClient.newHttpClient();
@@ -123,11 +122,12 @@ class WebSocketServerTest {
         var blocked = new CompletableFuture<Void>();
         var connected = new CompletableFuture<Void>();
         var refusedCount = new CompletableFuture<Long>();
-        loop.getEventLoop().execute(() -> {
+        server.handshakeLoops.next().execute(() -> {
             blocked.complete(null);
             connected.join();
             // Netty reads the ready sockets once before it runs a timer.
-            var _ = loop.getEventLoop()
+            var _ = server.handshakeLoops
+                    .next()
                     .schedule(
                             () -> refusedCount.complete(counters.clientConnectionsRefused.sum()), 0, TimeUnit.SECONDS);
         });
@@ -213,7 +213,7 @@ class WebSocketServerTest {
         var channel = new EmbeddedChannel();
         channel.freezeTime();
         channel.pipeline()
-                .addLast(new WebSocketConnection(server, channel, new SocketWriter(channel, new Sockets(null, null))));
+                .addLast(new WebSocketConnection(thread, channel, new SocketWriter(channel, new Sockets(null, null))));
         String pingAndClose = "8980 00000000 8880 00000000";
         for (byte next : HexFormat.of().parseHex((frame + pingAndClose).replace(" ", ""))) {
             if (channel.isOpen()) {
@@ -407,7 +407,7 @@ class WebSocketServerTest {
             var channel = new EmbeddedChannel();
             var errors = new ArrayList<Throwable>();
             var connection =
-                    new WebSocketConnection(server, channel, new SocketWriter(channel, new Sockets(null, null)));
+                    new WebSocketConnection(thread, channel, new SocketWriter(channel, new Sockets(null, null)));
             for (int frame = 0; frame < 6; frame++) {
                 var bytes = new byte[6 + random.nextInt(140)];
                 random.nextBytes(bytes);
@@ -424,7 +424,7 @@ class WebSocketServerTest {
             channel.finishAndReleaseAll();
             assertThat(errors).as("round=%d", round).isEmpty();
         }
-        assertThat(server.counters.clientProtocolErrors.sum()).isPositive();
+        assertThat(counters.clientProtocolErrors.sum()).isPositive();
     }
 
     private ClientConnection.Handler acceptEcho(ClientConnection connection) {
