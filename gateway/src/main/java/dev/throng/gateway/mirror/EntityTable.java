@@ -2,8 +2,6 @@ package dev.throng.gateway.mirror;
 
 import dev.throng.gateway.stream.EntityState;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The latest version of each mirrored entity, by handle: a gateway-local index that a handoff does not change. The mirror's
@@ -26,7 +24,7 @@ public final class EntityTable {
         }
     }
 
-    private final Map<Long, Integer> handlesById = new ConcurrentHashMap<>();
+    private final HandleMap handlesById = new HandleMap();
     private volatile Storage storage = new Storage(new long[EntityRows.FIELD_COUNT], new EntityState[] {NO_STATE});
 
     /** Returns the {@link EntityRows} of all handles that exist now. Growth replaces the array, so use it for one loop only. */
@@ -40,7 +38,7 @@ public final class EntityTable {
     }
 
     public int findHandle(long entityId) {
-        return handlesById.getOrDefault(entityId, NO_HANDLE);
+        return handlesById.findHandle(entityId);
     }
 
     public void readEntity(int handle, EntitySnapshot snapshot) {
@@ -85,7 +83,7 @@ public final class EntityTable {
                     Arrays.copyOf(current.states, capacity));
         }
         setState(handle, state, status, frameNumber);
-        handlesById.put(state.id(), handle);
+        handlesById.setHandle(state.id(), handle);
     }
 
     void setState(int handle, EntityState state, EntityStatus status, long frameNumber) {
@@ -97,6 +95,6 @@ public final class EntityTable {
 
     void removeEntity(int handle) {
         EntityRows.markUnknown(getRows(), handle);
-        handlesById.remove(getState(handle).id());
+        handlesById.setHandle(getState(handle).id(), NO_HANDLE);
     }
 }

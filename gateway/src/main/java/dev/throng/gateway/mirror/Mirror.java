@@ -13,11 +13,8 @@ import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.RunningClock;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.protocol.telemetry.StageRecorder;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -54,7 +51,7 @@ public final class Mirror {
     private final Directory directory;
     private final Runnable wakeWriter;
     private final long originNs;
-    private final Map<Integer, RegionMirror> regionsById = new ConcurrentHashMap<>();
+    private final RegionTable regions = new RegionTable();
     private final Queue<Demand> demands = new ConcurrentLinkedQueue<>();
     private final List<DemandCollector> readers = new CopyOnWriteArrayList<>();
     private final HandleAllocator allocator = new HandleAllocator();
@@ -78,7 +75,7 @@ public final class Mirror {
         indexDueNs = originNs;
         sweepDueNs = originNs;
         runningClock = new RunningClock(environment.clock());
-        writer = new MirrorWriter(table, allocator, regionsById, runningClock, counters);
+        writer = new MirrorWriter(table, allocator, regions, runningClock, counters);
         subscriptions = new Subscriptions(environment, directory, this);
         planner = new AreaPlanner(directory, subscriptions);
     }
@@ -105,9 +102,9 @@ public final class Mirror {
         return index;
     }
 
-    /** Returns a live view of the subscribed regions. Any thread may call it. */
-    public Collection<RegionMirror> getRegions() {
-        return regionsById.values();
+    /** Returns the subscribed regions. Any thread may call it. */
+    public List<RegionMirror> getRegions() {
+        return regions.getAll();
     }
 
     /** Returns whether the next {@link #getIndex} has everything around a {@link PackedPosition}. Any thread may call it. */
@@ -207,7 +204,7 @@ public final class Mirror {
 
     @Nullable
     FrameRing findRing(int regionId) {
-        RegionMirror region = regionsById.get(regionId);
+        RegionMirror region = regions.find(regionId);
         return region == null ? null : region.ring;
     }
 
@@ -220,13 +217,13 @@ public final class Mirror {
 
     RegionMirror addRegion(int regionId) {
         var region = new RegionMirror(regionId);
-        regionsById.put(regionId, region);
+        regions.add(region);
         counters.increment(Counter.STREAM_SUBSCRIPTIONS);
         return region;
     }
 
     void removeRegion(RegionMirror region) {
-        regionsById.remove(region.regionId);
+        regions.remove(region);
         writer.removeRegion(region);
         counters.add(Counter.STREAM_SUBSCRIPTIONS, -1);
     }

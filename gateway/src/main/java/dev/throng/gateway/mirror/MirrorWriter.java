@@ -13,7 +13,6 @@ import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.ShardIds;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntArrayList;
 
@@ -33,7 +32,7 @@ final class MirrorWriter {
 
     private final EntityTable table;
     private final HandleAllocator allocator;
-    private final Map<Integer, RegionMirror> regionsById;
+    private final RegionTable regions;
     private final Clock runningClock;
     private final Counters counters;
     private final VersionRecord record = new VersionRecord();
@@ -47,14 +46,10 @@ final class MirrorWriter {
     private long prefetchChecksum;
 
     MirrorWriter(
-            EntityTable table,
-            HandleAllocator allocator,
-            Map<Integer, RegionMirror> regionsById,
-            Clock runningClock,
-            Counters counters) {
+            EntityTable table, HandleAllocator allocator, RegionTable regions, Clock runningClock, Counters counters) {
         this.table = table;
         this.allocator = allocator;
-        this.regionsById = regionsById;
+        this.regions = regions;
         this.runningClock = runningClock;
         this.counters = counters;
     }
@@ -130,12 +125,12 @@ final class MirrorWriter {
     private boolean isIndexedInTransit(int handle, long nowNs) {
         EntityState state = table.getState(handle);
         return nowNs - leftTimesNs[handle] < INDEXED_TRANSIT_NS
-                && (regionsById.containsKey(state.regionId()) || regionsById.containsKey(state.targetShardId()));
+                && (regions.contains(state.regionId()) || regions.contains(state.targetShardId()));
     }
 
     private long getRetirementDelayNs(int handle, long head) {
         boolean awaited = EntityRows.getStatus(head) == EntityStatus.IN_TRANSIT
-                && regionsById.containsKey(table.getState(handle).targetShardId());
+                && regions.contains(table.getState(handle).targetShardId());
         return awaited ? MAX_TRANSIT_NS : RETIREMENT_DELAY_NS;
     }
 
@@ -202,7 +197,7 @@ final class MirrorWriter {
     }
 
     private void unbindSlot(int handle, EntityState state) {
-        RegionMirror region = regionsById.get(state.regionId());
+        RegionMirror region = regions.find(state.regionId());
         if (region != null && isBound(region, handle, state)) {
             region.handlesBySlot[state.slot()] = EntityTable.NO_HANDLE;
         }

@@ -17,6 +17,7 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldNotice;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -156,6 +157,60 @@ class ViewFaultsTest {
         client.assertNearestVisible();
         assertThat(client.resetCount).isZero();
         assertThat(client.leftIds).isEmpty();
+    }
+
+    @Test
+    void continuesStreamOfNewLeaderWithoutKeyframe() {
+        createWorld(1, 300);
+        CheckedClient client = connectAndSettle(1);
+        long keyframeCount = world.getNode(1).getCounter("streamKeyframes");
+
+        for (FakeRegion region : world.regions) {
+            region.installSnapshot(2);
+            region.changeLeader(2);
+        }
+        client.assertNearestVisible();
+
+        assertThat(world.getNode(1).getCounter("streamKeyframes")).isEqualTo(keyframeCount);
+    }
+
+    @Test
+    void followsLeaderWhoseSlotsDifferAfterAnUpgrade() {
+        createWorld(1, 300);
+        CheckedClient client = connectAndSettle(1);
+        world.regions.subList(0, 3).forEach(region -> region.installSnapshotWithoutStream(4));
+        client.writable = false;
+        world.runFor(1_000);
+
+        world.regions.forEach(region -> region.changeLeader(4));
+        world.runFor(500);
+        client.writable = true;
+        client.assertNearestVisible();
+
+        assertThat(client.resetCount).isZero();
+    }
+
+    @Test
+    void reusesHandlesOfDepartedEntitiesWithoutConfusingViews() {
+        createWorld(1, 150);
+        CheckedClient client = connectAndSettle(1);
+        var visitors = new ArrayDeque<>(crowd.subList(4, crowd.size()));
+
+        for (int second = 0; second < 60; second++) {
+            for (int count = 0; count < 20; count++) {
+                visitors.peek().idle = true;
+                visitors.remove().forcedShardId = world.getHomeId();
+            }
+            visitors.addAll(world.addCrowd(20, Rectangle.ofPoint(CENTRE, CENTRE).expand(800)));
+            client.writable = second % 10 > 4;
+            world.runFor(1_000);
+        }
+
+        client.assertNearestVisible();
+        assertThat(client.resetCount).isZero();
+        assertThat(world.getNode(1).getCounter("mirrorHandles"))
+                .as("of 1,350 entities")
+                .isLessThan(600);
     }
 
     @Test

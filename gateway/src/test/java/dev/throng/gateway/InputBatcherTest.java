@@ -1,0 +1,54 @@
+package dev.throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.gateway.metrics.Counters;
+import dev.throng.gateway.view.fixture.FakeNode;
+import dev.throng.gateway.view.fixture.FakeRegion;
+import dev.throng.gateway.view.fixture.FakeWorld;
+import dev.throng.protocol.game.Input;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.protocol.node.Rectangle;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class InputBatcherTest {
+    @Test
+    void inputsOfAllThreadsLeaveTogetherJustBeforeTheirOwnRegionsTick() {
+        var world = new FakeWorld(1, 3);
+        world.network.maxDelayMs = 1;
+        world.addRegion(new Rectangle(0, 0, 1_000, 1_000), 1).phaseMs = 7;
+        world.addRegion(Rectangle.WORLD, 2).phaseMs = 31;
+        world.behaviour = _ -> {};
+        world.addEntity(2, 2_000, 0);
+        world.connectClient(world.addEntity(1, 0, 0), 3);
+        world.runFor(2_000);
+        FakeNode gateway = world.getNode(3);
+        List<GatewayRequest.Inputs> batches = new ArrayList<>();
+        var link = new ClusterLink(
+                (_, _, message) -> batches.add((GatewayRequest.Inputs) GatewayRequest.CODEC.decode(message)),
+                gateway.directory);
+        var batcher = new InputBatcher(gateway.mirror, link, new Counters(), gateway.mirror.nanoTime());
+        List<InputBuffer> buffers = List.of(batcher.createBuffer(), batcher.createBuffer());
+
+        for (FakeRegion region : world.regions) {
+            runUntil(world, batcher, region.phaseMs - 6);
+            buffers.forEach(buffer -> buffer.addRecord(region.regionId, 1, 1, 1, new Input(0, 0, 0, 0, null), 0));
+            runUntil(world, batcher, region.phaseMs - 1);
+
+            assertThat(batches)
+                    .singleElement()
+                    .matches(batch -> batch.shardId() == region.regionId && batch.inputCount() == 2);
+            batches.clear();
+        }
+    }
+
+    private static void runUntil(FakeWorld world, InputBatcher batcher, int phaseMs) {
+        do {
+            world.runFor(1);
+            batcher.poll(world.getNode(3).mirror.nanoTime());
+        } while (world.network.getNowMs() % Limits.TICK_MS != phaseMs);
+    }
+}
