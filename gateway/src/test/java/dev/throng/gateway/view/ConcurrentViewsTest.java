@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 /** Views on real threads read a mirror while another thread writes it, grows its tables and reuses its handles. */
@@ -125,7 +126,7 @@ class ConcurrentViewsTest {
                 long pollCount = readers.get(index).pollCount.get();
                 while (readers.get(index).pollCount.get() < pollCount + 20
                         && !results.get(index).isDone()) {
-                    Thread.yield();
+                    LockSupport.parkNanos(100_000);
                 }
             }
         }

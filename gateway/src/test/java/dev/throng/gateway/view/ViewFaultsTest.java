@@ -179,6 +179,8 @@ class ViewFaultsTest {
         createWorld(1, 300);
         CheckedClient client = connectAndSettle(1);
         world.regions.subList(0, 3).forEach(region -> region.installSnapshotWithoutStream(4));
+        // The replica retains only later frames, so the client must have the snapshot's.
+        world.runFor(200);
         client.writable = false;
         world.runFor(1_000);
 
