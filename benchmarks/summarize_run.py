@@ -14,6 +14,7 @@ from pathlib import Path
 SAMPLE_INTERVAL_SECONDS = 5
 CLOCK_TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 MIN_PRINTED_CPU_SHARE = 0.01
+MIN_NAMED_P99_MS = 5
 SERIES_BUCKET_SECONDS = 10
 SERIES_KEYS = ("avatars", "regions", "p50Ms", "p99Ms", "maxTickMs", "serverCpuSeconds", "lateInputs", "maxRecoveryMs")
 
@@ -110,10 +111,59 @@ def format_series(report):
     return "\n".join(lines)
 
 
+def format_table(rows):
+    widths = [max(map(len, column)) for column in zip(*rows)]
+    return "\n".join(" ".join(cell.rjust(width) for cell, width in zip(row, widths)) for row in rows)
+
+
+def format_cell(value, process):
+    """Abbreviates the process: "server 7" becomes "7", and "bots 2" becomes "b2"."""
+    return f"{value}@{process.replace('server ', '').replace('bots ', 'b')}"
+
+
+def format_stage_cell(figures):
+    slowest = figures["slowest"][0]
+    if slowest["p99Ms"] < MIN_NAMED_P99_MS:
+        return f"{figures['p99Ms']:.0f}"
+    return format_cell(f"{figures['p99Ms']:.0f}/{slowest['p99Ms']:.0f}", slowest["process"])
+
+
+def format_stage_windows(report):
+    windows = report.get("stages", {}).get("windows")
+    if not windows:
+        return ""
+    stages = list(dict.fromkeys(stage for window in [report["stages"]["run"], *windows] for stage in window["stages"]))
+    kinds = list(dict.fromkeys(kind for window in windows for kind in window["peakUsage"]))
+    p99_by_second = {row["second"]: row["windowP99Ms"] for row in report["timeSeries"]}
+    rows = [["second", "total", *stages, "missed%", *(f"{kind}%" for kind in kinds)]]
+    for window in windows:
+        stage_cells = {stage: format_stage_cell(figures) for stage, figures in window["stages"].items()}
+        usage_cells = {
+            kind: format_cell(f"{100 * peak['share']:.0f}", peak["process"]) for kind, peak in window["peakUsage"].items()
+        }
+        row = [str(window["startSecond"]), f"{p99_by_second.get(window['endSecond'] - 1, 0):.0f}"]
+        row += [stage_cells.get(stage, "-") for stage in stages]
+        row += [f"{100 * window['missedTickFraction']:.1f}", *(usage_cells.get(kind, "-") for kind in kinds)]
+        rows.append(row)
+    return "p99 in ms of all/slowest@process, and the highest usage@process:\n" + format_table(rows)
+
+
+def format_summary(report_path, thread_sections):
+    report = json.loads(report_path.read_text())
+    sections = [format_findings(report), format_series(report), format_stage_windows(report)]
+    return "\n".join(filter(None, [*sections, *thread_sections, format_totals(report)]))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--report", type=Path, required=True, help="the JSON report to write")
+    parser.add_argument("--no-run", action="store_true", help="summarize the existing --report, such as one from `check`")
     options, run_arguments = parser.parse_known_args()
+    if options.no_run:
+        if run_arguments or not options.report.is_file():
+            parser.error(f"--no-run needs an existing --report={options.report} and no other argument")
+        print(format_summary(options.report, []))
+        return 0
     options.report.unlink(missing_ok=True)
     sampler = ThreadSampler()
     with subprocess.Popen(["./throng", "run", *run_arguments, "--report", options.report], stdout=sys.stderr) as run:
@@ -121,10 +171,7 @@ def main():
             sampler.sample_threads(run.pid)
             time.sleep(SAMPLE_INTERVAL_SECONDS)
     if options.report.exists():
-        report = json.loads(options.report.read_text())
-        sections = [format_findings(report), format_series(report)]
-        sections += [sampler.format_threads("nodes"), sampler.format_threads("bots"), format_totals(report)]
-        print("\n".join(filter(None, sections)))
+        print(format_summary(options.report, [sampler.format_threads("nodes"), sampler.format_threads("bots")]))
     return run.returncode
 
 
