@@ -2,6 +2,7 @@ package dev.throng.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
@@ -12,6 +13,7 @@ import dev.throng.simulation.cluster.SimulatedNode;
 import dev.throng.simulation.cluster.SimulatedProcess;
 import dev.throng.simulation.network.PeerNetwork.Obstruction;
 import dev.throng.simulation.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -134,10 +136,7 @@ class GatewayMembershipTest {
     @ValueSource(ints = {0, 3})
     void advertisementsCountSessionsAndThenStayUnchanged(int gatewayCount) {
         SimulatedCluster cluster = startCluster(gatewayCount);
-        List<SendingPlayer> players = IntStream.rangeClosed(1, 10)
-                .mapToObj(avatarId -> new SendingPlayer(cluster, avatarId, new Position(100_000, 100_000, 0)))
-                .toList();
-        runMillis(5_000);
+        List<SendingPlayer> players = logInPlayers(cluster);
         Directory directory =
                 getProcess(cluster.getNodes().getFirst()).getWorld().getDirectory();
         List<Advertisement.Gateway> gateways = directory.listGateways();
@@ -154,6 +153,35 @@ class GatewayMembershipTest {
         assertThat(directory.listNodes()).hasSize(NODE_COUNT);
     }
 
+    /** The clients reach only the first gateway. */
+    @ParameterizedTest
+    @CsvSource({"1,0", "2,2"})
+    void keepsSessionsOfPartitionedGatewayBeyondLogoutTimeout(int gatewayCount, int reachableNodeCount) {
+        SimulatedCluster cluster = startCluster(gatewayCount);
+        List<SendingPlayer> players = logInPlayers(cluster);
+        List<SimulatedNode> side = cluster.getServers().subList(NODE_COUNT - reachableNodeCount, NODE_COUNT + 1);
+        List<Runnable> heals = new ArrayList<>();
+        cluster.getGateways().stream()
+                .skip(1)
+                .forEach(gateway -> heals.add(gateway.getClientPort().obstruct()));
+        for (SimulatedNode source : cluster.getServers()) {
+            for (SimulatedNode target : cluster.getServers()) {
+                if (side.contains(source) != side.contains(target)) {
+                    heals.add(cluster.getPeerNetwork()
+                            .obstructLink(source.getNodeId(), target.getNodeId(), Obstruction.DROP));
+                }
+            }
+        }
+        runMillis(80_000);
+        assertThat(players)
+                .anyMatch(player -> player.getUnacknowledgedCount() * Limits.TICK_MS > Limits.LOGOUT_TIMEOUT_MS);
+
+        heals.forEach(Runnable::run);
+        runMillis(30_000);
+
+        assertThat(players).allMatch(player -> player.closeReason == null && player.getUnacknowledgedCount() <= 2);
+    }
+
     private SimulatedCluster startCluster(int gatewayCount) {
         var cluster = new SimulatedCluster(
                 loop,
@@ -161,6 +189,14 @@ class GatewayMembershipTest {
                 new SplittableRandom(1));
         runMillis(5_000);
         return cluster;
+    }
+
+    private List<SendingPlayer> logInPlayers(SimulatedCluster cluster) {
+        List<SendingPlayer> players = IntStream.rangeClosed(1, 10)
+                .mapToObj(avatarId -> new SendingPlayer(cluster, avatarId, new Position(100_000, 100_000, 0)))
+                .toList();
+        runMillis(5_000);
+        return players;
     }
 
     private void runMillis(long durationMs) {

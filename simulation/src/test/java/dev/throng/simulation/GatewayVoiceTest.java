@@ -6,7 +6,6 @@ import dev.throng.client.ClientListener;
 import dev.throng.client.LoginOptions;
 import dev.throng.client.ThrongClient;
 import dev.throng.protocol.game.Identity;
-import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
@@ -25,10 +24,12 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Each group has one member on each dedicated gateway, so every gateway hosts the rendezvous of some groups. */
+/** Each group spans three of five dedicated gateways, and every gateway hosts the rendezvous of some groups. */
 class GatewayVoiceTest {
     private static final int GATEWAY_COUNT = 5;
-    private static final int GROUP_COUNT = 8;
+    private static final int GROUP_COUNT = 15;
+    private static final int GROUP_SIZE = 3;
+    private static final long FRAME_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private final EventLoop loop = new EventLoop();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -36,7 +37,7 @@ class GatewayVoiceTest {
             loop, ClusterProfile.createDataCentre(5, 100).withGatewayCount(GATEWAY_COUNT), random.split());
     private final List<Speaker> speakers = new ArrayList<>();
 
-    /** Sends the time in a voice frame in each tick. */
+    /** Sends the time in each voice frame. */
     private final class Speaker implements ClientListener {
         final Map<Long, Long> sendTimesNsBySpeakerId = new HashMap<>();
         long maxLatencyNs;
@@ -48,9 +49,9 @@ class GatewayVoiceTest {
                     .login(new LoginOptions(List.of(address), () -> token, new Position(100_000, 100_000, 0)), this);
             loop.scheduleAfter(
                     random.nextLong(Limits.TICK_NS),
-                    () -> loop.schedulePeriodically(Limits.TICK_NS, () -> {
+                    () -> loop.schedulePeriodically(FRAME_INTERVAL_NS, () -> {
                         if (client.getState() != null) {
-                            client.sendInput(new Input(0, 0, 0, 0, null));
+
                             client.sendVoice(ByteBuffer.allocate(Long.BYTES)
                                     .putLong(loop.nanoTime())
                                     .array());
@@ -74,13 +75,13 @@ class GatewayVoiceTest {
             var roster = new Roster(
                     groupId,
                     0,
-                    LongStream.range(groupId * GATEWAY_COUNT, (groupId + 1) * GATEWAY_COUNT)
+                    LongStream.range(groupId * GROUP_SIZE, (groupId + 1) * GROUP_SIZE)
                             .boxed()
                             .toList());
-            for (int index = 0; index < GATEWAY_COUNT; index++) {
+            for (int index = 0; index < GROUP_SIZE; index++) {
                 speakers.add(new Speaker(
-                        new Identity(groupId * GATEWAY_COUNT + index, false, roster),
-                        cluster.listClientAddresses().get(index)));
+                        new Identity(groupId * GROUP_SIZE + index, false, roster),
+                        cluster.listClientAddresses().get((int) (groupId + index) % GATEWAY_COUNT)));
             }
         }
         runSeconds(3);
@@ -119,12 +120,12 @@ class GatewayVoiceTest {
         assertDelivery(4, 200);
     }
 
-    private void assertDelivery(int maxIntervalTicks, long maxLatencyMs) {
+    private void assertDelivery(int maxIntervalFrames, long maxLatencyMs) {
         for (Speaker listener : speakers) {
             assertThat(listener.sendTimesNsBySpeakerId.values())
-                    .hasSize(GATEWAY_COUNT - 1)
+                    .hasSize(GROUP_SIZE - 1)
                     .allMatch(sendNs -> loop.nanoTime() - sendNs < 3 * Limits.TICK_NS);
-            assertThat(listener.maxIntervalNs / Limits.TICK_NS).isBetween(1L, (long) maxIntervalTicks);
+            assertThat(listener.maxIntervalNs / FRAME_INTERVAL_NS).isBetween(1L, (long) maxIntervalFrames);
             assertThat(TimeUnit.NANOSECONDS.toMillis(listener.maxLatencyNs)).isLessThan(maxLatencyMs);
         }
     }

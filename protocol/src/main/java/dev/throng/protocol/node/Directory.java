@@ -19,7 +19,7 @@ public final class Directory {
     public static final long GATEWAY_REFUTATION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** How long the entry of a suspected gateway is kept. */
-    public static final long GATEWAY_RETENTION_NS = TimeUnit.MINUTES.toNanos(5);
+    public static final long GATEWAY_RETENTION_NS = TimeUnit.MINUTES.toNanos(15);
 
     private record GatewayEntry(Advertisement.Gateway advertisement, long receivedNs) {}
 

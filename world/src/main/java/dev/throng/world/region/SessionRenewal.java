@@ -15,7 +15,7 @@ final class SessionRenewal {
     private static final long CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long MAJORITY_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(15);
 
-    /** Clients leave a gateway that does not reach two others. */
+    /** Clients leave a gateway that does not reach two other nodes. */
     private static final int MIN_SERVING_PARTITION_SIZE = 3;
 
     private final Directory directory;
@@ -48,6 +48,17 @@ final class SessionRenewal {
                 recentlyMissingCount += directory.getSuspicionAgeNs(nodeId) < MAJORITY_TIMEOUT_NS ? 1 : 0;
             }
         }
-        return (missingCount >= liveCount ? missingCount : recentlyMissingCount) >= MIN_SERVING_PARTITION_SIZE;
+        int missingGatewayCount = 0;
+        boolean anyGatewayLive = false;
+        for (Advertisement.Gateway gateway : directory.listGateways()) {
+            if (directory.isGatewayLive(gateway.getGatewayId())) {
+                anyGatewayLive = true;
+            } else if (!gateway.isEmbedded() && !gateway.draining()) {
+                missingGatewayCount++;
+            }
+        }
+        int missingNodeCount = missingCount >= liveCount ? missingCount : recentlyMissingCount;
+        return missingNodeCount + missingGatewayCount >= MIN_SERVING_PARTITION_SIZE
+                || (missingGatewayCount > 0 && !anyGatewayLive);
     }
 }
