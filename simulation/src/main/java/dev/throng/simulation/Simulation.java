@@ -152,8 +152,8 @@ public final class Simulation {
             cluster.listStatuses().forEach(status -> recorder.recordServerStatus(status, 0, 0));
             cluster.listRunningDedicatedGateways()
                     .forEach(gateway -> recorder.recordGatewayStatus(gateway.nodeId(), gateway.bootNonce(), 0, 0));
-            cluster.getNodes()
-                    .forEach(node -> node.findProcess()
+            cluster.getServers()
+                    .forEach(server -> server.findProcess()
                             .ifPresent(process -> process.recordTelemetry(recorder, loop.nanoTime())));
         }
     }

@@ -9,6 +9,7 @@ import dev.throng.loadtest.scenario.ScenarioReader;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.protocol.telemetry.Stage;
 import dev.throng.simulation.cluster.SimulatedCluster;
+import dev.throng.simulation.cluster.SimulatedNode;
 import dev.throng.simulation.cluster.SimulatedProcess;
 import java.util.Comparator;
 import java.util.Objects;
@@ -32,7 +33,7 @@ class StageBreakdownTest {
 
     @Test
     void stagesAddUpToLatencyThatBotsMeasure() {
-        Report report = runScenario(_ -> {});
+        Report report = runScenario(SPEC, _ -> {});
 
         StageReport.Window run = report.stages().run();
         double clientRoundTripMs = 2 * SPEC.cluster().clientLatency().minNs() / 1e6;
@@ -45,10 +46,12 @@ class StageBreakdownTest {
 
     @Test
     void slowDisksShowInFsyncAndCommit() {
-        Report report = runScenario(cluster -> cluster.getNodes().forEach(node -> {
-            long latencyNs = TimeUnit.MILLISECONDS.toNanos(node.getNodeId() == 4 ? 40 : 12);
-            node.getStorage().setLatency(latencyNs, latencyNs + 1);
-        }));
+        Report report = runScenario(
+                SPEC,
+                cluster -> cluster.getNodes().forEach(node -> {
+                    long latencyNs = TimeUnit.MILLISECONDS.toNanos(node.getNodeId() == 4 ? 40 : 12);
+                    node.getStorage().setLatency(latencyNs, latencyNs + 1);
+                }));
 
         StageReport.Window window = report.stages().worstWindow();
         assertSlowest(window, Stage.FSYNC, 4, 40, 45);
@@ -61,12 +64,14 @@ class StageBreakdownTest {
 
     @Test
     void slowInboundLinksShowInTransitAndStreamOfReceiver() {
-        Report report = runScenario(cluster -> cluster.getNodes().forEach(node -> {
-            if (node.getNodeId() != busiestNodeId) {
-                var _ = cluster.getPeerNetwork()
-                        .delayLink(node.getNodeId(), busiestNodeId, TimeUnit.MILLISECONDS.toNanos(20));
-            }
-        }));
+        Report report = runScenario(
+                SPEC,
+                cluster -> cluster.getNodes().forEach(node -> {
+                    if (node.getNodeId() != busiestNodeId) {
+                        var _ = cluster.getPeerNetwork()
+                                .delayLink(node.getNodeId(), busiestNodeId, TimeUnit.MILLISECONDS.toNanos(20));
+                    }
+                }));
 
         StageReport.Window window = report.stages().windows().getLast();
         assertSlowest(window, Stage.TRANSIT, busiestNodeId, 19, 24);
@@ -80,7 +85,7 @@ class StageBreakdownTest {
 
     @Test
     void pausedServerShowsInItsOwnDelaysInWorstWindow() {
-        Report report = runScenario(cluster -> {
+        Report report = runScenario(SPEC, cluster -> {
             SimulatedProcess process =
                     cluster.getNodes().get(busiestNodeId - 1).findProcess().orElseThrow();
             for (int startMs = 0; startMs < 4_000; startMs += 310) {
@@ -93,9 +98,26 @@ class StageBreakdownTest {
         });
 
         StageReport.Window window = report.stages().worstWindow();
-        assertSlowest(window, Stage.PROPOSAL_DELAY, busiestNodeId, 30, 90);
+        assertSlowest(window, Stage.PROPOSAL_DELAY, busiestNodeId, 55, 90);
         assertSlowest(window, Stage.SESSION_LAG, busiestNodeId, 50, 90);
         assertSlowest(window, Stage.BATCH_DELAY, busiestNodeId, 40, 90);
+    }
+
+    @Test
+    void slowLinksToDedicatedGatewayShowInItsStream() {
+        var gatewayId = new AtomicInteger();
+        Report report = runScenario(SPEC.withGatewayCount(3), cluster -> {
+            gatewayId.set(cluster.getGateways().get(1).getNodeId());
+            for (SimulatedNode node : cluster.getNodes()) {
+                var _ = cluster.getPeerNetwork()
+                        .delayLink(node.getNodeId(), gatewayId.get(), TimeUnit.MILLISECONDS.toNanos(20));
+            }
+        });
+
+        StageReport.Window window = report.stages().worstWindow();
+        assertSlowest(window, Stage.STREAM, gatewayId.get(), 19, 24);
+        assertThat(getFigures(window, Stage.STREAM).medianProcessP99Ms()).isLessThan(3);
+        assertThat(getFigures(window, Stage.TRANSIT).p99Ms()).isLessThan(3);
     }
 
     private static void assertSlowest(StageReport.Window window, Stage stage, int nodeId, double minMs, double maxMs) {
@@ -108,9 +130,9 @@ class StageBreakdownTest {
         return Objects.requireNonNull(window.stages().get(stage.getKey()));
     }
 
-    private Report runScenario(Consumer<SimulatedCluster> injectDelay) {
+    private Report runScenario(SimulationSpec spec, Consumer<SimulatedCluster> injectDelay) {
         var elapsedSeconds = new AtomicInteger();
-        SeedResult result = Simulation.runSpec(SPEC, cluster -> {
+        SeedResult result = Simulation.runSpec(spec, cluster -> {
             if (elapsedSeconds.incrementAndGet() == INJECTION_SECOND) {
                 busiestNodeId = cluster.listStatuses().stream()
                         .max(Comparator.comparingInt(WorldStatus::countAvatars))

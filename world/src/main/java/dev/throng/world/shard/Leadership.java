@@ -119,7 +119,8 @@ public final class Leadership {
 
     public void onTick(long tickNs) {
         if (!tickDue) {
-            timer.onTickDue(tickNs);
+            // A stalled thread skips ticks, and its delay counts from the first of them.
+            timer.onTickDue(Math.min(tickNs, dueNs + Limits.TICK_NS));
         }
         tickDue = true;
         dueNs = tickNs;
