@@ -129,10 +129,12 @@ final class ClusterCommand {
                 }
             }
             unavailableShards.forEach(Status::printUnavailableShard);
-            long readyCount = statuses.values().stream()
-                    .filter(status -> status.world().ready())
-                    .count();
-            return unavailableShards.isEmpty() && readyCount + removedNodeIds.size() == manifest.nodeCount() ? 0 : 1;
+            List<Integer> unreadyNodeIds = manifest.listNodeIds().stream()
+                    .filter(nodeId -> Optional.ofNullable(statuses.get(nodeId))
+                            .filter(status -> status.world().ready())
+                            .isEmpty())
+                    .toList();
+            return unavailableShards.isEmpty() && removedNodeIds.containsAll(unreadyNodeIds) ? 0 : 1;
         }
 
         private static void printUnavailableShard(UnavailableShard shard) {
