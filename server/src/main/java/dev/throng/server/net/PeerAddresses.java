@@ -60,8 +60,8 @@ public final class PeerAddresses {
 
     /** Returns the socket address of a node's world or gateway thread, or null while it is unknown. */
     @Nullable
-    InetSocketAddress find(int nodeId, boolean gateway) {
-        Address address = findAddress(nodeId);
+    InetSocketAddress find(@Nullable String peerAddress, boolean gateway) {
+        Address address = findAddress(peerAddress);
         InetAddress resolved = address == null ? null : address.resolved;
         return address == null || resolved == null
                 ? null
@@ -70,7 +70,7 @@ public final class PeerAddresses {
 
     /** Resolves the node's host name again, at most every 5 s. */
     void refresh(int nodeId) {
-        Address address = findAddress(nodeId);
+        Address address = findAddress(findPeerAddress(nodeId));
         if (address == null || System.nanoTime() - address.resolveTimeNs < RESOLVE_INTERVAL_NS) {
             return;
         }
@@ -85,8 +85,13 @@ public final class PeerAddresses {
         });
     }
 
-    private @Nullable Address findAddress(int nodeId) {
+    @Nullable
+    String findPeerAddress(int nodeId) {
         NodeDescriptor node = nodes.get(nodeId);
-        return node == null ? null : addresses.computeIfAbsent(node.peerAddress(), Address::new);
+        return node == null ? null : node.peerAddress();
+    }
+
+    private @Nullable Address findAddress(@Nullable String peerAddress) {
+        return peerAddress == null ? null : addresses.computeIfAbsent(peerAddress, Address::new);
     }
 }

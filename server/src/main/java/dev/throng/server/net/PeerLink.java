@@ -30,6 +30,10 @@ final class PeerLink {
     private final boolean toGateway;
     private @Nullable Channel channel;
     private @Nullable ByteBuf batch;
+    private @Nullable String connectedAddress;
+    /** The address for the next attempt, from the peer's own handshake. Gossip may be older. */
+    private @Nullable String announcedAddress;
+
     private boolean connected;
     private boolean flushRequested;
     private boolean used;
@@ -89,6 +93,16 @@ final class PeerLink {
         used = false;
     }
 
+    /** Closes a connection to another address, which a frozen process would keep open for ever. */
+    void followAddress(String peerAddress) {
+        if (!peerAddress.equals(announcedAddress == null ? connectedAddress : announcedAddress)) {
+            announcedAddress = peerAddress;
+            if (channel != null) {
+                var _ = channel.close();
+            }
+        }
+    }
+
     private void writeBatch(Channel target) {
         ByteBuf buffer = batch;
         if (buffer != null) {
@@ -104,7 +118,9 @@ final class PeerLink {
         if (nowNs - retryTimeNs < 0) {
             return;
         }
-        InetSocketAddress address = context.addresses().find(nodeId, toGateway);
+        connectedAddress = announcedAddress == null ? context.addresses().findPeerAddress(nodeId) : announcedAddress;
+        announcedAddress = null;
+        InetSocketAddress address = context.addresses().find(connectedAddress, toGateway);
         connectTimeNs = nowNs;
         if (address == null) {
             onClosed();

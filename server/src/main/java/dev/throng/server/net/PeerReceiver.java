@@ -148,6 +148,7 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
             previous.close();
         }
         network.addresses().update(received.sender());
+        transport.followAddress(received.sender());
         handshake = received;
         Objects.requireNonNull(handshakeTimeout).cancel(false);
         newestReceivers.put(key, this);

@@ -5,6 +5,7 @@ import dev.throng.protocol.link.LinkRouter;
 import dev.throng.protocol.link.Packet;
 import dev.throng.protocol.link.Topology;
 import dev.throng.protocol.node.Component;
+import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.Transport;
 import dev.throng.server.fault.NetworkPartition;
@@ -73,6 +74,15 @@ public final class PeerTransport implements Transport {
                     packet.payload());
         } else {
             loop.requestCycle();
+        }
+    }
+
+    void followAddress(NodeDescriptor peer) {
+        for (boolean gateway : new boolean[] {false, true}) {
+            PeerLink link = links.get(ComponentIds.of(peer.nodeId(), gateway));
+            if (link != null) {
+                link.followAddress(peer.peerAddress());
+            }
         }
     }
 

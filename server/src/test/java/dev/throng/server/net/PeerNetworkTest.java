@@ -182,6 +182,26 @@ class PeerNetworkTest {
     }
 
     @Test
+    void followsPeerToNewAddressWhileTheOldConnectionIsOpen() throws Exception {
+        TestNode sender = startNode(1, null);
+        TestNode original = startNode(2, null);
+        original.partition.setBlocked(false, true);
+        sender.send(2, Service.WORLD, new byte[] {1});
+        original.take();
+
+        TestNode replacement = startNode(2, null);
+        replacement.send(1, Service.WORLD, new byte[0]);
+        sender.take();
+        // Outdated gossip does not undo the handshake.
+        sender.addresses.update(original.descriptor);
+
+        await().until(() -> {
+            sender.send(2, Service.WORLD, new byte[] {2});
+            return !replacement.received.isEmpty();
+        });
+    }
+
+    @Test
     void dropsMessagesBeyondQueueLimitAndDeliversTheRestAfterHealing() throws Exception {
         TestNode sender = startNode(1, null);
         TestNode receiver = startNode(2, null);
