@@ -12,6 +12,7 @@ Reading every other excuse showed one cause. Each was a predicate, "does this wa
 - A deliberate reconnect that never succeeded kept its client "absent", at the final audit too.
 - A failover that began after an answer was already late still added 2 s.
 - A clock skew hit avatars like a failure, and a node that stayed down switched off the stale fraction, the offered load, repartition moves and the rule for stragglers.
+- Any reset in the following two minutes excused a lost push.
 - An untimed run excused the expiry of any client that the servers had starved for a minute.
 
 ## Options
@@ -30,6 +31,7 @@ Pushes, pickups and trade steps get 1 s. The contract names no figure; it allows
 At 50 whole views a second, each of 460,000 views was sampled once in 9,200 s. A whole view every 40 s would be 11,500 views and up to
 11.5 million identifiers a second. A sample now covers a slice of the identifiers, at most 1 in 16, and successive samples rotate through the
 slices. A constant total would need 1 in 256, which is less than one first-tier avatar per sample and would miss even an empty view.
+So the cost is constant per avatar. In a generated history of 46,000 avatars and 20 s, the view check took 137 of 466 profile samples.
 
 ## What the stricter checker found
 

@@ -125,9 +125,10 @@ final class ActionDeadlineCheck implements Check {
             Avatar observer = getObserver(entry.getKey(), request);
             long offlineUs =
                     Math.min(request.actor.findSessionEndUs(request.dueUs), observer.findSessionEndUs(request.dueUs));
-            var wait = new Interval(request.dueUs, Math.min(latestUs, offlineUs));
-            if (wait.getDurationUs() > MAX_WAIT_US
-                    && (entry.getKey().stage == Stage.RESULT || observer.lastResetUs < request.dueUs)) {
+            long resetUs =
+                    entry.getKey().stage == Stage.RESULT ? Avatar.NEVER : observer.findVersionLossUs(request.dueUs);
+            var wait = new Interval(request.dueUs, Math.min(latestUs, Math.min(offlineUs, resetUs)));
+            if (wait.getDurationUs() > MAX_WAIT_US) {
                 judgeStep(entry.getKey(), request, wait);
             }
             return true;

@@ -54,7 +54,10 @@ final class Avatar {
     final List<Route> routes = new ArrayList<>();
     final List<Teleport> recentTeleports = new ArrayList<>();
     final List<Interval> recentAbsences = new ArrayList<>();
-    long lastResetUs = Long.MIN_VALUE;
+
+    /** For each reset, the time since the client was last up to date. It may have lost the versions of that time. */
+    final List<Interval> recentResets = new ArrayList<>();
+
     long groupId;
 
     /** Until when the avatar may be in the world, which can be long after its session. */
@@ -76,6 +79,15 @@ final class Avatar {
                 .mapToLong(login -> login.endedUs)
                 .min()
                 .orElse(timeUs);
+    }
+
+    /** Returns the first time from {@code timeUs} on whose versions a reset may have replaced, or {@link #NEVER}. */
+    long findVersionLossUs(long timeUs) {
+        return recentResets.stream()
+                .filter(reset -> reset.endUs() >= timeUs)
+                .mapToLong(reset -> Math.max(timeUs, reset.startUs()))
+                .min()
+                .orElse(NEVER);
     }
 
     boolean wasTeleported(long startUs, long endUs) {
@@ -106,7 +118,7 @@ final class Avatar {
 
     /** Returns whether the client got every version of its avatar that was committed in the interval. */
     boolean sawAllVersions(long startUs, long endUs) {
-        return lastResetUs < startUs
+        return findVersionLossUs(startUs) > endUs + Run.SECOND_US
                 && logins.stream()
                         .anyMatch(login -> login.loggedInUs <= startUs && login.currentUs >= endUs + Run.SECOND_US);
     }

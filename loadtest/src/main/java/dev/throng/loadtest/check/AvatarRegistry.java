@@ -27,7 +27,7 @@ final class AvatarRegistry {
     private static final long MAX_RECORD_GAP_US = 100_000;
 
     /** Longer than the 5 minutes for which an untimed run waits for an answer. */
-    private static final long RETAINED_TELEPORT_US = 600_000_000;
+    private static final long RETAINED_EVENT_US = 600_000_000;
 
     /** The bots in one group, sorted by identifier. */
     static final class Group {
@@ -118,7 +118,7 @@ final class AvatarRegistry {
             case HistoryRecord.LogoutSent(int sessionId) -> getLogin(entry, sessionId).logoutSentUs = timeUs;
             case HistoryRecord.SessionEnded ended -> onSessionEnded(getLogin(entry, ended.sessionId()), ended, timeUs);
             case HistoryRecord.StateReset(AvatarState state) -> {
-                get(state.avatarId()).lastResetUs = timeUs;
+                onReset(get(state.avatarId()), timeUs);
                 setGroup(get(state.avatarId()), state.roster(), timeUs);
             }
             case HistoryRecord.AbsenceChanged(long avatarId, boolean absent) ->
@@ -173,6 +173,16 @@ final class AvatarRegistry {
         }
     }
 
+    private static void onReset(Avatar avatar, long timeUs) {
+        long currentUs = avatar.logins.stream()
+                .filter(login -> login.loggedInUs <= timeUs && login.endedUs >= timeUs)
+                .mapToLong(login -> login.currentUs)
+                .min()
+                .orElse(Long.MIN_VALUE);
+        avatar.recentResets.removeIf(reset -> reset.endUs() < timeUs - RETAINED_EVENT_US);
+        avatar.recentResets.add(new Interval(currentUs, timeUs));
+    }
+
     private static void setAbsent(Avatar avatar, boolean absent, long timeUs) {
         List<Interval> absences = avatar.recentAbsences;
         absences.removeIf(absence -> absence.endUs() < timeUs - RETAINED_US);
@@ -185,7 +195,7 @@ final class AvatarRegistry {
     }
 
     private static void onTeleported(Avatar avatar, EntityEvent.Teleported event, long timeUs) {
-        avatar.recentTeleports.removeIf(earlier -> earlier.timeUs() < timeUs - RETAINED_TELEPORT_US);
+        avatar.recentTeleports.removeIf(earlier -> earlier.timeUs() < timeUs - RETAINED_EVENT_US);
         avatar.recentTeleports.add(new Avatar.Teleport(timeUs, new ActionKey(event.actorId(), event.actorSequence())));
     }
 

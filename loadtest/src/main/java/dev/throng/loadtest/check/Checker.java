@@ -18,6 +18,7 @@ public final class Checker {
     private final AdmissionCheck admission;
     private final PartitionCheck partition;
     private final ArrivalTimes arrivals;
+    private final ItemCheck items;
     private final List<Check> checks;
     private final ArrayDeque<Entry> unjudgedEntries = new ArrayDeque<>();
     private long nextSlot;
@@ -29,11 +30,12 @@ public final class Checker {
         admission = new AdmissionCheck(run);
         partition = new PartitionCheck(run);
         arrivals = new ArrivalTimes(run);
+        items = new ItemCheck(run, load::isComplete);
         checks = List.of(
                 load,
                 arrivals,
                 new OwnershipCheck(run),
-                new ItemCheck(run, load::isComplete),
+                items,
                 new ViewCheck(run, latency),
                 new CrowdCheck(run),
                 new DeadlineCheck(run),
@@ -93,7 +95,7 @@ public final class Checker {
                 run.firstJudgedSecond,
                 verdict,
                 findings.getCounts(),
-                Coverage.findUnchecked(run, load.isComplete(), latency.hasSamples()),
+                Coverage.findUnchecked(run, load, items, latency),
                 findings.getMessages(),
                 latency.getGoalMs(),
                 findings.isLatencyGoalMet(),

@@ -11,7 +11,7 @@ final class Coverage {
     private Coverage() {}
 
     /** Returns {@link Report#unchecked()}. */
-    static Map<String, String> findUnchecked(Run run, boolean historyComplete, boolean latencySampled) {
+    static Map<String, String> findUnchecked(Run run, LoadCheck load, ItemCheck items, LatencyCheck latency) {
         var coverage = new Coverage();
         Map<String, Long> evidence = run.getEvidenceCounts();
         if (!evidence.containsKey(ServerCheck.SAMPLE_EVIDENCE)) {
@@ -30,13 +30,16 @@ final class Coverage {
         if (!evidence.containsKey(ViewCheck.SAMPLE_EVIDENCE)) {
             coverage.add("no view sample was judged", Promise.P3);
         }
-        if (!historyComplete) {
+        if (!load.isComplete()) {
             coverage.add("a history is missing or truncated, so items were not counted", Promise.P2);
+        }
+        if (items.isWorldReused()) {
+            coverage.add("the world was not empty, so items of unknown origin were accepted", Promise.P2);
         }
         if (run.avatars.hasForeignAvatar()) {
             coverage.add("an avatar that is no bot took part, so objects were not judged", Promise.P2, Promise.P3);
         }
-        if (!run.plan.timingChecked() || !latencySampled) {
+        if (!run.plan.timingChecked() || !latency.hasSamples()) {
             coverage.reasons.put(Report.LATENCY, "no latency sample was judged");
         }
         return coverage.reasons;

@@ -48,6 +48,10 @@ final class ItemCheck implements Check {
         this.historyComplete = historyComplete;
     }
 
+    boolean isWorldReused() {
+        return !worldWasEmpty;
+    }
+
     @Override
     public void onEntry(Entry entry) {
         switch (entry.record()) {

@@ -433,6 +433,89 @@ class ExcusesTest extends SyntheticRunTestBase {
         assertFinding(violated, Promise.P7, "and split again");
     }
 
+    @ParameterizedTest
+    @CsvSource({"5525, false", "9025, true"})
+    void resetExcusesOnlyEffectsThatItCanHaveReplaced(int resetMs, boolean violated) {
+        run.send(3, 100, new Action.Push(4, 10, 0), ActionStatus.OK);
+        run.schedule(resetMs, 4, FakeClient::reset);
+        assertFinding(violated, Promise.P5, "had no effect on avatar 4");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10000, false", "9900, true"})
+    void fiveSecondsWithoutFrameExcuseReset(int resetMs, boolean violated) {
+        run.crowdTotalByTick = _ -> null;
+        run.stall(delivery -> delivery.observerId() == 3, 5_000, 11_000, false);
+        run.schedule(resetMs, 3, FakeClient::reset);
+        assertFinding(violated, Promise.P3, "was reset although");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000, 7900, false", "5000, 8100, true", "2900, 6100, true"})
+    void failoverOfAnyServerAddsTwoSecondsToLogin(int faultMs, int answerMs, boolean violated) {
+        run.gatewayByAvatar = avatarId -> 10 + avatarId;
+        run.injectFault(FaultKind.KILL, faultMs, 30_000, 14);
+        run.schedule(5_000, () -> {
+            FakeClient client = run.startSession(9);
+            run.schedule(answerMs, () -> client.recorder.onClosed(CloseReason.REFUSED, "no capacity"));
+        });
+        assertFinding(violated, Promise.P6, "got its first answer");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 159, false", "5, 161, true", "14, 121, true"})
+    void failoverOfAnyNodeAddsTwoSecondsToPickup(int serverId, int resultTick, boolean violated) {
+        run.gatewayByAvatar = avatarId -> 10 + avatarId;
+        run.injectFault(FaultKind.KILL, 5_000, 30_000, serverId);
+        run.send(3, 100, new Action.Pickup(OBJECT_ID));
+        run.emit(3, resultTick, new ActionResult(100, ActionStatus.NOT_FOUND));
+        assertFinding(violated, Promise.P5, "for the result of Pickup");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 6900, false", "1, 7500, true", "2, 6900, true"})
+    void hitExcusesLostVoice(int nodeId, int lastFrameMs, boolean violated) {
+        run.injectFault(FaultKind.PARTITION, 5_000, 30_000, nodeId);
+        for (int timeMs = 5_000; timeMs <= lastFrameMs; timeMs += 50) {
+            run.schedule(timeMs, 1, client -> client.recorder.createVoiceFrame());
+        }
+        assertFinding(violated, Promise.P3, "voice p99");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"35050, false", "34950, true"})
+    void onlyWaitThatStartsAfterScenarioIsUntimed(int startMs, boolean violated) {
+        stallAvatar(3, startMs, startMs + 600);
+        assertFinding(violated, Promise.P5, LATE_INPUT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5280, false", "5295, true"})
+    void lagOfBotExtendsDeadlineOfStaleMarkByTwiceThatLag(int endMs, boolean violated) {
+        run.sendLagMsByAvatarAndTick = (avatarId, _) -> avatarId == 3 ? 8 : 0;
+        run.stall(matchPair(3, 1), 5_000, 5_400, false);
+        run.schedule(endMs, 3, client -> client.setStale(1, true));
+        assertFinding(violated, Promise.P4, "without a stale mark");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"80, false", "70, true"})
+    void teleportExcusesSecondTierUpdateUntilNextSelection(int teleportTick, boolean violated) {
+        run.send(3, teleportTick, TELEPORT, ActionStatus.OK, new Teleported(3, teleportTick, 100, 0, 0));
+        run.tier = delivery -> matchPair(3, 1).test(delivery) ? Tier.SECOND : Tier.FIRST;
+        doctorOnce(3, 1, 111, _ -> null);
+        assertFinding(violated, Promise.P3, "got no update of second-tier avatar 1");
+    }
+
+    @Test
+    void avatarThatIsNoBotLeavesObjectsUncheckedAndExcusesNoAvatar() {
+        var person = new FakeEntity.Version(99, 1, 1, SyntheticRun.ORIGIN, SyntheticRun.ORIGIN, 0, 0, 0, List.of());
+        run.schedule(3_000, 3, client -> client.receive(person, Tier.FIRST));
+        run.tier = delivery -> matchPair(3, 1).test(delivery) ? null : Tier.FIRST;
+        assertThat(assertViolates(Promise.P3, "client 3 lacks avatar 1").unchecked())
+                .containsOnlyKeys("P2", "P3");
+    }
+
     private void injectOutage(int startMs, int endMs) {
         run.injectFault(FaultKind.POWER_CUT, startMs, endMs, 3, 4, 5);
     }
