@@ -19,6 +19,7 @@ public final class Checker {
     private final PartitionCheck partition;
     private final ArrivalTimes arrivals;
     private final StageBreakdown stages;
+    private final ItemCheck items;
     private final List<Check> checks;
     private final ArrayDeque<Entry> unjudgedEntries = new ArrayDeque<>();
     private long nextSlot;
@@ -31,12 +32,13 @@ public final class Checker {
         partition = new PartitionCheck(run);
         arrivals = new ArrivalTimes(run);
         stages = new StageBreakdown(run);
+        items = new ItemCheck(run, load::isComplete);
         checks = List.of(
                 load,
                 arrivals,
                 stages,
                 new OwnershipCheck(run),
-                new ItemCheck(run, load::isComplete),
+                items,
                 new ViewCheck(run, latency),
                 new CrowdCheck(run),
                 new DeadlineCheck(run),
@@ -96,7 +98,7 @@ public final class Checker {
                 run.firstJudgedSecond,
                 verdict,
                 findings.getCounts(),
-                Coverage.findUnchecked(run, load.isComplete(), latency.hasSamples()),
+                Coverage.findUnchecked(run, load, items, latency),
                 findings.getMessages(),
                 latency.getGoalMs(),
                 findings.isLatencyGoalMet(),
