@@ -408,7 +408,7 @@ function createRespawnRecord(loginMs: number, errorXByVersion: Record<number, nu
   record.add(loginMs, session, { type: "session", avatarId: 3, partyId: 0, isFinal: true });
   record.add(loginMs, session, {
     type: "sent",
-    message: { type: "Login", sessionId: 1, spawn, regionId: 0, ageMs: 0, preferSavedPosition: false },
+    message: { type: "Login", sessionId: 1, spawn, ageMs: 0, preferSavedPosition: false },
   });
   [update.state, spawn, { ...spawn, x: spawn.x + push.dx }].forEach(({ x, y, z }, index) => {
     const version = 201 + index;

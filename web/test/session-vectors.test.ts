@@ -12,7 +12,7 @@ interface Vector {
   hex: string;
 }
 
-const BYTE_FIELDS = ["cursor", "frame", "customState", "payload", "state"];
+const BYTE_FIELDS = ["cursor", "padding", "frame", "customState", "payload", "state"];
 const CODECS: Record<string, Codec<unknown>> = {
   clientMessages: clientMessageCodec,
   inputMessages: clientMessageCodec,

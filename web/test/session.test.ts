@@ -73,14 +73,14 @@ test("the client fails over only when fragments stop arriving", async (context) 
     frame: Uint8Array.of(1, 2, 3, 4, 5, 6),
   } as const;
   for (const byte of encode(gatewayMessageCodec, voice)) {
-    await gateways.advance(150);
     active.deliverBytes(Uint8Array.of(FRAGMENT_TAG, byte));
+    await gateways.advance(700);
   }
   assert.deepEqual(gateways.listResumedSockets(), []);
   active.deliverBytes(Uint8Array.of(LAST_FRAGMENT_TAG));
   assert.deepEqual(gateways.events, ["voice 8 1,2,3,4,5,6"]);
   active.deliverBytes(Uint8Array.of(FRAGMENT_TAG, 0));
-  await gateways.advance(1_000);
+  await gateways.advance(1_050);
   assert.equal(gateways.listResumedSockets().length, 1);
 });
 
@@ -90,15 +90,19 @@ test("two standbys lie in distinct failure domains, and a closed one is replaced
   await gateways.advance(12_000, active);
   const domains = gateways.sockets.filter((socket) => !socket.closed).map((socket) => socket.endpoint.failureDomain);
   assert.deepEqual(domains.sort(), ["rack-1", "rack-2", "rack-3"]);
-  assert.deepEqual([gateways.sockets.length, active.listReceived("Ping").length, gateways.events], [4, 2, []]);
+  assert.deepEqual([gateways.sockets.length, active.listReceived("Ping").length, gateways.events], [4, 0, []]);
 });
 
 test("a standby that leaves the list is replaced 1 to 3 s later", async (context) => {
   const [gateways, active] = await FakeGateways.createLoggedIn(context);
   const standby = gateways.sockets[1]!;
-  active.deliver({ type: "NearbyNodes", gateways: ENDPOINTS.filter((endpoint) => endpoint !== standby.endpoint) });
+  active.deliver({
+    type: "StandbyCandidates",
+    delayMs: 0,
+    gateways: ENDPOINTS.filter((endpoint) => endpoint !== standby.endpoint),
+  });
   await gateways.advance(995, active);
-  assert.deepEqual([gateways.sockets.length, standby.closed], [3, false]);
+  assert.deepEqual([gateways.sockets.length, standby.closed], [3, true]);
   await gateways.advance(2_100, active);
   assert.deepEqual([gateways.sockets.length, standby.closed], [4, true]);
 });
@@ -136,26 +140,39 @@ test("a silent gateway is replaced by a standby that answers, which gets the cur
   assert.equal(gateways.client.getPredictedPose()!.x, 100 + 131 * 5);
 });
 
-test("a gateway that answers is kept while its region fails over, but not beyond 1,200 ms", async (context) => {
+test("a gateway is kept without acknowledgements until it reports a disconnection", async (context) => {
   const [gateways, active] = await FakeGateways.createLoggedIn(context);
   gateways.client.sendInput(STEP);
-  await gateways.advance(1150, active);
-  assert.equal(gateways.listResumedSockets().length, 0);
-  await gateways.advance(100, active);
-  assert.equal(gateways.listResumedSockets().length, 1);
+  await gateways.advance(10_000, active);
+  assert.deepEqual(
+    gateways.sockets.flatMap((socket) => socket.listReceived("Ping")),
+    [],
+  );
+  gateways.sockets[1]!.partitioned = true;
+  active.deliverHealth(false);
+  await gateways.advance(30, active);
+  assert.deepEqual(gateways.listResumedSockets(), [gateways.sockets[2]]);
 });
 
-test("a resumed view has 4 s to acknowledge or to report a reset", async (context) => {
+test("an outage of the cluster costs one further connection in 5 s, and no resume", async (context) => {
   const [gateways, active] = await FakeGateways.createLoggedIn(context);
-  gateways.client.sendInput(STEP);
-  active.close(1006);
-  await gateways.advance(40);
-  const resumed = gateways.listResumedSockets()[0]!;
-  resumed.deliver({ type: "Resumed" });
-  await gateways.advance(3_900, resumed);
-  assert.equal(gateways.listResumedSockets().length, 1);
-  await gateways.advance(200, resumed);
-  assert.equal(gateways.listResumedSockets().length, 2);
+  gateways.onConnect = (socket) => (socket.partitioned = true);
+  gateways.sockets.forEach(gateways.onConnect);
+  active.deliverHealth(false);
+  await gateways.advance(9_000, active);
+  assert.deepEqual([gateways.sockets.length, gateways.listResumedSockets()], [5, []]);
+});
+
+test("standbys open only after the delay that the gateway names", async (context) => {
+  const gateways = new FakeGateways(context);
+  await gateways.advance(20);
+  const active = gateways.sockets[0]!;
+  active.deliverAttached(INITIAL_STATE);
+  active.deliver({ type: "StandbyCandidates", gateways: ENDPOINTS, delayMs: 3_000 });
+  await gateways.advance(2_950, active);
+  assert.equal(gateways.sockets.length, 1);
+  await gateways.advance(100, active);
+  assert.equal(gateways.sockets.length, 3);
 });
 
 test("a blocked main thread marks the view stale but causes no failover", async (context) => {
@@ -170,7 +187,7 @@ test("a blocked main thread marks the view stale but causes no failover", async 
 
 test("a migration switches only on Ready, and drops replayed voice frames", async (context) => {
   const [gateways, active] = await FakeGateways.createLoggedIn(context);
-  active.deliver({ type: "Redirect", gateway: ENDPOINTS[1]!, regionId: 129 });
+  active.deliver({ type: "Redirect", gateway: ENDPOINTS[1]! });
   await gateways.advance(1_500, active);
   const target = gateways.sockets.at(-1)!;
   gateways.client.sendInput(STEP);

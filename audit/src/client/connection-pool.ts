@@ -12,12 +12,11 @@ import {
   WELCOME_TAG,
 } from "../protocol/messages";
 import type { Random } from "../random";
-import { AdaptiveTimeouts } from "./adaptive-timeouts";
 import { type Environment, RecordedSocket } from "./recorded-socket";
 
 export interface PoolListener {
   /** The session must now be logged in or resumed on the active connection. */
-  onSwitch(redirectRegionId: number): void;
+  onSwitch(): void;
   onFrame(frame: Buffer): void;
   onMessage(message: GatewayMessage): void;
   onEnd(code: number, reason: string): void;
@@ -31,7 +30,8 @@ interface Connection {
   /** True from `Hello` or `Release` until `Welcome`. */
   awaitsWelcome: boolean;
   lastSentMs: number;
-  lastPongMs: number;
+  lastPingMs: number;
+  isDisconnected: boolean;
   /** When the oldest unanswered request was sent, or Infinity. */
   unansweredSinceMs: number;
 }
@@ -41,16 +41,23 @@ const STANDBY_COUNT = 2;
 /** Idle connections beyond the standbys are kept up to this count, which saves the audit process TLS handshakes. */
 const MAX_CONNECTION_COUNT = 7;
 const CONNECT_INTERVAL_MS = 150;
-const KEEPALIVE_MS = 5000;
+const KEEPALIVE_MS = 40_000;
+const ANSWER_TIMEOUT_MS = 5000;
+const SILENCE_TIMEOUT_MS = 240;
+const SLOW_SILENCE_TIMEOUT_MS = 1000;
+const STANDBY_TIMEOUT_MS = 200;
+const LOGIN_PING_INTERVAL_MS = 400;
 
 export class ConnectionPool {
   private readonly connections = new Set<Connection>();
   private active: Connection | null = null;
-  private migration: { connection: Connection; regionId: number; startMs: number } | null = null;
-  private nearbyGateways: Endpoint[] = [];
-  private lastFrameMs = 0;
-  private lastProbeMs = 0;
-  private readonly timeouts = new AdaptiveTimeouts();
+  private migration: { connection: Connection; startMs: number } | null = null;
+  private candidates: Endpoint[] = [];
+  private lastMessageMs = 0;
+  private suspectedSinceMs = Infinity;
+  private slowUntilMs = 0;
+  private isLoggedIn = false;
+  private standbysDueMs = 0;
   private connectCount = 0;
   private nextConnectMs = 0;
   private nextMaintenanceMs = 0;
@@ -70,45 +77,42 @@ export class ConnectionPool {
 
   setReading(isReading: boolean): void {
     this.active?.socket.setReading(isReading);
-    this.lastFrameMs = this.getTimeMs();
+    this.lastMessageMs = this.getTimeMs();
   }
 
   closeConnections(): void {
     this.connections.forEach((connection) => this.closeConnection(connection));
   }
 
-  /** `waitMs` is how long the session has made no progress, and `progressTimeoutMs` how long it may. */
-  poll(waitMs: number, progressTimeoutMs: number): void {
+  poll(): void {
     const nowMs = this.getTimeMs();
+    const timeoutMs =
+      !this.isLoggedIn || this.lastMessageMs < this.slowUntilMs ? SLOW_SILENCE_TIMEOUT_MS : SILENCE_TIMEOUT_MS;
+    const isSuspect = !this.active || this.active.isDisconnected || nowMs - this.lastMessageMs >= timeoutMs;
+    this.suspectedSinceMs = isSuspect ? Math.min(this.suspectedSinceMs, nowMs) : Infinity;
     if (nowMs >= this.nextMaintenanceMs) this.maintainConnections(nowMs);
-    const { active } = this;
-    if (!active) return this.failOver(nowMs, this.getStandbys());
-    const silenceMs = Math.max(nowMs - this.lastFrameMs, waitMs);
-    if (!this.timeouts.detectStall(nowMs, silenceMs)) return;
-    if (nowMs - this.lastProbeMs >= this.timeouts.getSilenceTimeoutMs()) {
-      this.lastProbeMs = nowMs;
-      const standbys = this.random
-        .shuffleElements(this.getStandbys())
-        .filter((standby) => standby.unansweredSinceMs === Infinity);
-      for (const connection of [active, ...standbys.slice(0, STANDBY_COUNT)]) this.sendPing(connection, nowMs);
-    }
-    const answerTimeouts = (nowMs - active.unansweredSinceMs) / this.timeouts.getAnswerTimeoutMs(nowMs);
-    const progressTimeouts = waitMs / (progressTimeoutMs * this.timeouts.getFailoverFactor(nowMs));
-    if (answerTimeouts <= 1 && progressTimeouts <= 1) return;
-    const candidates = this.getStandbys().filter((standby) => standby.lastPongMs > nowMs - silenceMs);
-    if (candidates.length > 0 || answerTimeouts > 2 || progressTimeouts > 1) this.failOver(nowMs, candidates);
+    if (isSuspect) this.failOver(nowMs);
   }
 
-  private failOver(nowMs: number, candidates: Connection[]): void {
-    const [standby] = candidates.sort((a, b) => b.lastPongMs - a.lastPongMs);
-    if (!standby) return this.connectToNextAddress(nowMs);
-    this.timeouts.recordFailover(nowMs);
-    this.switchConnection(standby, 0);
+  private failOver(nowMs: number): void {
+    const standbys = this.getStandbys();
+    for (const standby of standbys) {
+      if (standby.lastPingMs < this.suspectedSinceMs) this.sendPing(standby, nowMs);
+      else if (!standby.isDisconnected && standby.unansweredSinceMs === Infinity) return this.switchConnection(standby);
+    }
+    const awaitsAnswer = standbys.some((standby) => standby.unansweredSinceMs < Infinity);
+    if (!awaitsAnswer || nowMs - this.suspectedSinceMs >= STANDBY_TIMEOUT_MS) this.connectToNextAddress(nowMs);
+  }
+
+  private recordMessageTime(nowMs: number): void {
+    if (nowMs - this.lastMessageMs > SILENCE_TIMEOUT_MS / 2)
+      this.slowUntilMs = nowMs + (this.lastMessageMs < this.slowUntilMs ? 2000 : 200);
+    this.lastMessageMs = nowMs;
   }
 
   private connectToNextAddress(nowMs: number): void {
     if (nowMs < this.nextConnectMs) return;
-    const known = new Set([...this.environment.addresses, ...this.nearbyGateways.map(({ address }) => address)]);
+    const known = new Set([...this.environment.addresses, ...this.candidates.map(({ address }) => address)]);
     for (const { address } of this.connections) known.delete(address);
     const address = this.random.pickElement([...known].filter(RecordedSocket.canConnect));
     if (!address) return;
@@ -117,7 +121,7 @@ export class ConnectionPool {
     this.nextConnectMs = nowMs + CONNECT_INTERVAL_MS + this.random.nextFraction() * backoffMs;
   }
 
-  private switchConnection(connection: Connection, redirectRegionId: number): void {
+  private switchConnection(connection: Connection): void {
     if (this.active) {
       this.sendOn(this.active, { type: "Release" });
       this.active.awaitsWelcome = true;
@@ -126,14 +130,15 @@ export class ConnectionPool {
     this.active = connection;
     this.migration = null;
     this.connectCount = 0;
-    this.lastFrameMs = this.getTimeMs();
+    this.suspectedSinceMs = Infinity;
+    this.lastMessageMs = this.getTimeMs();
     connection.unansweredSinceMs = Infinity;
     this.environment.recorder.writeNote(
       { type: "gateway", nodeId: connection.gateway!.nodeId },
       this.session,
       connection.socket.id,
     );
-    this.listener.onSwitch(redirectRegionId);
+    this.listener.onSwitch();
   }
 
   private getStandbys(): Connection[] {
@@ -144,12 +149,12 @@ export class ConnectionPool {
     this.nextMaintenanceMs = nowMs + 500;
     if (this.migration && nowMs - this.migration.startMs > 2000) this.migration = null;
     for (const connection of this.connections) {
-      if (connection !== this.active && nowMs - connection.unansweredSinceMs > KEEPALIVE_MS)
+      if (connection !== this.active && nowMs - connection.unansweredSinceMs > ANSWER_TIMEOUT_MS)
         this.closeConnection(connection);
       else if (!connection.awaitsWelcome && nowMs - connection.lastSentMs > KEEPALIVE_MS)
         this.sendPing(connection, nowMs);
     }
-    if (this.active && !this.migration && nowMs - this.lastFrameMs < this.timeouts.getSilenceTimeoutMs())
+    if (this.active && !this.migration && this.suspectedSinceMs === Infinity && nowMs >= this.standbysDueMs)
       this.maintainStandbys(this.active);
   }
 
@@ -159,11 +164,11 @@ export class ConnectionPool {
       usedDomains.size <= STANDBY_COUNT && !usedDomains.has(gateway.failureDomain);
     for (const connection of [...this.connections].reverse()) {
       if (connection === active) continue;
-      const gateway = this.nearbyGateways.find(({ address }) => address === connection.address);
+      const gateway = this.candidates.find(({ address }) => address === connection.address);
       if (gateway && isUsable(gateway)) usedDomains.add(gateway.failureDomain);
       else if (this.connections.size > MAX_CONNECTION_COUNT) this.closeConnection(connection);
     }
-    const gateway = this.random.pickElement(this.nearbyGateways.filter(isUsable));
+    const gateway = this.random.pickElement(this.candidates.filter(isUsable));
     if (gateway && RecordedSocket.canConnect(gateway.address)) this.openConnection(gateway.address);
   }
 
@@ -182,7 +187,8 @@ export class ConnectionPool {
       gateway: null,
       awaitsWelcome: true,
       lastSentMs: nowMs,
-      lastPongMs: 0,
+      lastPingMs: -Infinity,
+      isDisconnected: false,
       unansweredSinceMs: nowMs,
     };
     this.connections.add(connection);
@@ -207,10 +213,10 @@ export class ConnectionPool {
   }
 
   private handleBytes(connection: Connection, message: Buffer): void {
+    if (connection === this.active) this.recordMessageTime(this.getTimeMs());
     try {
       if (message[0] !== VIEW_FRAME_TAG) return this.handleMessage(connection, decode(gatewayMessage, message));
       if (connection !== this.active) throw new ProtocolError("view frame on an idle connection");
-      this.lastFrameMs = this.getTimeMs();
       this.listener.onFrame(message);
     } catch (error) {
       if (!(error instanceof ProtocolError)) throw error;
@@ -219,37 +225,41 @@ export class ConnectionPool {
   }
 
   private handleMessage(connection: Connection, message: GatewayMessage): void {
-    if (message.type === "Pong" && connection.unansweredSinceMs < Infinity)
-      this.timeouts.recordRoundTrip(this.getTimeMs() - connection.unansweredSinceMs);
-    // A gateway that is cut off from the cluster still sends `Welcome`.
-    if (message.type === "Pong") connection.lastPongMs = this.getTimeMs();
-    if (message.type === "Welcome" || message.type === "Pong") connection.unansweredSinceMs = Infinity;
+    const nowMs = this.getTimeMs();
+    if (message.type === "Welcome" || message.type === "Health") connection.unansweredSinceMs = Infinity;
+    if (message.type === "Attached") this.isLoggedIn = true;
     switch (message.type) {
+      case "Health":
+        connection.isDisconnected = !message.connected;
+        if (connection === this.active && !this.isLoggedIn && nowMs - connection.lastSentMs >= LOGIN_PING_INTERVAL_MS)
+          this.sendPing(connection, nowMs);
+        return;
       case "Welcome":
         connection.gateway = message.gateway;
         connection.awaitsWelcome = false;
-        if (!this.active) this.switchConnection(connection, 0);
+        if (!this.active) this.switchConnection(connection);
         else if (this.migration?.connection === connection) this.sendOn(connection, { type: "Prepare" });
         return;
       case "Redirect":
-        return this.startMigration(message.gateway, message.regionId);
+        return this.startMigration(message.gateway);
       case "Ready":
-        if (this.migration?.connection === connection) this.switchConnection(connection, this.migration.regionId);
+        if (this.migration?.connection === connection) this.switchConnection(connection);
         return;
-      case "NearbyNodes":
-        this.nearbyGateways = message.gateways;
+      case "StandbyCandidates":
+        this.standbysDueMs = Math.max(this.standbysDueMs, nowMs + message.delayMs);
+        this.candidates = message.gateways;
         return;
       default:
         if (connection === this.active) this.listener.onMessage(message);
     }
   }
 
-  private startMigration({ address }: Endpoint, regionId: number): void {
+  private startMigration({ address }: Endpoint): void {
     if (address === this.active?.address) return;
     let connection = [...this.connections].find((other) => other.address === address);
     if (!connection && !RecordedSocket.canConnect(address)) return;
     connection ??= this.openConnection(address);
-    this.migration = { connection, regionId, startMs: this.getTimeMs() };
+    this.migration = { connection, startMs: this.getTimeMs() };
     if (!connection.awaitsWelcome) this.sendOn(connection, { type: "Prepare" });
   }
 

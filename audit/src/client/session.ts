@@ -28,8 +28,6 @@ export interface LoginOptions {
 const MAX_INPUTS_PER_MESSAGE = 128;
 const MAX_UNACKNOWLEDGED_INPUTS = 4096;
 const MAX_UNRESOLVED_ACTIONS = 64;
-const PROGRESS_TIMEOUT_MS = 1200;
-const FIRST_PROGRESS_TIMEOUT_MS = 4000;
 
 export class Session {
   /** Null until the first `Attached`. */
@@ -52,8 +50,6 @@ export class Session {
   private acknowledgedSequence = 0;
   private regionId = 0;
   private voiceSequence = 0;
-  private lastProgressMs = 0;
-  private progressTimeoutMs = FIRST_PROGRESS_TIMEOUT_MS;
   private needsReset = false;
   private isFenced = false;
   private isLoggingOut = false;
@@ -73,7 +69,7 @@ export class Session {
         sequence !== undefined && this.applyOwnVersion(entity, events, sequence),
     });
     this.pool = new ConnectionPool(environment, this.index, token, random, {
-      onSwitch: (regionId) => this.attachSession(regionId),
+      onSwitch: () => this.attachSession(),
       onFrame: (frame) => {
         this.view.decodeFrame(frame);
         if (this.isFenced) this.endSession(CloseCode.FENCED, "SessionStarted has a greater epoch");
@@ -108,7 +104,6 @@ export class Session {
 
   sendInput(input: Input): void {
     const { recorder } = this.environment;
-    if (this.pendingInputs.length === 0) this.lastProgressMs = recorder.getTimeMs();
     const firstSequence = this.acknowledgedSequence + this.pendingInputs.push(input);
     this.addPendingStep(input, 1);
     if (input.action) this.unresolvedSequences.add(firstSequence);
@@ -142,11 +137,9 @@ export class Session {
     if (this.hasEnded || nowMs < this.absentUntilMs) return;
     if (this.absentUntilMs) {
       this.absentUntilMs = 0;
-      this.lastProgressMs = nowMs;
       this.pool.setReading(true);
     }
-    const isWaiting = this.pendingInputs.length > 0 || this.state === null;
-    this.pool.poll(isWaiting ? nowMs - this.lastProgressMs : 0, this.progressTimeoutMs);
+    this.pool.poll();
   }
 
   close(): void {
@@ -160,17 +153,14 @@ export class Session {
     this.close();
   }
 
-  private attachSession(redirectRegionId: number): void {
+  private attachSession(): void {
     const { sessionId, sessionEpoch, regionId, acknowledgedSequence, pendingInputs, state } = this;
-    this.lastProgressMs = this.environment.recorder.getTimeMs();
-    this.progressTimeoutMs = state ? PROGRESS_TIMEOUT_MS : FIRST_PROGRESS_TIMEOUT_MS;
     if (!state) {
       const ageMs = Math.floor(performance.now() - this.startMs);
       return this.pool.send({
         type: "Login",
         sessionId,
         spawn: this.options.spawn,
-        regionId: redirectRegionId,
         ageMs,
         preferSavedPosition: false,
       });
@@ -202,9 +192,8 @@ export class Session {
       for (const { sequence } of message.state.recentResults) this.unresolvedSequences.delete(sequence);
     } else if (message.type === "ResetRequired") {
       this.needsReset = true;
-      this.attachSession(0);
+      this.attachSession();
     }
-    if (message.type === "Attached" || message.type === "Resumed") this.progressTimeoutMs = FIRST_PROGRESS_TIMEOUT_MS;
   }
 
   private acknowledgeInputs(sequence: number): void {
@@ -212,8 +201,6 @@ export class Session {
     for (const input of this.pendingInputs.splice(0, sequence - this.acknowledgedSequence))
       this.addPendingStep(input, -1);
     this.acknowledgedSequence = sequence;
-    this.lastProgressMs = this.environment.recorder.getTimeMs();
-    this.progressTimeoutMs = PROGRESS_TIMEOUT_MS;
   }
 
   private addPendingStep({ dx, dy, dz }: Input, sign: 1 | -1): void {

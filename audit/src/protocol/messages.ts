@@ -120,7 +120,7 @@ const input = createStruct({
 export const clientMessage = createUnion({
   Inputs: [1, { firstSequence: varint, inputs: createTrailingArray(input) }],
   Hello: [2, { version: int, token: string }],
-  Login: [3, { sessionId: int, spawn: position, regionId: int, ageMs: int, preferSavedPosition: bool }],
+  Login: [3, { sessionId: int, spawn: position, ageMs: int, preferSavedPosition: bool }],
   Resume: [
     4,
     {
@@ -146,10 +146,10 @@ export const gatewayMessage = createUnion({
   Attached: [3, { sessionEpoch: int, state: avatarState }],
   Resumed: [4, {}],
   ResetRequired: [5, {}],
-  Redirect: [6, { gateway: endpoint, regionId: int }],
-  NearbyNodes: [7, { gateways: createArray(endpoint) }],
+  Redirect: [6, { gateway: endpoint }],
+  StandbyCandidates: [7, { gateways: createArray(endpoint), delayMs: int }],
   Ready: [8, {}],
-  Pong: [9, {}],
+  Health: [9, { connected: bool, padding: bytes }],
   Voice: [10, { speakerId: int, sessionEpoch: int, sequence: int, frame: bytes }],
 });
 

@@ -1,6 +1,6 @@
 import { MalformedMessageError } from "./bytes.js";
 import { decode, encode } from "./codec.js";
-import { MessageFragments } from "./message-fragments.js";
+import { FRAGMENT_TAG, MessageFragments } from "./message-fragments.js";
 import {
   type ClientMessage,
   clientMessageCodec,
@@ -14,7 +14,8 @@ import {
 } from "./messages.js";
 
 const ANSWER_TIMEOUT_MS = 5_000;
-const KEEPALIVE_INTERVAL_MS = 5_000;
+/** Below the idle timeouts of common proxies. */
+const KEEPALIVE_INTERVAL_MS = 40_000;
 const MAX_BUFFERED_BYTES = 64 << 10;
 
 /** The part of the standard WebSocket that the client uses. The `ws` package implements it too. */
@@ -36,6 +37,8 @@ export interface ConnectionOptions {
 }
 
 export interface ConnectionListener {
+  /** Reports each WebSocket message. `incomplete` is true for a fragment other than the last. */
+  onData(connection: Connection, incomplete: boolean): void;
   onMessage(connection: Connection, message: GatewayMessage): void;
   onViewFrame(connection: Connection, frame: Uint8Array): void;
   /** Reports any close but one by {@link Connection.close}. */
@@ -46,10 +49,9 @@ export interface ConnectionListener {
 export class Connection {
   state: "connecting" | "idle" | "active" | "releasing" | "closed" = "connecting";
   endpoint: Endpoint | undefined;
-  /** When the gateway last proved that it reaches the cluster. One that is cut off still sends `Welcome`. */
-  lastPongMs = -Infinity;
-  /** The time from a `Ping` to the latest `Pong`, if that answered one. */
-  roundTripMs: number | undefined;
+  /** Whether the gateway has reported that it is disconnected from the cluster. */
+  disconnected = false;
+  lastPingMs = -Infinity;
   private unansweredSinceMs: number | undefined;
   private lastSendMs: number;
   private lastReceiveMs = -Infinity;
@@ -79,15 +81,15 @@ export class Connection {
     return this.getTimeMs() - this.lastReceiveMs < ANSWER_TIMEOUT_MS;
   }
 
-  /** Returns when the latest fragment of an incomplete message arrived, or -Infinity if there is none. */
-  getIncompleteMessageMs(): number {
-    return this.fragments.hasIncompleteMessage() ? this.lastReceiveMs : -Infinity;
+  isAwaitingAnswer(): boolean {
+    return this.unansweredSinceMs !== undefined;
   }
 
   send(message: ClientMessage): void {
     if (this.state === "closed") return;
     this.socket?.send(encode(clientMessageCodec, message));
     this.lastSendMs = this.getTimeMs();
+    if (message.type === "Ping") this.lastPingMs = this.lastSendMs;
     if (message.type === "Ping" || message.type === "Release") this.unansweredSinceMs ??= this.lastSendMs;
   }
 
@@ -131,16 +133,15 @@ export class Connection {
     try {
       if (typeof data === "string") throw new MalformedMessageError("received a text message, expected binary");
       this.lastReceiveMs = this.getTimeMs();
-      const bytes = this.fragments.assembleMessage(new Uint8Array(data as ArrayBuffer));
+      const received = new Uint8Array(data as ArrayBuffer);
+      this.listener.onData(this, received[0] === FRAGMENT_TAG);
+      const bytes = this.fragments.assembleMessage(received);
       if (!bytes) return;
       if (bytes[0] === VIEW_FRAME_TAG) return this.listener.onViewFrame(this, bytes);
       const message = decode(gatewayMessageCodec, bytes);
-      if (message.type === "Welcome" || message.type === "Pong") {
-        const nowMs = this.getTimeMs();
-        if (message.type === "Pong") this.lastPongMs = nowMs;
-        this.roundTripMs = this.unansweredSinceMs === undefined ? undefined : nowMs - this.unansweredSinceMs;
+      if (message.type === "Welcome" || (message.type === "Health" && this.state !== "releasing"))
         this.unansweredSinceMs = undefined;
-      }
+      if (message.type === "Health") this.disconnected = !message.connected;
       if (message.type === "Welcome" && this.state !== "active") {
         this.endpoint = message.gateway;
         this.state = "idle";

@@ -9,10 +9,6 @@ export class MessageFragments {
   private payloads: Uint8Array[] = [];
   private byteCount = 0;
 
-  hasIncompleteMessage(): boolean {
-    return this.payloads.length > 0;
-  }
-
   /** Takes a WebSocket message, and returns the protocol message that it is or completes. */
   assembleMessage(bytes: Uint8Array): Uint8Array | undefined {
     if (bytes[0] !== FRAGMENT_TAG && bytes[0] !== LAST_FRAGMENT_TAG) return bytes;

@@ -28,7 +28,7 @@ const trailingInputs: Codec<Input[]> = {
 export const clientMessageCodec = unionOf("ClientMessage", {
   Inputs: [1, { firstSequence: varint, inputs: trailingInputs }],
   Hello: [2, { version: int, token: string() }],
-  Login: [3, { sessionId: long, spawn: positionCodec, regionId: int, ageMs: int, preferSavedPosition: boolean }],
+  Login: [3, { sessionId: long, spawn: positionCodec, ageMs: int, preferSavedPosition: boolean }],
   Resume: [
     4,
     {
@@ -55,10 +55,10 @@ export const gatewayMessageCodec = unionOf("GatewayMessage", {
   Attached: [3, { sessionEpoch: long, state: avatarStateCodec }],
   Resumed: [4, {}],
   ResetRequired: [5, {}],
-  Redirect: [6, { gateway: endpointCodec, regionId: int }],
-  NearbyNodes: [7, { gateways: listOf(endpointCodec) }],
+  Redirect: [6, { gateway: endpointCodec }],
+  StandbyCandidates: [7, { gateways: listOf(endpointCodec), delayMs: int }],
   Ready: [8, {}],
-  Pong: [9, {}],
+  Health: [9, { connected: boolean, padding: bytes() }],
   Voice: [10, { speakerId: long, sessionEpoch: long, sequence: long, frame: bytes() }],
 });
 export type GatewayMessage = Decoded<typeof gatewayMessageCodec>;

@@ -21,10 +21,6 @@ export class OwnAvatar {
   /** `state` is replaced on each change, never modified. */
   constructor(public state: AvatarState) {}
 
-  hasUnacknowledgedInputs(): boolean {
-    return this.inputs.length > 0;
-  }
-
   canAddInput(): boolean {
     return this.inputs.length < MAX_UNACKNOWLEDGED_INPUTS;
   }

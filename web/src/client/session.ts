@@ -40,7 +40,6 @@ export class Session implements RoutedSession {
   private sessionEpoch = 0;
   private voiceSequence = 0;
   private resetRequired = false;
-  private viewStarting = false;
   private open = true;
   /** The events of the own avatar's update, until its acknowledgement completes that version. */
   private ownEvents: readonly EntityEvent[] | undefined;
@@ -51,8 +50,6 @@ export class Session implements RoutedSession {
    * a throttled tab is not mistaken for a failed gateway. Staleness uses real time.
    */
   private runningMs = 0;
-  private lastFrameMs = 0;
-  private lastAcknowledgementMs = 0;
 
   constructor(
     options: LoginOptions,
@@ -78,21 +75,12 @@ export class Session implements RoutedSession {
     return this.avatar !== undefined;
   }
 
-  isViewStarting(): boolean {
-    return this.viewStarting;
-  }
-
-  getProgressMs(): number {
-    return Math.min(this.lastFrameMs, this.avatar?.hasUnacknowledgedInputs() ? this.lastAcknowledgementMs : Infinity);
-  }
-
   findOwnEntity(): EntityView | undefined {
     return this.avatar && this.view?.findEntity(this.avatar.state.avatarId);
   }
 
   sendInput(input: Input): number {
     if (!this.open || !this.avatar) throw new Error(`session is ${this.open ? "not logged in yet" : "closed"}`);
-    if (!this.avatar.hasUnacknowledgedInputs()) this.lastAcknowledgementMs = this.runningMs;
     const firstSequence = this.avatar.addInput(input);
     this.lastInputMs = performance.now();
     this.router.active?.send({ type: "Inputs", firstSequence, inputs: [input] });
@@ -124,13 +112,12 @@ export class Session implements RoutedSession {
     this.events.listeners.clear();
   }
 
-  attach(connection: Connection, regionId: number): void {
+  attach(connection: Connection): void {
     const { avatar, view, sessionId, sessionEpoch } = this;
-    this.viewStarting = false;
     if (!avatar || !view) {
       const ageMs = Math.min(Math.floor(performance.now() - this.startMs), 2 ** 31 - 1);
       const { spawn, preferSavedPosition } = this;
-      return connection.send({ type: "Login", sessionId, spawn, regionId, ageMs, preferSavedPosition });
+      return connection.send({ type: "Login", sessionId, spawn, ageMs, preferSavedPosition });
     }
     connection.send({
       type: "Resume",
@@ -151,11 +138,10 @@ export class Session implements RoutedSession {
     } else if (message.type === "Attached") {
       this.onAttached(message.sessionEpoch, message.state);
     } else if (message.type === "Resumed") {
-      this.viewStarting = true;
       this.reportGateway();
     } else if (message.type === "ResetRequired" && this.router.active) {
       this.resetRequired = true;
-      this.attach(this.router.active, 0);
+      this.attach(this.router.active);
     } else if (message.type === "Voice") {
       this.onVoice(message);
     }
@@ -163,7 +149,6 @@ export class Session implements RoutedSession {
 
   onViewFrame(frame: Uint8Array): void {
     if (!this.view) throw new MalformedMessageError("received a view frame before Attached");
-    this.lastFrameMs = this.runningMs;
     this.view.decodeFrame(frame, performance.now());
     this.sendKeepaliveInput();
   }
@@ -194,8 +179,6 @@ export class Session implements RoutedSession {
 
   private onAttached(sessionEpoch: number, state: AvatarState): void {
     this.resetRequired = false;
-    this.viewStarting = true;
-    this.lastFrameMs = this.lastAcknowledgementMs = this.runningMs;
     if (this.avatar && this.view) {
       if (sessionEpoch > this.sessionEpoch) return this.endAsFenced(sessionEpoch);
       const results = this.avatar.reset(state);
@@ -241,8 +224,6 @@ export class Session implements RoutedSession {
         this.endAsFenced(event.sessionEpoch);
     }
     if (!this.open) return;
-    this.viewStarting = false;
-    if (lastInputSequence > avatar.state.lastInputSequence) this.lastAcknowledgementMs = this.runningMs;
     const results = avatar.applyVersion(entity, lastInputSequence, entityEvents ?? []);
     if (entityEvents) this.events.emit("onUpdate", entity, entityEvents);
     this.events.emit("onAcknowledged", entity, lastInputSequence);

@@ -38,7 +38,7 @@ export class FakeSocket implements Socket {
   bufferedAmount = 0;
   closed = false;
   responsive = true;
-  /** A gateway that is cut off from the cluster answers no `Ping`. */
+  /** A gateway that is cut off from the cluster answers a `Ping` as disconnected. */
   partitioned = false;
   readonly received: ClientMessage[] = [];
   /** The mock clock's time at the receipt of each `Login`. */
@@ -61,7 +61,7 @@ export class FakeSocket implements Socket {
       if (!this.responsive) return;
       if (message.type === "Hello" || message.type === "Release")
         this.deliver({ type: "Welcome", avatarId: 7, gateway: this.endpoint });
-      if (message.type === "Ping" && !this.partitioned) this.deliver({ type: "Pong" });
+      if (message.type === "Ping") this.deliverHealth(!this.partitioned);
     }, 1);
   }
 
@@ -82,6 +82,10 @@ export class FakeSocket implements Socket {
 
   deliver(message: GatewayMessage): void {
     this.deliverBytes(encode(gatewayMessageCodec, message));
+  }
+
+  deliverHealth(connected: boolean): void {
+    this.deliver({ type: "Health", connected, padding: new Uint8Array() });
   }
 
   deliverBytes(bytes: Uint8Array): void {
@@ -153,8 +157,8 @@ export class FakeGateways {
     await gateways.advance(20);
     const active = gateways.sockets[0]!;
     active.deliverAttached(INITIAL_STATE);
-    active.deliver({ type: "NearbyNodes", gateways: ENDPOINTS });
-    await gateways.advance(50, active);
+    active.deliver({ type: "StandbyCandidates", delayMs: 0, gateways: ENDPOINTS });
+    await gateways.advance(250, active);
     return [gateways, active];
   }
 

@@ -30,13 +30,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The client's end of a session: what must survive a change of connection. {@link LinkSelector} makes those changes. */
 final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.Owner {
+    /** A pending login replaces an older session only after a ping, which shows that its client still awaits it. */
+    private static final long LOGIN_CONFIRMATION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
     private final ClientLoop loop;
     private final ClientListener listener;
     private final Position spawn;
     private final boolean preferSavedPosition;
     private final long sessionId;
     private final long startNs;
-    private final FailureDetector detector = new FailureDetector();
+    private final SilenceTimer silence = new SilenceTimer();
     private final LinkSelector links;
     private final InputQueue inputs = new InputQueue();
     private final UnresolvedActions actions = new UnresolvedActions();
@@ -67,7 +70,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         preferSavedPosition = options.preferSavedPosition();
         startNs = loop.nanoTime();
         sessionId = random.nextLong(1, Ids.MAX_ID + 1);
-        links = new LinkSelector(this, loop, connector, random, options, detector);
+        links = new LinkSelector(this, loop, connector, random, options, silence);
     }
 
     void start() {
@@ -91,7 +94,6 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         if (input.action() instanceof Action.Logout && logoutSequence == 0) {
             logoutSequence = sequence;
         }
-        detector.onInputSent(loop.nanoTime());
         sendInputsFrom(sequence);
         return sequence;
     }
@@ -164,13 +166,13 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     }
 
     @Override
-    public void onActivated(GatewayLink link, int regionHint) {
+    public void onActivated(GatewayLink link) {
         if (avatar == null || decoder == null) {
             long ageMs = Math.min(TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNs), Integer.MAX_VALUE);
-            link.sendMessage(new ClientMessage.Login(sessionId, spawn, regionHint, ageMs, preferSavedPosition));
+            link.sendMessage(new ClientMessage.Login(sessionId, spawn, ageMs, preferSavedPosition));
             pinnedIds.forEach(pinnedId -> link.sendMessage(new ClientMessage.Pin(pinnedId, true)));
         } else {
-            sendResume(link, avatar, resetRequired ? new byte[0] : decoder.exportCursor(), regionHint);
+            sendResume(link, avatar, resetRequired ? new byte[0] : decoder.exportCursor());
         }
     }
 
@@ -180,7 +182,6 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             throw new MalformedMessageException("view frame precedes Attached");
         }
         long nowNs = loop.nanoTime();
-        detector.onFrame(nowNs);
         decoder.decodeFrame(bytes, offset, length, nowNs);
         if (loggedOut) {
             end(CloseReason.LOGGED_OUT, "logged out");
@@ -200,12 +201,15 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
                 pendingReported = true;
                 listener.onLoginPending();
             }
+            case GatewayMessage.Health _
+            when avatar == null && loop.nanoTime() - link.getLastSendNs() >= LOGIN_CONFIRMATION_INTERVAL_NS ->
+                link.sendPing();
             case GatewayMessage.Attached attached -> onAttached(link, attached);
             case GatewayMessage.Resumed _ -> onServed(link);
             case GatewayMessage.ResetRequired _
             when avatar != null -> {
                 resetRequired = true;
-                sendResume(link, avatar, new byte[0], 0);
+                sendResume(link, avatar, new byte[0]);
             }
             case GatewayMessage.Voice voice
             when voiceFilter.accept(voice) -> listener.onVoice(voice.speakerId(), voice.frame());
@@ -262,9 +266,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     public void onAcknowledged(long lastInputSequence) {
         if (!closed) {
             requireLoggedIn().setLastInputSequence(lastInputSequence);
-            if (inputs.acknowledge(lastInputSequence)) {
-                detector.onAcknowledged(inputs.size() > 0, loop.nanoTime());
-            }
+            inputs.acknowledge(lastInputSequence);
         }
     }
 
@@ -280,7 +282,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         pollDueNs = Long.MAX_VALUE;
         long nowNs = loop.nanoTime();
         long backlogNs = loop.getReadBacklogNs();
-        long overdueNs = nowNs - detector.getSuspicionNs();
+        long overdueNs = nowNs - silence.getDeadlineNs();
         // The awaited frame may lie unread in the socket, and probes would put the thread further behind.
         boolean deferred = overdueNs >= 0 && overdueNs < backlogNs;
         requestPoll(Math.min(deferred ? nowNs + backlogNs : links.poll(nowNs), nowNs + Limits.TICK_NS));
@@ -316,15 +318,15 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     }
 
     private void onServed(GatewayLink link) {
-        detector.onAttached(loop.nanoTime());
+        silence.onViewStarted(loop.nanoTime());
         listener.onGatewayChange(Objects.requireNonNull(link.getEndpoint()).nodeId());
     }
 
-    private void sendResume(GatewayLink link, OwnAvatar own, byte[] cursor, int regionHint) {
+    private void sendResume(GatewayLink link, OwnAvatar own, byte[] cursor) {
         link.sendMessage(new ClientMessage.Resume(
                 sessionId,
                 sessionEpoch,
-                own.getRegionId() == 0 ? regionHint : own.getRegionId(),
+                own.getRegionId(),
                 own.getVersion(),
                 inputs.getAcknowledgedSequence(),
                 List.copyOf(pinnedIds),

@@ -26,8 +26,9 @@ final class GatewayLink implements Connector.Listener {
     private Connector.@Nullable Connection connection;
     private @Nullable Endpoint endpoint;
     private long welcomeAwaitedSinceNs;
-    private long pongAwaitedSinceNs = NEVER;
-    private long lastAnswerNs = Long.MIN_VALUE;
+    private long healthAwaitedSinceNs = NEVER;
+    private long lastPingNs = Long.MIN_VALUE;
+    private boolean disconnected;
     private long lastSendNs;
     private long lastReceiveNs = Long.MIN_VALUE;
 
@@ -48,6 +49,11 @@ final class GatewayLink implements Connector.Listener {
         return address;
     }
 
+    /** A seed address may be a load balancer's, which leads to other gateways too. */
+    boolean hasGatewayAddress(String gatewayAddress) {
+        return endpoint != null && endpoint.address().equals(gatewayAddress);
+    }
+
     @Nullable
     Endpoint getEndpoint() {
         return endpoint;
@@ -62,14 +68,23 @@ final class GatewayLink implements Connector.Listener {
         return welcomeAwaitedSinceNs == NEVER;
     }
 
-    /** Returns since when the gateway owes a welcome or a pong, or {@link #NEVER}. */
+    /** Returns since when the gateway owes a welcome or a health report, or {@link #NEVER}. */
     long getAwaitedSinceNs() {
-        return Math.min(welcomeAwaitedSinceNs, pongAwaitedSinceNs);
+        return Math.min(welcomeAwaitedSinceNs, healthAwaitedSinceNs);
     }
 
-    /** Returns when the gateway last proved with a pong that it reaches the cluster. */
-    long getLastAnswerNs() {
-        return lastAnswerNs;
+    /** Returns whether the gateway has reported that it is disconnected from the cluster. */
+    boolean isDisconnected() {
+        return disconnected;
+    }
+
+    /** Returns whether the gateway has answered every request, and is connected to the cluster. */
+    boolean isHealthy() {
+        return !disconnected && getAwaitedSinceNs() == NEVER;
+    }
+
+    long getLastPingNs() {
+        return lastPingNs;
     }
 
     long getLastSendNs() {
@@ -89,13 +104,14 @@ final class GatewayLink implements Connector.Listener {
         welcomeAwaitedSinceNs = NEVER;
     }
 
-    void onPong() {
-        pongAwaitedSinceNs = NEVER;
-        lastAnswerNs = clock.nanoTime();
+    void onHealth(boolean connected) {
+        healthAwaitedSinceNs = NEVER;
+        disconnected = !connected;
     }
 
     void sendPing() {
-        pongAwaitedSinceNs = Math.min(pongAwaitedSinceNs, clock.nanoTime());
+        lastPingNs = clock.nanoTime();
+        healthAwaitedSinceNs = Math.min(healthAwaitedSinceNs, lastPingNs);
         sendMessage(new ClientMessage.Ping());
     }
 
@@ -122,7 +138,7 @@ final class GatewayLink implements Connector.Listener {
         }
         // An answer that was not read is not overdue.
         welcomeAwaitedSinceNs = isWelcomed() ? NEVER : clock.nanoTime();
-        pongAwaitedSinceNs = NEVER;
+        healthAwaitedSinceNs = NEVER;
     }
 
     void close() {

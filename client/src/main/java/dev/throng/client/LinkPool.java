@@ -1,6 +1,7 @@
 package dev.throng.client;
 
 import dev.throng.protocol.client.Endpoint;
+import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.node.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,7 +27,14 @@ final class LinkPool {
 
     private static final long ATTEMPT_STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(150);
     private static final long ANSWER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
-    private static final long KEEPALIVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Below the idle timeouts of common proxies. */
+    private static final long KEEPALIVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(40);
+
+    /** More gateways than two failures explain: the cluster itself is down, and further handshakes would only add load. */
+    private static final int OUTAGE_GATEWAY_COUNT = 4;
+
+    private static final long OUTAGE_ATTEMPT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
     private static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long MAX_BACKOFF_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -37,7 +45,7 @@ final class LinkPool {
     private final List<String> seedAddresses;
     private final List<GatewayLink> links = new ArrayList<>();
     private final ArrayDeque<String> untriedAddresses = new ArrayDeque<>();
-    private List<Endpoint> nearbyNodes = List.of();
+    private List<Endpoint> candidates = List.of();
     private long attemptDueNs = Long.MIN_VALUE;
     private long backoffNs;
 
@@ -65,18 +73,23 @@ final class LinkPool {
         return listLinks().stream().anyMatch(link -> link.getLastReceiveNs() > nowNs - ANSWER_TIMEOUT_NS);
     }
 
-    void setNearbyNodes(List<Endpoint> nearbyNodes) {
-        this.nearbyNodes = nearbyNodes;
+    /** Closes the idle links to gateways that have left the list, and returns whether there were any. */
+    boolean updateCandidates(List<Endpoint> nextCandidates, GatewayLink active) {
+        candidates = nextCandidates;
+        // A list of the maximum size omits healthy gateways too.
+        if (candidates.size() >= SessionLimits.MAX_STANDBY_CANDIDATE_COUNT) {
+            return false;
+        }
+        List<GatewayLink> unlisted = listLinks().stream()
+                .filter(link -> link != active && !isListed(link))
+                .toList();
+        unlisted.forEach(GatewayLink::close);
+        return !unlisted.isEmpty();
     }
 
-    /** Returns whether a link leads to a node that is listed now, but not in {@code nextNearbyNodes}. */
-    boolean hasLinkToRemovedNode(List<Endpoint> nextNearbyNodes) {
-        return listLinks().stream().anyMatch(link -> isListed(link) && !nextNearbyNodes.contains(link.getEndpoint()));
-    }
-
-    boolean isListed(GatewayLink link) {
+    private boolean isListed(GatewayLink link) {
         Endpoint endpoint = link.getEndpoint();
-        return endpoint != null && nearbyNodes.contains(endpoint);
+        return endpoint != null && candidates.contains(endpoint);
     }
 
     /** Returns the link to {@code gateway}, which it opens if there is none. */
@@ -108,25 +121,37 @@ final class LinkPool {
     }
 
     /** Tries the known addresses in overlapping attempts, and returns when to call it again. */
-    long connectToAny(long nowNs, long answerTimeoutNs) {
+    long connectToAny(@Nullable GatewayLink active, long nowNs) {
         if (nowNs < attemptDueNs) {
             return attemptDueNs;
         }
-        attemptDueNs = nowNs + Math.max(ATTEMPT_STAGGER_NS, answerTimeoutNs);
+        attemptDueNs = nowNs + ATTEMPT_STAGGER_NS;
         List<GatewayLink> open = listLinks();
+        List<GatewayLink> disconnected =
+                open.stream().filter(GatewayLink::isDisconnected).toList();
+        if (disconnected.size() >= OUTAGE_GATEWAY_COUNT) {
+            GatewayLink newest = disconnected.stream()
+                    .filter(link -> link != active)
+                    .toList()
+                    .getLast();
+            if (nowNs - newest.getLastSendNs() < OUTAGE_ATTEMPT_INTERVAL_NS) {
+                return attemptDueNs;
+            }
+            newest.close();
+        }
         if (open.stream().filter(link -> !link.isWelcomed()).count() >= MAX_PARALLEL_ATTEMPTS) {
             return attemptDueNs;
         }
         if (untriedAddresses.isEmpty()) {
+            // A session without standbys tries two gateways at once, since one may share the failure.
+            boolean lacksStandbys =
+                    backoffNs == 0 && !candidates.isEmpty() && open.stream().allMatch(link -> link == active);
             startRound();
-        }
-        while (!untriedAddresses.isEmpty()) {
-            String address = untriedAddresses.remove();
-            if (open.stream().noneMatch(link -> link.getAddress().equals(address))) {
-                openLink(address, null);
-                break;
+            if (lacksStandbys) {
+                connectToNextAddress();
             }
         }
+        connectToNextAddress();
         if (untriedAddresses.isEmpty() && backoffNs > 0) {
             attemptDueNs = nowNs + backoffNs / 2 + random.nextLong(backoffNs / 2);
         }
@@ -162,14 +187,13 @@ final class LinkPool {
                     || link == migrationTarget
                     || (endpoint != null
                             && usedDomains.size() <= STANDBY_COUNT
-                            && isListed(link)
                             && usedDomains.add(endpoint.failureDomain()));
             if (!retained) {
                 link.close();
             }
         }
         if (usedDomains.size() <= STANDBY_COUNT && migrationTarget == null) {
-            for (Endpoint candidate : shuffle(nearbyNodes)) {
+            for (Endpoint candidate : shuffle(candidates)) {
                 if (usedDomains.size() <= STANDBY_COUNT && usedDomains.add(candidate.failureDomain())) {
                     openLink(candidate.address(), candidate);
                 }
@@ -181,9 +205,24 @@ final class LinkPool {
         listLinks().forEach(GatewayLink::close);
     }
 
+    private void connectToNextAddress() {
+        while (!untriedAddresses.isEmpty()) {
+            String address = untriedAddresses.remove();
+            if (listLinks().stream().noneMatch(link -> link.hasGatewayAddress(address))) {
+                openLink(
+                        address,
+                        candidates.stream()
+                                .filter(gateway -> gateway.address().equals(address))
+                                .findFirst()
+                                .orElse(null));
+                return;
+            }
+        }
+    }
+
     private void startRound() {
         Set<String> addresses = new LinkedHashSet<>();
-        shuffle(nearbyNodes).forEach(node -> addresses.add(node.address()));
+        shuffle(candidates).forEach(node -> addresses.add(node.address()));
         addresses.addAll(shuffle(seedAddresses));
         if (backoffNs == 0) {
             addresses.stream().limit(FIRST_ROUND_SIZE).forEach(untriedAddresses::add);

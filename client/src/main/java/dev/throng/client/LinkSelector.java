@@ -2,26 +2,26 @@ package dev.throng.client;
 
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
-import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.client.MessageFragments;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.MalformedMessageException;
-import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which connection carries the session: at the start, in a migration, and in a failover. */
+/**
+ * Decides which connection carries the session. The active connection is suspect while it is closed or silent, or its gateway
+ * reports a disconnection from the cluster. The session then moves to the first other gateway that answers a ping as connected.
+ */
 final class LinkSelector implements GatewayLink.Owner {
     /** The session, which sees only the active connection. */
     interface Owner {
-        /** Starts the session on a new active connection. {@code regionHint} is from a redirect, or 0. */
-        void onActivated(GatewayLink link, int regionHint);
+        /** Starts the session on a new active connection. */
+        void onActivated(GatewayLink link);
 
         void onBytesReceived(int byteCount);
 
@@ -42,8 +42,8 @@ final class LinkSelector implements GatewayLink.Owner {
     /** It exceeds the time for which a full gateway's worth of migrations queues at the target. */
     private static final long MIGRATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
-    /** Most suspicions end with the active gateway's pong, so the standbys are pinged only this long before a switch. */
-    private static final long STANDBY_PROBE_LEAD_NS = TimeUnit.MILLISECONDS.toNanos(75);
+    /** How long the standbys have to answer before the client also opens new connections. */
+    private static final long STANDBY_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** A lost or unlisted standby is replaced after one to three times this long, when a failure's resumes are over. */
     private static final long REPLACEMENT_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
@@ -53,18 +53,13 @@ final class LinkSelector implements GatewayLink.Owner {
     private final RandomGenerator random;
     private final Supplier<String> tokenSupplier;
     private final LinkPool pool;
-    private final FailureDetector detector;
+    private final SilenceTimer silence;
     private @Nullable GatewayLink active;
     private @Nullable GatewayLink migrationTarget;
-    private int migrationRegionId;
     private long migrationDeadlineNs;
-
-    /** Whether the active gateway has sent its first list, which reflects the client's move and not a failure. */
-    private boolean nearbyNodesReceived;
 
     private long avatarId;
     private long suspectedSinceNs = GatewayLink.NEVER;
-    private long standbysProbedSinceNs = GatewayLink.NEVER;
     private long replacementDueNs = Long.MIN_VALUE;
     private long suspendedUntilNs = Long.MIN_VALUE;
     private long maintenanceDueNs = Long.MIN_VALUE;
@@ -76,14 +71,14 @@ final class LinkSelector implements GatewayLink.Owner {
             Connector connector,
             RandomGenerator random,
             LoginOptions options,
-            FailureDetector detector) {
+            SilenceTimer silence) {
         this.owner = owner;
         this.clock = clock;
         this.random = random;
-        this.detector = detector;
+        this.silence = silence;
         tokenSupplier = options.token();
         pool = new LinkPool(clock, connector, random, this, options.gatewayAddresses());
-        detector.restart(clock.nanoTime());
+        silence.restart(clock.nanoTime());
     }
 
     @Nullable
@@ -105,7 +100,7 @@ final class LinkSelector implements GatewayLink.Owner {
         if (this.reading != reading) {
             this.reading = reading;
             clearSuspicion();
-            detector.restart(clock.nanoTime());
+            silence.restart(clock.nanoTime());
             pool.listLinks().forEach(link -> link.setReading(reading));
         }
     }
@@ -130,6 +125,9 @@ final class LinkSelector implements GatewayLink.Owner {
     @Override
     public void onMessage(GatewayLink link, byte[] bytes, int offset, int length) {
         owner.onBytesReceived(length);
+        if (link == active) {
+            silence.onMessage(length > 0 && bytes[offset] == MessageFragments.FRAGMENT_TAG, link.getLastReceiveNs());
+        }
         try {
             if (length > 0 && MessageFragments.isFragmentTag(bytes[offset])) {
                 onFragment(link, bytes, offset, length);
@@ -151,8 +149,6 @@ final class LinkSelector implements GatewayLink.Owner {
             owner.onEnded(code, reason);
             return;
         }
-        // Its removal from the list has already scheduled the replacement.
-        boolean unlistedStandby = link != active && !pool.isListed(link);
         if (link == active) {
             active = null;
         } else if (link == migrationTarget) {
@@ -160,7 +156,7 @@ final class LinkSelector implements GatewayLink.Owner {
         }
         if (!link.isWelcomed()) {
             pool.onAttemptFailed();
-        } else if (!unlistedStandby) {
+        } else {
             postponeReplacement();
         }
         owner.requestPoll(clock.nanoTime());
@@ -169,9 +165,6 @@ final class LinkSelector implements GatewayLink.Owner {
 
     private void onFragment(GatewayLink link, byte[] bytes, int offset, int length) {
         byte[] message = link.getFragments().addFragment(bytes, offset, length);
-        if (link == active) {
-            detector.onFragment(message != null, clock.nanoTime());
-        }
         if (message != null) {
             decodeMessage(link, message, 0, message.length);
         }
@@ -188,23 +181,24 @@ final class LinkSelector implements GatewayLink.Owner {
     private void dispatch(GatewayLink link, GatewayMessage message) {
         switch (message) {
             case GatewayMessage.Welcome welcome -> onWelcome(link, welcome);
-            case GatewayMessage.Pong _ -> {
-                if (link.isWelcomed() && link.getAwaitedSinceNs() != GatewayLink.NEVER) {
-                    detector.onPong(clock.nanoTime() - link.getAwaitedSinceNs());
-                }
-                link.onPong();
-                if (suspectedSinceNs != GatewayLink.NEVER) {
+            case GatewayMessage.Health health -> {
+                link.onHealth(health.connected());
+                if (!health.connected() || suspectedSinceNs != GatewayLink.NEVER) {
                     owner.requestPoll(clock.nanoTime());
+                }
+                if (link == active) {
+                    owner.onSessionMessage(link, message);
                 }
             }
             case GatewayMessage.Ready _ -> {
                 // In a stall the target may be the node that is cut off. The redirect is repeated if it still holds.
                 if (link == migrationTarget && link.isWelcomed() && suspectedSinceNs == GatewayLink.NEVER) {
-                    activate(link, migrationRegionId);
+                    activate(link);
                 }
             }
             case GatewayMessage.Redirect redirect when link == active -> startMigration(redirect);
-            case GatewayMessage.NearbyNodes nearby when link == active -> onNearbyNodes(nearby.gateways());
+            case GatewayMessage.StandbyCandidates candidates
+            when link == active -> onStandbyCandidates(link, candidates);
             case GatewayMessage.Voice _ -> owner.onSessionMessage(link, message);
             default -> {
                 if (link == active) {
@@ -215,13 +209,12 @@ final class LinkSelector implements GatewayLink.Owner {
     }
 
     /** A failed node leaves the lists of all clients at once, and their TLS handshakes must not come in one burst. */
-    private void onNearbyNodes(List<Endpoint> gateways) {
-        if (nearbyNodesReceived && pool.hasLinkToRemovedNode(gateways)) {
+    private void onStandbyCandidates(GatewayLink link, GatewayMessage.StandbyCandidates candidates) {
+        if (pool.updateCandidates(candidates.gateways(), link)) {
             postponeReplacement();
         }
-        nearbyNodesReceived = true;
-        pool.setNearbyNodes(gateways);
-        maintenanceDueNs = Math.min(maintenanceDueNs, clock.nanoTime() + random.nextLong(Limits.TICK_NS * 4));
+        replacementDueNs =
+                Math.max(replacementDueNs, clock.nanoTime() + TimeUnit.MILLISECONDS.toNanos(candidates.delayMs()));
     }
 
     private void onWelcome(GatewayLink link, GatewayMessage.Welcome welcome) {
@@ -232,16 +225,13 @@ final class LinkSelector implements GatewayLink.Owner {
             return;
         }
         avatarId = welcome.avatarId();
-        if (!link.isWelcomed()) {
-            detector.onWelcome(clock.nanoTime() - link.getAwaitedSinceNs());
-        }
         link.onWelcome(welcome.gateway());
         if (active == null) {
-            activate(link, 0);
+            activate(link);
         } else if (link == migrationTarget) {
             link.sendMessage(new ClientMessage.Prepare());
-        } else if (standbysProbedSinceNs != GatewayLink.NEVER) {
-            link.sendPing();
+        } else if (suspectedSinceNs != GatewayLink.NEVER) {
+            owner.requestPoll(clock.nanoTime());
         }
     }
 
@@ -249,7 +239,6 @@ final class LinkSelector implements GatewayLink.Owner {
         GatewayLink target = pool.connectTo(redirect.gateway());
         if (target != active) {
             migrationTarget = target;
-            migrationRegionId = redirect.regionId();
             migrationDeadlineNs = clock.nanoTime() + MIGRATION_TIMEOUT_NS;
             if (target.isWelcomed()) {
                 target.sendMessage(new ClientMessage.Prepare());
@@ -258,85 +247,47 @@ final class LinkSelector implements GatewayLink.Owner {
     }
 
     private long checkActiveLink(long nowNs) {
-        GatewayLink current = active;
-        if (current != null && nowNs < detector.getSuspicionNs()) {
-            if (suspectedSinceNs != GatewayLink.NEVER) {
-                clearSuspicion();
-                detector.endSuspicion(nowNs);
-            }
+        if (active != null && !active.isDisconnected() && nowNs < silence.getDeadlineNs()) {
+            clearSuspicion();
             pool.resetAttempts(null);
-            return detector.getSuspicionNs();
+            return silence.getDeadlineNs();
         }
-        // Timeouts count from the first probe, so a client that was itself paused reads its sockets before it decides.
         suspectedSinceNs = Math.min(suspectedSinceNs, nowNs);
-        boolean probeDue = detector.tryStartProbe(nowNs);
-        if (probeDue && current != null && current.isWelcomed()) {
-            current.sendPing();
+        boolean answerExpected = false;
+        for (GatewayLink link : pool.listLinks()) {
+            if (link != active && link.isWelcomed()) {
+                if (link.getLastPingNs() < suspectedSinceNs) {
+                    link.sendPing();
+                } else if (link.isHealthy()) {
+                    postponeReplacement();
+                    activate(link);
+                    return silence.getDeadlineNs();
+                }
+                answerExpected |= link.getAwaitedSinceNs() != GatewayLink.NEVER;
+            }
         }
-        long answerTimeoutNs = detector.getAnswerTimeoutNs(nowNs);
-        long giveUpNs = current == null ? nowNs : getGiveUpNs(current, answerTimeoutNs, nowNs);
-        long standbyProbeNs = giveUpNs - STANDBY_PROBE_LEAD_NS - detector.getRoundTripNs();
-        if (nowNs < standbyProbeNs) {
-            standbysProbedSinceNs = GatewayLink.NEVER;
-            return Math.min(standbyProbeNs, detector.getProbeDueNs());
-        }
-        if (probeDue || standbysProbedSinceNs == GatewayLink.NEVER) {
-            standbysProbedSinceNs = Math.min(standbysProbedSinceNs, nowNs);
-            pool.listLinks().stream()
-                    .filter(link -> link != current && link.isWelcomed())
-                    .forEach(GatewayLink::sendPing);
-        }
-        return nowNs < giveUpNs ? Math.min(giveUpNs, detector.getProbeDueNs()) : failOver(nowNs, answerTimeoutNs);
-    }
-
-    /** Returns when the client leaves the suspect gateway, unless that answers or makes progress before. */
-    private long getGiveUpNs(GatewayLink current, long answerTimeoutNs, long nowNs) {
-        long limitNs = suspectedSinceNs + detector.getSuspicionLimitNs(nowNs);
-        return current.getAwaitedSinceNs() == GatewayLink.NEVER
-                ? limitNs
-                : Math.min(limitNs, Math.max(suspectedSinceNs, current.getAwaitedSinceNs()) + answerTimeoutNs);
+        long standbyDeadlineNs = suspectedSinceNs + STANDBY_TIMEOUT_NS;
+        return answerExpected && nowNs < standbyDeadlineNs ? standbyDeadlineNs : pool.connectToAny(active, nowNs);
     }
 
     private void clearSuspicion() {
         suspectedSinceNs = GatewayLink.NEVER;
-        standbysProbedSinceNs = GatewayLink.NEVER;
     }
 
     private void postponeReplacement() {
-        replacementDueNs = clock.nanoTime() + REPLACEMENT_DELAY_NS + random.nextLong(2 * REPLACEMENT_DELAY_NS);
+        long delayNs = REPLACEMENT_DELAY_NS + random.nextLong(2 * REPLACEMENT_DELAY_NS);
+        replacementDueNs = Math.max(replacementDueNs, clock.nanoTime() + delayNs);
     }
 
-    /** Switches to a standby that has answered every ping. If none does in time, it tries other gateways. */
-    private long failOver(long nowNs, long answerTimeoutNs) {
-        long standbyDeadlineNs = standbysProbedSinceNs + 2 * answerTimeoutNs;
-        boolean hasStandby = false;
-        for (GatewayLink link : pool.listLinks()) {
-            if (link != active && link.isWelcomed()) {
-                hasStandby = true;
-                if (link.getLastAnswerNs() >= standbysProbedSinceNs && link.getAwaitedSinceNs() == GatewayLink.NEVER) {
-                    detector.onFailover(nowNs);
-                    postponeReplacement();
-                    activate(link, 0);
-                    return detector.getSuspicionNs();
-                }
-            }
-        }
-        boolean awaitsStandby = hasStandby && nowNs < standbyDeadlineNs;
-        return Math.min(
-                detector.getProbeDueNs(),
-                awaitsStandby ? standbyDeadlineNs : pool.connectToAny(nowNs, active == null ? 0 : answerTimeoutNs));
-    }
-
-    private void activate(GatewayLink link, int regionHint) {
+    private void activate(GatewayLink link) {
         GatewayLink previous = active;
         active = link;
         migrationTarget = null;
-        nearbyNodesReceived = false;
         clearSuspicion();
-        detector.restart(clock.nanoTime());
+        silence.restart(clock.nanoTime());
         // Standbys are replaced later, so that their handshakes do not compete with a wave of resumes.
         maintenanceDueNs = clock.nanoTime() + MAINTENANCE_INTERVAL_NS;
-        owner.onActivated(link, regionHint);
+        owner.onActivated(link);
         if (previous != null) {
             previous.sendRelease();
         }

@@ -68,7 +68,7 @@ class ClientSessionTest implements ClientLoop, ClientListener {
                     deliverMessage(
                             new GatewayMessage.Welcome(7, new Endpoint(Integer.parseInt(address), address, address)));
                 case ClientMessage.Login _ -> deliverMessage(createAttached(new byte[0]));
-                case ClientMessage.Ping _ -> deliverMessage(new GatewayMessage.Pong());
+                case ClientMessage.Ping _ -> deliverMessage(new GatewayMessage.Health(true, new byte[0]));
                 case ClientMessage.Resume _ -> resumeCount++;
                 default -> {}
             }
@@ -107,14 +107,14 @@ class ClientSessionTest implements ClientLoop, ClientListener {
         new SplittableRandom(1).nextBytes(customState);
         byte[] message = GatewayMessage.CODEC.encode(createAttached(customState));
         for (int offset = 0; offset < message.length; offset += MessageFragments.MAX_PAYLOAD_BYTES) {
-            runFor(150);
+            runFor(700);
             active.deliverBytes(MessageFragments.encodeFragment(message, offset, message.length - offset));
         }
         assertThat(resumeCount).isZero();
         assertThat(client.getState().customState()).isEqualTo(customState);
 
         active.deliverBytes(MessageFragments.encodeFragment(message, 0, message.length));
-        runFor(500);
+        runFor(1100);
         assertThat(resumeCount).isOne();
     }
 

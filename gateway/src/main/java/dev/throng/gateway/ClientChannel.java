@@ -32,6 +32,7 @@ final class ClientChannel implements ClientConnection.Handler {
     /** The most bytes of answers that are queued for a client that does not read. */
     private static final int MAX_UNREAD_ANSWER_BYTES = 128 << 10;
 
+    private static final int STANDBY_PADDING_BYTES = 1300;
     private static final int MAX_CLOSE_REASON_BYTES = 123;
     private static final int IDLE_TIMEOUT_SECONDS = 90;
 
@@ -54,6 +55,7 @@ final class ClientChannel implements ClientConnection.Handler {
     private @Nullable List<byte[]> deferredMessages;
 
     private int unreadAnswerBytes;
+    private boolean reportedConnected = true;
     private volatile boolean closed;
 
     ClientChannel(SessionContext context, Executor tokenExecutor, ClientConnection connection) {
@@ -160,6 +162,16 @@ final class ClientChannel implements ClientConnection.Handler {
         byte[] bytes = GatewayMessage.CODEC.encode(message);
         unreadAnswerBytes = isWritable() ? 0 : unreadAnswerBytes + bytes.length;
         sendBytes(bytes, 0, bytes.length);
+    }
+
+    void sendHealth(boolean connected) {
+        reportedConnected = connected;
+        sendMessage(new GatewayMessage.Health(
+                connected, new byte[connected && session == null ? STANDBY_PADDING_BYTES : 0]));
+    }
+
+    boolean isReportedConnected() {
+        return reportedConnected;
     }
 
     void sendBytes(byte[] bytes, int offset, int length) {
@@ -287,9 +299,8 @@ final class ClientChannel implements ClientConnection.Handler {
                         .execute(() -> context.cluster().migrations().admitMigration(this));
             }
             case ClientMessage.Ping _ -> {
-                context.cluster()
-                        .tasks()
-                        .execute(() -> context.cluster().probe().answerWhenConnected(this));
+                context.counters().increment(Counter.PINGS);
+                context.health().onPing(this, nowNs);
                 if (session != null) {
                     // After a stall, the release of an abandoned login follows its pings in the same batch.
                     context.tasks().execute(session::confirmLogin);
@@ -325,7 +336,7 @@ final class ClientChannel implements ClientConnection.Handler {
     }
 
     private void sendWelcome(Identity claims) {
-        Endpoint self = context.cluster().nearbyNodes().getOwnEndpoint();
+        Endpoint self = context.cluster().standbys().getOwnEndpoint();
         if (context.shared().shardIds.isEmpty()) {
             close(CloseCode.UNAVAILABLE, "gateway is starting");
         } else {

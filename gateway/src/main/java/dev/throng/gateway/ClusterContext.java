@@ -2,7 +2,6 @@ package dev.throng.gateway;
 
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.mirror.Mirror;
-import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
@@ -17,8 +16,8 @@ record ClusterContext(
         Mirror mirror,
         InputBatcher batcher,
         VoiceRelay voice,
-        NearbyNodes nearbyNodes,
-        ConnectivityProbe probe,
+        StandbyCandidates standbys,
+        ClusterHealth health,
         MigrationPacer migrations) {
 
     static ClusterContext create(
@@ -29,19 +28,14 @@ record ClusterContext(
             Runnable wake) {
         var link = new ClusterLink(environment.transport(), directory);
         var mirror = new Mirror(environment, directory, counters, wake);
-        var nearbyNodes = new NearbyNodes(Endpoint.of(descriptor), directory);
         return new ClusterContext(
                 new TaskQueue(wake),
                 link,
                 mirror,
                 new InputBatcher(mirror, link, counters, environment.clock().nanoTime()),
                 new VoiceRelay(environment, directory, link, counters),
-                nearbyNodes,
-                new ConnectivityProbe(
-                        environment.clock(),
-                        environment.transport(),
-                        nearbyNodes,
-                        directory.getCluster().founders().size()),
+                new StandbyCandidates(descriptor, directory, environment.clock().nanoTime()),
+                new ClusterHealth(descriptor, environment.transport(), directory),
                 new MigrationPacer(environment.clock()));
     }
 }

@@ -128,14 +128,17 @@ public final class Gateway implements Component {
         if (nowNs >= refreshDueNs) {
             refreshDueNs = nowNs + REFRESH_INTERVAL_NS;
             directory.removeExpiredGateways();
-            context.nearbyNodes().refresh();
+            // A disconnected gateway takes the others for failed, when its clients need them most.
+            if (!context.health().isDisconnected(nowNs)) {
+                context.standbys().refresh();
+            }
             context.voice().refresh(nowNs);
             rendezvous.expireEntries(nowNs);
         }
         context.link().flush();
         dueNs = Math.min(dueNs, context.voice().poll(nowNs, context.mirror().getTickTimeNs()));
         dueNs = Math.min(dueNs, context.mirror().poll());
-        dueNs = Math.min(dueNs, context.probe().poll(nowNs));
+        dueNs = Math.min(dueNs, context.health().poll(nowNs, getSessionCount() > 0));
         dueNs = Math.min(dueNs, context.migrations().poll(nowNs));
         return Math.min(dueNs, refreshDueNs);
     }
@@ -179,7 +182,8 @@ public final class Gateway implements Component {
                 feed.onBatch(senderNodeId, advertised);
                 advertised.advertisements().forEach(this::onAdvertisement);
             }
-            case WorldNotice.EchoReply _ -> context.probe().onEchoReply(senderNodeId);
+            case WorldNotice.EchoReply _ ->
+                context.health().onEchoReply(senderNodeId, environment.clock().nanoTime());
             case WorldNotice.Located located -> {
                 context.mirror().onLocated(located);
                 avatars.notifySessions(located.avatarId(), session -> session.onLocated(located));

@@ -27,6 +27,11 @@ final class OwnerSearch {
     private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long LOGIN_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private static final long MAX_RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /** The retry interval grows to this fraction of the search's age, so a shard that is behind gets fewer requests. */
+    private static final int BACKOFF_DIVISOR = 3;
+
     /** A region that does not know the avatar usually installs it within a tick or two. */
     private static final long ARRIVAL_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -37,6 +42,7 @@ final class OwnerSearch {
     private final long sessionId;
     private final @Nullable Login login;
     private final int homeId;
+    private final long startNs;
     private int regionId;
     private long ownershipEpoch = -1;
     private int replacedSessionEpoch;
@@ -51,6 +57,7 @@ final class OwnerSearch {
         this.identity = identity;
         this.sessionId = sessionId;
         this.login = login;
+        startNs = context.nanoTime();
         homeId = context.shared().cluster.findHomeShardId(identity.avatarId());
         regionId = isRegion(regionHint) && context.shared().shardIds.contains(regionHint) ? regionHint : 0;
     }
@@ -61,7 +68,9 @@ final class OwnerSearch {
     }
 
     void sendRequest() {
-        retryDueNs = context.nanoTime() + RETRY_INTERVAL_NS;
+        long nowNs = context.nanoTime();
+        long minIntervalNs = regionId == 0 && login != null ? LOGIN_RETRY_INTERVAL_NS : RETRY_INTERVAL_NS;
+        retryDueNs = nowNs + Math.clamp((nowNs - startNs) / BACKOFF_DIVISOR, minIntervalNs, MAX_RETRY_INTERVAL_NS);
         if (regionId != 0) {
             context.sendRequest(
                     new GatewayRequest.Attach(regionId, identity, sessionId, login == null, replacedSessionEpoch));
@@ -69,7 +78,6 @@ final class OwnerSearch {
             long ageMs = TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - login.startNs);
             context.sendRequest(new GatewayRequest.Login(
                     homeId, identity, sessionId, login.spawn, ageMs, login.preferSavedPosition));
-            retryDueNs = context.nanoTime() + LOGIN_RETRY_INTERVAL_NS;
         } else {
             context.locateAvatar(identity.avatarId());
         }

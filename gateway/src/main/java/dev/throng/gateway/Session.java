@@ -59,6 +59,7 @@ final class Session implements ViewOwner {
     private final InputRelay relay;
     private final SessionVoice voice;
     private final SessionPlacement placement;
+    private final SessionHeartbeat heartbeat;
     private final Set<Long> pinnedIds = new LinkedHashSet<>();
     private State state = State.LOGGING_IN;
     private @Nullable OwnerSearch search;
@@ -69,6 +70,7 @@ final class Session implements ViewOwner {
     private byte[] cursor = {};
 
     private boolean pendingSent;
+    private boolean frameSent;
 
     /**
      * Held back for the view's first frame. A client that changed gateways between the two would have no cursor, and
@@ -86,6 +88,7 @@ final class Session implements ViewOwner {
         relay = new InputRelay(context, identity.avatarId(), this::findHint);
         voice = new SessionVoice(context, channel, identity.avatarId());
         placement = new SessionPlacement(context, channel);
+        heartbeat = new SessionHeartbeat(context.cluster().health(), channel, startNs);
     }
 
     long getSessionId() {
@@ -108,7 +111,7 @@ final class Session implements ViewOwner {
 
         var attempt = new OwnerSearch.Login(
                 login.spawn(), startNs - TimeUnit.MILLISECONDS.toNanos(login.ageMs()), login.preferSavedPosition());
-        search = new OwnerSearch(context, identity, sessionId, attempt, login.regionId());
+        search = new OwnerSearch(context, identity, sessionId, attempt, 0);
         // After a pause, the release of an abandoned login is in the same batch, and the login must have no effect.
         context.tasks().execute(() -> {
             if (search != null) {
@@ -229,6 +232,7 @@ final class Session implements ViewOwner {
     }
 
     void checkTimeouts(long nowNs, long runningNs) {
+        heartbeat.poll(frameSent && state == State.STREAMING, nowNs);
         if (search != null) {
             search.checkTimeout(nowNs);
         }
@@ -238,7 +242,7 @@ final class Session implements ViewOwner {
             }
             relay.relayInputs();
             if (unsentAttached == null) {
-                placement.update(relay.getRegionId(), view, nowNs);
+                placement.update(view, nowNs);
             }
 
         } else if (runningNs - startRunningNs >= ATTACH_TIMEOUT_NS) {
@@ -280,6 +284,7 @@ final class Session implements ViewOwner {
     public void sendFrame(byte[] bytes, int offset, int length) {
         if (state == State.STREAMING) {
             sendAttached();
+            frameSent = true;
             channel.sendBytes(bytes, offset, length);
         }
     }
@@ -290,6 +295,7 @@ final class Session implements ViewOwner {
             return;
         }
         if (lastInputSequence > relay.getAcknowledgedSequence()) {
+            context.health().onInputAcknowledged();
             search = null;
         }
         if (ShardIds.isHome(regionId)) {

@@ -22,6 +22,7 @@ record SessionContext(
         ViewService views,
         InputBuffer inputs,
         ConnectionTable connections,
+        HealthReporter health,
         Counters counters,
         TaskQueue tasks,
         long startNs) {
@@ -39,6 +40,7 @@ record SessionContext(
                 new ViewService(cluster.mirror(), wake, random, runningClock, counters),
                 cluster.batcher().createBuffer(),
                 new ConnectionTable(shared),
+                new HealthReporter(cluster),
                 counters,
                 new TaskQueue(wake),
                 runningClock.nanoTime());

@@ -15,24 +15,27 @@ final class SessionPlacement {
     private final SessionContext context;
     private final ClientChannel channel;
     private long redirectDueNs = Long.MIN_VALUE;
-    private int nearbyNodesVersion;
+    private List<Endpoint> announcedCandidates = List.of();
 
     SessionPlacement(SessionContext context, ClientChannel channel) {
         this.context = context;
         this.channel = channel;
     }
 
-    void update(int regionId, @Nullable ClientView view, long nowNs) {
-        NearbyNodes nearbyNodes = context.cluster().nearbyNodes();
-        int version = nearbyNodes.getVersion();
-        if (nearbyNodesVersion != version
-                && (nearbyNodesVersion == 0 || nearbyNodes.tryTakeUpdate(nowNs))
-                && channel.offerMessage(nearbyNodes.getMessage())) {
-            nearbyNodesVersion = version;
+    void update(@Nullable ClientView view, long nowNs) {
+        StandbyCandidates standbys = context.cluster().standbys();
+        List<Endpoint> candidates = standbys.getEndpoints();
+        boolean first = announcedCandidates.isEmpty();
+        if (!candidates.equals(announcedCandidates)
+                && channel.isWritable()
+                && (first || standbys.tryTakeUpdate(nowNs))) {
+            announcedCandidates = candidates;
+            channel.sendMessage(new GatewayMessage.StandbyCandidates(
+                    candidates, first ? standbys.reserveOpeningDelayMs(nowNs) : 0));
         }
         MigrationPacer migrations = context.cluster().migrations();
         if (migrations.isDraining() && nowNs >= redirectDueNs && channel.isWritable()) {
-            List<Endpoint> targets = nearbyNodes.getEndpoints();
+            List<Endpoint> targets = candidates;
             if (!targets.isEmpty() && migrations.tryTakeRedirect()) {
                 if (view != null) {
                     view.prepareMigration();
@@ -40,7 +43,7 @@ final class SessionPlacement {
                 redirectDueNs = nowNs + REDIRECT_REPEAT_NS;
                 context.counters().increment(Counter.REDIRECTS);
                 channel.sendMessage(
-                        new GatewayMessage.Redirect(targets.get(context.random().nextInt(targets.size())), regionId));
+                        new GatewayMessage.Redirect(targets.get(context.random().nextInt(targets.size()))));
             }
         }
     }

@@ -71,7 +71,9 @@ public final class SessionWorker implements DutyCycle {
             dueNs = Math.min(dueNs, sessionSweepDueNs);
         }
         sessionSweepScheduled = context.connections().hasSessions();
-        return context.tasks().isEmpty() ? Math.min(dueNs, channelSweepDueNs) : nowNs;
+        dueNs = Math.min(dueNs, channelSweepDueNs);
+        dueNs = Math.min(dueNs, context.health().poll(nowNs, dueNs));
+        return context.tasks().isEmpty() ? dueNs : nowNs;
     }
 
     /** Any thread may call it. Nobody mutates {@code shardIds} afterwards. */

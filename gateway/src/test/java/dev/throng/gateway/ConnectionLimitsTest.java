@@ -42,7 +42,7 @@ class ConnectionLimitsTest {
         }
 
         RawClient login(long avatarId) {
-            sendHello(avatarId).send(new ClientMessage.Login(1, SPAWN, FakeWorld.WEST_ID + 1, 0, false));
+            sendHello(avatarId).send(new ClientMessage.Login(1, SPAWN, 0, false));
             cluster.runFor(200);
             return this;
         }
@@ -93,7 +93,7 @@ class ConnectionLimitsTest {
 
         cluster.runFor(30_000);
         oldStandby
-                .send(new ClientMessage.Login(1, SPAWN, 0, 0, false))
+                .send(new ClientMessage.Login(1, SPAWN, 0, false))
                 .assertClosed(CloseCode.UNAVAILABLE, "new connection");
         assertThat(idle.closeReason).isNull();
 
@@ -133,7 +133,7 @@ class ConnectionLimitsTest {
         RawClient client = new RawClient().sendHello(1);
         cluster.runFor(10);
         cluster.getNode(1).setHealth(FakeCluster.Health.PAUSED);
-        client.send(new ClientMessage.Login(1, SPAWN, 0, 0, false)).send(new ClientMessage.Release());
+        client.send(new ClientMessage.Login(1, SPAWN, 0, false)).send(new ClientMessage.Release());
         cluster.runFor(100);
         cluster.getNode(1).setHealth(FakeCluster.Health.UP);
         cluster.runFor(500);
@@ -222,7 +222,7 @@ class ConnectionLimitsTest {
             byte[] cursor = new byte[random.nextInt(30)];
             random.nextBytes(cursor);
             List<byte[]> messages = List.of(
-                    ClientMessage.CODEC.encode(new ClientMessage.Login(1, SPAWN, 0, 0, false)),
+                    ClientMessage.CODEC.encode(new ClientMessage.Login(1, SPAWN, 0, false)),
                     new byte[] {1, 1, 1, 1, 0, 0, 1, 1, 6},
                     ClientMessage.CODEC.encode(new ClientMessage.Voice(1, new byte[3])),
                     ClientMessage.CODEC.encode(new ClientMessage.Pin(1, true)),

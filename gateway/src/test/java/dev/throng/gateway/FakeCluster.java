@@ -45,8 +45,12 @@ final class FakeCluster implements ClientLoop, Connector {
     /** Nothing reaches a client before this time. */
     long downlinkStallEndNs = Long.MIN_VALUE;
 
-    long readBacklogNs;
+    /** The rate of each connection towards its client, or 0 for no limit. */
+    int downlinkBytesPerSecond;
 
+    int echoCount;
+    int loginRequestCount;
+    long readBacklogNs;
     final FakeWorld world;
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::timeNs).thenComparingLong(Event::index));
@@ -164,6 +168,12 @@ final class FakeCluster implements ClientLoop, Connector {
     }
 
     void send(int senderId, int targetId, Service service, byte[] message) {
+        if (service == Service.DIRECTORY && DirectoryRequest.CODEC.decode(message) instanceof DirectoryRequest.Echo) {
+            echoCount++;
+        } else if (service == Service.GATEWAY_REQUEST
+                && GatewayRequest.CODEC.decode(message) instanceof GatewayRequest.Login) {
+            loginRequestCount++;
+        }
         Node target = getNode(targetId);
         Health sender = getNode(senderId).health;
         boolean cut = senderId != targetId && (sender == Health.PARTITIONED || target.health == Health.PARTITIONED);

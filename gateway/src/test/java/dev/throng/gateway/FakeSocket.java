@@ -16,6 +16,7 @@ final class FakeSocket implements Connector.Connection {
     private final ArrayDeque<Runnable> unread = new ArrayDeque<>();
     private ClientConnection.Handler handler;
     private boolean reading = true;
+    private long transmittedNs = Long.MIN_VALUE;
 
     FakeSocket(FakeCluster cluster, int nodeId, Connector.Listener listener) {
         this.cluster = cluster;
@@ -60,12 +61,13 @@ final class FakeSocket implements Connector.Connection {
     }
 
     private void runOnClient(Runnable task) {
-        cluster.schedule(Math.max(cluster.nanoTime() + DELAY_NS, cluster.downlinkStallEndNs), () -> {
-            unread.add(task);
-            while (reading && !closed && !unread.isEmpty()) {
-                unread.remove().run();
-            }
-        });
+        cluster.schedule(
+                Math.max(Math.max(cluster.nanoTime(), transmittedNs) + DELAY_NS, cluster.downlinkStallEndNs), () -> {
+                    unread.add(task);
+                    while (reading && !closed && !unread.isEmpty()) {
+                        unread.remove().run();
+                    }
+                });
     }
 
     private final class GatewayEnd implements ClientConnection {
@@ -77,6 +79,10 @@ final class FakeSocket implements Connector.Connection {
         @Override
         public void send(byte[] bytes, int offset, int length) {
             byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
+            if (cluster.downlinkBytesPerSecond > 0) {
+                transmittedNs = Math.max(cluster.nanoTime(), transmittedNs)
+                        + length * 1000L * FakeCluster.MS / cluster.downlinkBytesPerSecond;
+            }
             runOnClient(() -> listener.onMessage(copy, 0, length));
         }
 

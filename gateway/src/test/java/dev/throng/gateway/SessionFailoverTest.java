@@ -43,7 +43,8 @@ class SessionFailoverTest {
     void standbysOnUnlistedNodesAreReplacedWithoutBurstOfConnections() {
         var cluster = new FakeCluster(1);
         List<Player> players = Player.loginMany(cluster, 200, WEST_X);
-        cluster.runFor(2000);
+        cluster.runFor(8000);
+        assertThat(cluster.sockets).hasSize(3 * players.size());
         int standbyCount = cluster.getNode(4).gateway.getConnectionCount()
                 + cluster.getNode(5).gateway.getConnectionCount();
 

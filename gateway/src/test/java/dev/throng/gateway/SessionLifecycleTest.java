@@ -32,7 +32,7 @@ class SessionLifecycleTest {
     }
 
     @Test
-    void eachClientHoldsTwoStandbysAndTheySpreadOverTheNearbyNodes() {
+    void eachClientHoldsTwoStandbysAndTheySpreadOverAllGateways() {
         Player.loginMany(cluster, 70, WEST_X);
         cluster.runFor(12_000);
 

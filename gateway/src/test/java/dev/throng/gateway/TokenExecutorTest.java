@@ -64,7 +64,7 @@ class TokenExecutorTest implements ClientConnection {
     private void sendHelloAndLogin(String token) {
         for (ClientMessage message : List.of(
                 new ClientMessage.Hello(SessionLimits.PROTOCOL_VERSION, token),
-                new ClientMessage.Login(1, new Position(0, 0, 0), 0, 0, false))) {
+                new ClientMessage.Login(1, new Position(0, 0, 0), 0, false))) {
             byte[] bytes = ClientMessage.CODEC.encode(message);
             handler.onMessage(bytes, 0, bytes.length);
         }

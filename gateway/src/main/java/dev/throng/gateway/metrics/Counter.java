@@ -18,6 +18,7 @@ public enum Counter {
     SESSIONS_EXPIRED,
     LOGOUTS,
     REDIRECTS,
+    PINGS,
     INPUTS_RELAYED,
     INPUT_BATCHES,
     HANDOFF_RESENDS,

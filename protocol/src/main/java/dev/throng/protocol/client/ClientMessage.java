@@ -25,13 +25,11 @@ public sealed interface ClientMessage {
      * Starts a session.
      *
      * @param sessionId random, and the same in each attempt of one login
-     * @param regionId from the {@link GatewayMessage.Redirect} that led to this gateway, otherwise 0
      * @param ageMs the time since the first attempt, which tells whether the login overlaps a refusal of its group
      * @param preferSavedPosition whether an avatar that has been online appears where it logged out instead of at {@code spawn}
      */
     @Tag(3)
-    record Login(long sessionId, Position spawn, int regionId, long ageMs, boolean preferSavedPosition)
-            implements ClientMessage {
+    record Login(long sessionId, Position spawn, long ageMs, boolean preferSavedPosition) implements ClientMessage {
         public Login {
             Limits.requireRange("ageMs", ageMs, 0, Integer.MAX_VALUE);
             Limits.requireRange("sessionId", sessionId, 1, Ids.MAX_ID);
@@ -73,7 +71,7 @@ public sealed interface ClientMessage {
     @Tag(6)
     record Prepare() implements ClientMessage {}
 
-    /** Asks for a {@link GatewayMessage.Pong}. */
+    /** Asks for a {@link GatewayMessage.Health}. */
     @Tag(7)
     record Ping() implements ClientMessage {}
 

@@ -32,18 +32,22 @@ public sealed interface GatewayMessage {
 
     /** Asks the client to migrate to {@code gateway}. The session stays here until it does. */
     @Tag(6)
-    record Redirect(Endpoint gateway, int regionId) implements GatewayMessage {}
+    record Redirect(Endpoint gateway) implements GatewayMessage {}
 
-    /** The gateways, in other failure domains, from which the client picks its standbys. */
+    /** The gateways, in other failure domains, from which the client picks its standbys. It opens none for {@code delayMs}. */
     @Tag(7)
-    record NearbyNodes(List<Endpoint> gateways) implements GatewayMessage {}
+    record StandbyCandidates(List<Endpoint> gateways, int delayMs) implements GatewayMessage {}
 
     @Tag(8)
     record Ready() implements GatewayMessage {}
 
-    /** The gateway is running and has just heard from the cluster. A partitioned gateway does not answer a ping. */
+    /**
+     * Whether the gateway is connected to the cluster. It answers a ping, and a session also gets it unasked.
+     *
+     * @param padding makes a standby's answer as large as a fragment, so that on a slow link it cannot overtake one
+     */
     @Tag(9)
-    record Pong() implements GatewayMessage {}
+    record Health(boolean connected, byte[] padding) implements GatewayMessage {}
 
     /** A member's voice frame. A migration may repeat some; ({@code sessionEpoch}, {@code sequence}) orders them. */
     @Tag(10)

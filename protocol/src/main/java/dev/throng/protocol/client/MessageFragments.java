@@ -14,7 +14,7 @@ public final class MessageFragments {
 
     public static final int MAX_PAYLOAD_BYTES = MAX_FRAGMENT_BYTES - 1;
 
-    private static final byte FRAGMENT_TAG = 32;
+    public static final byte FRAGMENT_TAG = 32;
     private static final byte LAST_FRAGMENT_TAG = 33;
 
     private @Nullable ByteWriter incompleteMessage;

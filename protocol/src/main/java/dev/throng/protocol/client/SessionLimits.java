@@ -13,7 +13,7 @@ public final class SessionLimits {
     public static final int MAX_PIN_COUNT = 64;
     public static final int MAX_INPUTS_PER_MESSAGE = 128;
     public static final int MAX_UNACKNOWLEDGED_INPUTS = 4096;
-    public static final int MAX_NEARBY_NODE_COUNT = 16;
+    public static final int MAX_STANDBY_CANDIDATE_COUNT = 64;
 
     private SessionLimits() {}
 }

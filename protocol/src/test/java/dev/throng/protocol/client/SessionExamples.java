@@ -22,9 +22,8 @@ final class SessionExamples {
 
     static final List<ClientMessage> CLIENT_MESSAGES = List.of(
             new ClientMessage.Hello(3, "abc"),
-            new ClientMessage.Login(99, SPAWN, 0, 0, false),
-            new ClientMessage.Login(
-                    Ids.MAX_ID, new Position(Limits.WORLD_SIZE, 0, Limits.WORLD_HEIGHT), 65, 1_500, true),
+            new ClientMessage.Login(99, SPAWN, 0, false),
+            new ClientMessage.Login(Ids.MAX_ID, new Position(Limits.WORLD_SIZE, 0, Limits.WORLD_HEIGHT), 1_500, true),
             new ClientMessage.Resume(99, 1, 65, 4, 2, List.of(8L), new byte[0]),
             new ClientMessage.Resume(99, 1, 0, 300, 298, List.of(), new byte[] {1, -1}),
             new ClientMessage.Release(),
@@ -54,10 +53,12 @@ final class SessionExamples {
                             new byte[] {9})),
             new GatewayMessage.Resumed(),
             new GatewayMessage.ResetRequired(),
-            new GatewayMessage.Redirect(GATEWAY, 193),
-            new GatewayMessage.NearbyNodes(List.of(GATEWAY, new Endpoint(4, "b", "wss://example.com:7000/"))),
+            new GatewayMessage.Redirect(GATEWAY),
+            new GatewayMessage.StandbyCandidates(
+                    List.of(GATEWAY, new Endpoint(4, "b", "wss://example.com:7000/")), 400),
             new GatewayMessage.Ready(),
-            new GatewayMessage.Pong(),
+            new GatewayMessage.Health(true, new byte[3]),
+            new GatewayMessage.Health(false, new byte[0]),
             new GatewayMessage.Voice(8, 1, 70, new byte[] {1, 2, 3}));
 
     static final List<Action> ACTIONS = List.of(

@@ -1,0 +1,52 @@
+package dev.throng.client;
+
+import java.util.concurrent.TimeUnit;
+
+/** Decides when the active connection counts as silent. A gateway sends a message about every 70 ms or sooner. */
+final class SilenceTimer {
+    private static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(240);
+
+    /** Applies to a connection that is slow, or may be. A full packet takes this long at 1.4 kB/s. */
+    private static final long SLOW_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long LONG_GAP_NS = TIMEOUT_NS / 2;
+
+    /** How long a connection may be slow after the start of a view, or after one long gap between messages. */
+    private static final long OBSERVATION_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** How long a connection counts as slow after a further long gap. */
+    private static final long SLOW_DURATION_NS = TimeUnit.SECONDS.toNanos(2);
+
+    private long lastMessageNs;
+    private long slowUntilNs = Long.MIN_VALUE;
+    private boolean messageIncomplete;
+    private boolean loggedIn;
+
+    /** Restarts the timer, for a new active connection or after a time in which the client did not read. */
+    void restart(long nowNs) {
+        lastMessageNs = nowNs;
+        messageIncomplete = false;
+    }
+
+    void onViewStarted(long nowNs) {
+        loggedIn = true;
+        slowUntilNs = Math.max(slowUntilNs, nowNs + OBSERVATION_NS);
+    }
+
+    /** {@code incomplete} is true for a fragment other than the last. */
+    void onMessage(boolean incomplete, long nowNs) {
+        if (nowNs - lastMessageNs > LONG_GAP_NS) {
+            slowUntilNs = nowNs + (isSlow() ? SLOW_DURATION_NS : OBSERVATION_NS);
+        }
+        lastMessageNs = nowNs;
+        messageIncomplete = incomplete;
+    }
+
+    long getDeadlineNs() {
+        return lastMessageNs + (isSlow() || !loggedIn ? SLOW_TIMEOUT_NS : TIMEOUT_NS);
+    }
+
+    private boolean isSlow() {
+        return messageIncomplete || lastMessageNs < slowUntilNs;
+    }
+}

@@ -1,0 +1,122 @@
+package dev.throng.gateway;
+
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.DirectoryRequest;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.Transport;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntHashSet;
+
+/**
+ * Decides whether this gateway is connected to the cluster. Any session's acknowledged input proves it. Only a gateway without
+ * acknowledgements sends echo requests, which distinguish its own partition from a failover of the regions that it uses.
+ */
+final class ClusterHealth {
+    private static final long CONFIRMATION_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(75);
+    private static final long ROUND_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    /** Counting rounds instead of time keeps a stall of this gateway from counting as a partition. */
+    private static final int MAX_UNANSWERED_ROUND_COUNT = 3;
+
+    /** With two failed domains, two of these nodes still answer; with one in the same partition, only one does. */
+    private static final int NODES_PER_ROUND = 5;
+
+    private static final int REQUIRED_REPLY_COUNT = 2;
+
+    private final NodeDescriptor self;
+    private final Transport transport;
+    private final Directory directory;
+    private final int requiredReplyCount;
+    private final IntHashSet repliedNodeIds = new IntHashSet();
+    private volatile long confirmedUntilNs = Long.MIN_VALUE;
+    private volatile boolean disconnected;
+    private boolean checkRequested;
+    private List<NodeDescriptor> targets = List.of();
+    private int roundCount;
+    private long roundDueNs = Long.MIN_VALUE;
+
+    ClusterHealth(NodeDescriptor self, Transport transport, Directory directory) {
+        this.self = self;
+        this.transport = transport;
+        this.directory = directory;
+        requiredReplyCount =
+                Math.min(REQUIRED_REPLY_COUNT, directory.getCluster().founders().size() - 1);
+    }
+
+    /** Records a round trip through the cluster. Any thread may call it. */
+    void confirmConnection(long nowNs) {
+        confirmedUntilNs = nowNs + CONFIRMATION_LIFETIME_NS;
+    }
+
+    /** Any thread may call it. During a check, neither this nor {@link #isDisconnected} holds. */
+    boolean isConfirmed(long nowNs) {
+        return nowNs < confirmedUntilNs || requiredReplyCount == 0;
+    }
+
+    /** Any thread may call it. */
+    boolean isDisconnected(long nowNs) {
+        return disconnected && !isConfirmed(nowNs);
+    }
+
+    /** Starts a check although the gateway has no session. */
+    void requestCheck() {
+        checkRequested = true;
+    }
+
+    void onEchoReply(int nodeId, long nowNs) {
+        if (roundCount > 0 && repliedNodeIds.add(nodeId) && repliedNodeIds.size() >= requiredReplyCount) {
+            confirmConnection(nowNs);
+            endCheck();
+        }
+    }
+
+    /** Sends the echo requests that are due, and returns when to call again. */
+    long poll(long nowNs, boolean hasSessions) {
+        if (isConfirmed(nowNs)) {
+            endCheck();
+            return hasSessions && requiredReplyCount > 0 ? confirmedUntilNs : Long.MAX_VALUE;
+        }
+        if (!hasSessions && !checkRequested && roundCount == 0) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNs >= roundDueNs) {
+            roundDueNs = nowNs + ROUND_INTERVAL_NS;
+            disconnected = roundCount >= MAX_UNANSWERED_ROUND_COUNT;
+            roundCount++;
+            sendEchoRequests();
+        }
+        return roundDueNs;
+    }
+
+    private void endCheck() {
+        disconnected = false;
+        checkRequested = false;
+        roundCount = 0;
+        targets = List.of();
+        repliedNodeIds.clear();
+    }
+
+    private void sendEchoRequests() {
+        if (targets.isEmpty()) {
+            targets = listTargets();
+        }
+        int count = Math.min(NODES_PER_ROUND, targets.size());
+        targets.subList(0, count).forEach(node -> new DirectoryRequest.Echo().sendToNode(transport, node.nodeId()));
+        targets = targets.subList(count, targets.size());
+    }
+
+    /** Nodes in this gateway's failure domain may share its partition, so they count only if too few others exist. */
+    private List<NodeDescriptor> listTargets() {
+        List<NodeDescriptor> nodes = directory.listNodes().stream()
+                .map(Advertisement.Node::descriptor)
+                .filter(node -> node.nodeId() != self.nodeId())
+                .sorted(Comparator.comparing((NodeDescriptor node) -> directory.isSuspected(node.nodeId()))
+                        .thenComparingLong(node -> RendezvousHash.computeWeight(self.nodeId(), node.nodeId())))
+                .toList();
+        List<NodeDescriptor> remote = FailureDomains.interleaveOtherDomains(nodes, self);
+        return remote.size() < requiredReplyCount ? nodes : remote;
+    }
+}

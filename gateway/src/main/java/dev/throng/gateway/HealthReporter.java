@@ -1,0 +1,93 @@
+package dev.throng.gateway;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Answers the pings of one session thread. A positive answer makes a client with a silent gateway switch. So it is delayed while
+ * this thread is late, and after a disconnection: the client's gateway may be recovering from the same cause.
+ */
+final class HealthReporter {
+    /** A thread is late once it has had work due for this long without interruption. */
+    private static final long LATENESS_THRESHOLD_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final long ANSWER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long DISCONNECTED_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
+
+    private static final class Request {
+        long deadlineNs;
+        boolean disconnectionReported;
+    }
+
+    private final ClusterContext cluster;
+    private final Map<ClientChannel, Request> requests = new LinkedHashMap<>();
+    private boolean inputAcknowledged;
+    private long busySinceNs = Long.MAX_VALUE;
+    private long delayedUntilNs = Long.MIN_VALUE;
+    private long answerDueNs = Long.MIN_VALUE;
+
+    HealthReporter(ClusterContext cluster) {
+        this.cluster = cluster;
+    }
+
+    void onInputAcknowledged() {
+        inputAcknowledged = true;
+    }
+
+    void onPing(ClientChannel channel, long nowNs) {
+        Request request = requests.get(channel);
+        if (request == null) {
+            request = new Request();
+            request.deadlineNs = nowNs + ANSWER_DELAY_NS;
+            requests.put(channel, request);
+        }
+        request.disconnectionReported = false;
+    }
+
+    /** Returns when to call again. {@code workDueNs} is when the thread's next frame or sweep is due. */
+    long poll(long nowNs, long workDueNs) {
+        if (inputAcknowledged) {
+            inputAcknowledged = false;
+            cluster.health().confirmConnection(nowNs);
+        }
+        boolean disconnected = cluster.health().isDisconnected(nowNs);
+        if (disconnected || nowNs - LATENESS_THRESHOLD_NS >= busySinceNs) {
+            delayedUntilNs = nowNs + ANSWER_DELAY_NS;
+        }
+        if (workDueNs > nowNs) {
+            busySinceNs = workDueNs;
+        }
+        if (!requests.isEmpty() && nowNs >= answerDueNs) {
+            answerDueNs = nowNs + (disconnected ? DISCONNECTED_POLL_INTERVAL_NS : POLL_INTERVAL_NS);
+            answerRequests(disconnected, nowNs);
+        }
+        return requests.isEmpty() ? Long.MAX_VALUE : answerDueNs;
+    }
+
+    private void answerRequests(boolean disconnected, long nowNs) {
+        boolean confirmed = cluster.health().isConfirmed(nowNs);
+        if (!confirmed && !disconnected) {
+            cluster.tasks().execute(cluster.health()::requestCheck);
+            return;
+        }
+        for (var iterator = requests.entrySet().iterator(); iterator.hasNext(); ) {
+            Map.Entry<ClientChannel, Request> entry = iterator.next();
+            ClientChannel channel = entry.getKey();
+            Request request = entry.getValue();
+            if (channel.isClosed()) {
+                iterator.remove();
+            } else if (disconnected) {
+                request.deadlineNs = nowNs + ANSWER_DELAY_NS;
+                if (!request.disconnectionReported) {
+                    request.disconnectionReported = true;
+                    channel.sendHealth(false);
+                }
+            } else if (nowNs >= Math.min(delayedUntilNs, request.deadlineNs)) {
+                iterator.remove();
+                channel.sendHealth(true);
+            }
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package dev.throng.gateway;
+
+import dev.throng.protocol.client.Endpoint;
+import dev.throng.protocol.client.SessionLimits;
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.NodeDescriptor;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** The gateways in other failure domains that take this gateway's sessions when it fails. Only {@link #refresh} needs the cluster thread. */
+final class StandbyCandidates {
+    private static final int UPDATES_PER_SECOND = 1000;
+    private static final int BURST_UPDATES = 50;
+
+    /** The standbys of 25 new sessions a second open without delay. */
+    private static final long OPENING_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    private static final long MAX_OPENING_DELAY_NS = TimeUnit.SECONDS.toNanos(30);
+
+    private final NodeDescriptor self;
+    private final Directory directory;
+    private final TokenBucket updateBudget;
+    private volatile List<Endpoint> endpoints = List.of();
+    private long lastOpeningNs;
+
+    StandbyCandidates(NodeDescriptor self, Directory directory, long nowNs) {
+        this.self = self;
+        this.directory = directory;
+        updateBudget = new TokenBucket(UPDATES_PER_SECOND, BURST_UPDATES, nowNs);
+        lastOpeningNs = nowNs;
+    }
+
+    Endpoint getOwnEndpoint() {
+        return Endpoint.of(self);
+    }
+
+    /** Returns the same instance until the candidates change. */
+    List<Endpoint> getEndpoints() {
+        return endpoints;
+    }
+
+    /** Paces the announcement of a changed list to the sessions. */
+    synchronized boolean tryTakeUpdate(long nowNs) {
+        return updateBudget.tryTake(1, nowNs);
+    }
+
+    /** Returns how long a new session waits before it opens standbys, so that their handshakes do not add to a burst of logins. */
+    synchronized int reserveOpeningDelayMs(long nowNs) {
+        lastOpeningNs = Math.clamp(lastOpeningNs + OPENING_INTERVAL_NS, nowNs, nowNs + MAX_OPENING_DELAY_NS);
+        return (int) TimeUnit.NANOSECONDS.toMillis(lastOpeningNs - nowNs);
+    }
+
+    /** Where the list cannot hold all gateways, the hash gives each gateway a different and stable subset. */
+    void refresh() {
+        List<NodeDescriptor> gateways = directory.listAvailableGateways().stream()
+                .map(Advertisement.Gateway::descriptor)
+                .sorted(Comparator.comparingLong(
+                        gateway -> RendezvousHash.computeWeight(self.nodeId(), gateway.nodeId())))
+                .toList();
+        List<Endpoint> selected = FailureDomains.interleaveOtherDomains(gateways, self).stream()
+                .limit(SessionLimits.MAX_STANDBY_CANDIDATE_COUNT)
+                .map(Endpoint::of)
+                .toList();
+        if (!selected.isEmpty() && !selected.equals(endpoints)) {
+            endpoints = selected;
+        }
+    }
+}

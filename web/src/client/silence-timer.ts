@@ -1,0 +1,42 @@
+const TIMEOUT_MS = 240;
+/** Applies to a connection that is slow, or may be. A full packet takes this long at 1.4 kB/s. */
+const SLOW_TIMEOUT_MS = 1_000;
+const LONG_GAP_MS = TIMEOUT_MS / 2;
+/** How long a connection may be slow after the start of a view, or after one long gap between messages. */
+const OBSERVATION_MS = 200;
+/** How long a connection counts as slow after a further long gap. */
+const SLOW_DURATION_MS = 2_000;
+
+/** Decides when the active connection counts as silent. A gateway sends a message about every 70 ms or sooner. */
+export class SilenceTimer {
+  private lastMessageMs = 0;
+  private slowUntilMs = -Infinity;
+  private messageIncomplete = false;
+  private loggedIn = false;
+
+  restart(nowMs: number): void {
+    this.lastMessageMs = nowMs;
+    this.messageIncomplete = false;
+  }
+
+  onViewStarted(nowMs: number): void {
+    this.loggedIn = true;
+    this.slowUntilMs = Math.max(this.slowUntilMs, nowMs + OBSERVATION_MS);
+  }
+
+  /** `incomplete` is true for a fragment other than the last. */
+  onMessage(incomplete: boolean, nowMs: number): void {
+    if (nowMs - this.lastMessageMs > LONG_GAP_MS)
+      this.slowUntilMs = nowMs + (this.isSlow() ? SLOW_DURATION_MS : OBSERVATION_MS);
+    this.lastMessageMs = nowMs;
+    this.messageIncomplete = incomplete;
+  }
+
+  hasExpired(nowMs: number): boolean {
+    return nowMs - this.lastMessageMs >= (this.isSlow() || !this.loggedIn ? SLOW_TIMEOUT_MS : TIMEOUT_MS);
+  }
+
+  private isSlow(): boolean {
+    return this.messageIncomplete || this.lastMessageMs < this.slowUntilMs;
+  }
+}
