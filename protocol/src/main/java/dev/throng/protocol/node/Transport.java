@@ -4,6 +4,7 @@ package dev.throng.protocol.node;
  * Sends messages between nodes. Messages from one component to another arrive in order and at most once, but any may
  * be lost without notice. A message to the sender's own node is delivered too, never within the call to {@link #send}.
  * A broken link between two nodes delays messages by about 170 ms, after which they pass through a third node.
+ * At most once holds for each run of the receiver: one that restarts just after such a change of path may get a copy.
  */
 public interface Transport {
     int MAX_MESSAGE_BYTES = 16 << 20;
