@@ -3,6 +3,7 @@ package dev.throng.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.throng.loadtest.cluster.ClusterManifest;
 import dev.throng.loadtest.cluster.ClusterOptions;
 import dev.throng.loadtest.cluster.LocalCluster;
 import dev.throng.protocol.game.Action;
@@ -10,6 +11,7 @@ import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.server.GatewayCommand;
 import dev.throng.server.NodeCommand;
 import java.io.IOException;
 import java.net.URI;
@@ -21,7 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Starts further processes with the identifier of node 2, on the ports of the stopped node 6. */
+/** Starts further processes with the identifier of a running server, on the ports of a stopped one. */
 class DuplicateNodeIdTest {
     @TempDir
     Path directory;
@@ -74,6 +76,35 @@ class DuplicateNodeIdTest {
         }
     }
 
+    @Test
+    void laterGatewayExitsAndTheOtherKeepsServing() throws IOException {
+        try (LocalCluster cluster = LocalCluster.start(
+                        ClusterOptions.forLoadTest(directory, 5, 100, null).withGateways(2));
+                var clients = new TestPlayers(cluster)) {
+            int survivorId = cluster.listGatewayIds().getFirst();
+            int stoppedId = cluster.listGatewayIds().getLast();
+            stoppedNode = cluster.getAdminClient()
+                    .fetchStatus(cluster.getAdminAddress(stoppedId))
+                    .world()
+                    .node();
+            cluster.kill(stoppedId);
+            TestPlayers.Player player = clients.logIn(1, new Position(1000, 1000, 0));
+            String zooKeeper = formatZooKeeperAddress(
+                    ClusterManifest.find(directory).orElseThrow().getClientAddress(1));
+
+            Process duplicate = startProcess(
+                    cluster, GatewayCommand.class, zooKeeper, "--node-id=" + survivorId, "--session-threads=1");
+
+            assertThat(duplicate.onExit().thenApply(Process::exitValue))
+                    .succeedsWithin(TestPlayers.TIMEOUT)
+                    .isEqualTo(2);
+            assertThat(directory.resolve("duplicate.log"))
+                    .content()
+                    .contains("--node-id=%d is in use by another running process".formatted(survivorId));
+            assertThat(player.performAction(new Action.Emote(1))).isEqualTo(ActionStatus.OK);
+        }
+    }
+
     private void assertIsFenced(Process duplicate, LocalCluster cluster) {
         assertThat(duplicate.onExit().thenApply(Process::exitValue))
                 .succeedsWithin(TestPlayers.TIMEOUT)
@@ -94,25 +125,32 @@ class DuplicateNodeIdTest {
     }
 
     private Process startDuplicate(LocalCluster cluster, Path dataDirectory, String zooKeeper) throws IOException {
-        Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx512m",
-                        "-XX:TieredStopAtLevel=1",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        NodeCommand.class.getName(),
-                        "--node-id=2",
-                        "--failure-domain=node-2",
-                        "--data-directory=" + dataDirectory,
-                        "--credentials=" + cluster.getCredentials().directory(),
-                        "--zookeeper=" + zooKeeper,
-                        "--client-port="
-                                + URI.create(stoppedNode.clientAddress()).getPort(),
-                        "--admin-port=" + URI.create(stoppedNode.adminAddress()).getPort(),
-                        "--peer-port="
-                                + URI.create("tcp://" + stoppedNode.peerAddress())
-                                        .getPort())
-                .redirectErrorStream(true)
+        return startProcess(
+                cluster,
+                NodeCommand.class,
+                zooKeeper,
+                "--node-id=2",
+                "--failure-domain=node-2",
+                "--data-directory=" + dataDirectory);
+    }
+
+    private Process startProcess(LocalCluster cluster, Class<?> mainClass, String zooKeeper, String... arguments)
+            throws IOException {
+        var builder = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx512m",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                mainClass.getName(),
+                "--credentials=" + cluster.getCredentials().directory(),
+                "--zookeeper=" + zooKeeper,
+                "--client-port=" + URI.create(stoppedNode.clientAddress()).getPort(),
+                "--admin-port=" + URI.create(stoppedNode.adminAddress()).getPort(),
+                "--peer-port="
+                        + URI.create("tcp://" + stoppedNode.peerAddress()).getPort());
+        builder.command().addAll(List.of(arguments));
+        Process process = builder.redirectErrorStream(true)
                 .redirectOutput(directory.resolve("duplicate.log").toFile())
                 .start();
         duplicates.add(process);
