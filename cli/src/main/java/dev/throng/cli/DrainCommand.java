@@ -15,14 +15,14 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "drain",
         description =
-                "Moves a node's regions and sessions to other nodes. The node keeps running, and keeps its replicas.")
+                "Moves a server's regions and sessions to others. It keeps running, and a node keeps its replicas.")
 final class DrainCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     @Mixin
     CredentialsOption credentials = new CredentialsOption();
 
-    @Parameters(paramLabel = "ADMIN_URL", description = "The node's admin address.")
+    @Parameters(paramLabel = "ADMIN_URL", description = "The admin address of a node or gateway.")
     String address = "";
 
     @Option(names = "--cancel", description = "Returns the node to service.")
@@ -47,7 +47,7 @@ final class DrainCommand implements Callable<Integer> {
         System.out.println(address
                 + (cancel
                         ? " is in service."
-                        : " is drained. It keeps its replicas; run 'throng decommission' before you remove it."));
+                        : " is drained. A node keeps its replicas; run 'throng decommission' before you remove one."));
         return 0;
     }
 }

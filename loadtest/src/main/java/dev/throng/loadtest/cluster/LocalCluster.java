@@ -163,9 +163,12 @@ public final class LocalCluster implements AutoCloseable {
         Polling.waitUntil(description, READY_TIMEOUT, POLL_INTERVAL, () -> {
             for (int nodeId : nodeIds) {
                 if (!isRunning(nodeId)) {
-                    throw new IOException("server %d exited; %s ends with:%n%s"
+                    throw new IOException("%s %d exited; %s ends with:%n%s"
                             .formatted(
-                                    nodeId, getLogFile(nodeId), getNode(nodeId).readLogTail()));
+                                    ClusterManifest.getRoleName(nodeId),
+                                    nodeId,
+                                    getLogFile(nodeId),
+                                    getNode(nodeId).readLogTail()));
                 }
             }
             admin

@@ -85,7 +85,7 @@ public final class DuplicateProcessGuard {
     void stopIfFenced(ProcessIdentity other) {
         if (getIdentity().isFencedBy(other)) {
             failureHandler.accept(new UsageException(
-                    "--node-id=%d is in use by another running process at %s. Give this one an unused --node-id and an empty --data-directory, or stop the other first"
+                    "--node-id=%d is in use by another running process at %s. Give this one an unused --node-id and, if it is a node, an empty --data-directory, or stop the other first"
                             .formatted(other.nodeId(), other.adminAddress())));
         }
     }
