@@ -34,14 +34,16 @@ class InputBatcherTest {
         List<InputBuffer> buffers = List.of(batcher.createBuffer(), batcher.createBuffer());
 
         for (FakeRegion region : world.regions) {
-            runUntil(world, batcher, region.phaseMs - 6);
-            buffers.forEach(buffer -> buffer.addRecord(region.regionId, 1, 1, 1, new Input(0, 0, 0, 0, null), 0));
-            runUntil(world, batcher, region.phaseMs - 1);
+            for (int leadMs = 4; leadMs < Limits.TICK_MS; leadMs++) {
+                runUntil(world, batcher, Math.floorMod(region.phaseMs - leadMs, Limits.TICK_MS));
+                buffers.forEach(buffer -> buffer.addRecord(region.regionId, 1, 1, 1, new Input(0, 0, 0, 0, null), 0));
+                runUntil(world, batcher, region.phaseMs - 1);
 
-            assertThat(batches)
-                    .singleElement()
-                    .matches(batch -> batch.shardId() == region.regionId && batch.inputCount() == 2);
-            batches.clear();
+                assertThat(batches)
+                        .singleElement()
+                        .matches(batch -> batch.shardId() == region.regionId && batch.inputCount() == 2);
+                batches.clear();
+            }
         }
     }
 

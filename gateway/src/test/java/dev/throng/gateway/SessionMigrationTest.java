@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionMigrationTest {
     private static final int WEST_X = FakeWorld.BORDER_X - 100;
@@ -61,6 +63,20 @@ class SessionMigrationTest {
     }
 
     @Test
+    void drainingMigratesPromptlyAtABoundedRate() {
+        List<Player> players = Player.loginMany(cluster, 200, WEST_X);
+        FakeCluster.Node drained = cluster.getNode(1);
+        drained.execute(() -> drained.gateway.setDraining(true));
+        cluster.runFor(60);
+        assertThat(200 - drained.gateway.getSessionCount()).isBetween(25, 125);
+
+        cluster.runFor(500);
+
+        assertThat(drained.gateway.getSessionCount()).isZero();
+        Player.assertConverged(cluster, players);
+    }
+
+    @Test
     void drainingMovesEverySessionAndStandbyWithoutAReset() {
         List<Player> players = Player.loginMany(cluster, 30, WEST_X);
         cluster.getNode(1).execute(() -> cluster.getNode(1).gateway.setDraining(true));
@@ -75,8 +91,9 @@ class SessionMigrationTest {
         Player.assertConverged(cluster, players);
     }
 
-    @Test
-    void voiceReachesEveryMemberOnceThroughMigrationsAndNobodyElse() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void voiceReachesEveryMemberOnceThroughMigrationsAndNobodyElse(boolean teleporting) {
         List<Player> members = LongStream.range(10, 16)
                 .mapToObj(avatarId -> new Player(cluster, avatarId, 10, WEST_X))
                 .toList();
@@ -84,6 +101,10 @@ class SessionMigrationTest {
         cluster.runFor(2000);
         members.forEach(member -> member.speaking = true);
         for (int round = 0; round < 40; round++) {
+            if (teleporting) {
+                Position destination = cluster.random.nextBoolean() ? FAR_EAST : new Position(WEST_X, FakeWorld.Y, 0);
+                members.get(cluster.random.nextInt(6)).queuedActions.add(new Action.Teleport(destination, false));
+            }
             FakeCluster.Node drained = cluster.getNode(
                     members.get(cluster.random.nextInt(6)).gatewayIds.getLast());
             drained.execute(() -> drained.gateway.setDraining(true));
