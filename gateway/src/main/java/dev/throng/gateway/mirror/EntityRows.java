@@ -32,7 +32,7 @@ public final class EntityRows {
     private static final int POSITION = 2;
     private static final int STAMP = 3;
     private static final long WRITE_IN_PROGRESS = 1;
-    private static final int SAMPLE_VERSION_MASK = (1 << 11) - 1;
+    static final int SAMPLE_VERSION_MASK = (1 << 11) - 1;
 
     /** This many steps move an entity by no more than a sample can express: 2,048 cm horizontally and 512 cm in z. */
     private static final int MAX_SAMPLE_GAP = 16;

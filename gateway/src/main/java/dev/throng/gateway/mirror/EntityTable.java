@@ -2,6 +2,7 @@ package dev.throng.gateway.mirror;
 
 import dev.throng.gateway.stream.EntityState;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The latest version of each mirrored entity, by handle: a gateway-local index that a handoff does not change. The mirror's
@@ -25,6 +26,7 @@ public final class EntityTable {
     }
 
     private final HandleMap handlesById = new HandleMap();
+    private final AtomicInteger versionJumpCount = new AtomicInteger();
     private volatile Storage storage = new Storage(new long[EntityRows.FIELD_COUNT], new EntityState[] {NO_STATE});
 
     /** Returns the {@link EntityRows} of all handles that exist now. Growth replaces the array, so use it for one loop only. */
@@ -35,6 +37,11 @@ public final class EntityTable {
     /** Returns a number above every handle that exists now. */
     public int getCapacity() {
         return storage.states.length;
+    }
+
+    /** Returns how often a version has advanced so far that {@link EntityRows#getSampleGap} may have wrapped around. */
+    public int getVersionJumpCount() {
+        return versionJumpCount.get();
     }
 
     public int findHandle(long entityId) {
@@ -68,6 +75,13 @@ public final class EntityTable {
             checksum += current.rows[handles[index] * EntityRows.FIELD_COUNT] + state.id() + state.targetShardId();
         }
         scratch.position = checksum;
+    }
+
+    /** Call it before an entity's version advances by {@code versionCount} at once. */
+    void onVersionAdvance(long versionCount) {
+        if (versionCount > EntityRows.SAMPLE_VERSION_MASK / 2) {
+            versionJumpCount.incrementAndGet();
+        }
     }
 
     EntityState getState(int handle) {

@@ -30,6 +30,9 @@ final class MirrorWriter {
     /** An entity in handoff counts at its last position for this long, which covers a failover. */
     private static final long INDEXED_TRANSIT_NS = TimeUnit.SECONDS.toNanos(3);
 
+    /** A keyframe has the departures of at least this many frames, even if its leader has just installed a snapshot. */
+    private static final int KEYFRAME_DEPARTURE_FRAME_COUNT = 120;
+
     private final EntityTable table;
     private final HandleAllocator allocator;
     private final RegionTable regions;
@@ -68,6 +71,7 @@ final class MirrorWriter {
 
     void applyKeyframe(RegionMirror region, StreamReply.Subscribed reply) {
         FrameRing ring = region.ring;
+        long skippedFrameCount = ring == null ? 0 : reply.frameNumber() - ring.getLatestFrameNumber();
         if (ring == null || ring.layoutId != reply.layoutId()) {
             region.ring = new FrameRing(reply.layoutId(), reply.frameNumber());
         } else {
@@ -82,6 +86,7 @@ final class MirrorWriter {
                 (state, ageInFrames) ->
                         applyState(region, state, reply.frameNumber() - ageInFrames, ageInFrames * Limits.TICK_NS));
         markUnboundEntities(region, previousHandles);
+        markUntracedHandoffs(region.regionId, skippedFrameCount);
         counters.increment(Counter.STREAM_KEYFRAMES);
     }
 
@@ -179,6 +184,7 @@ final class MirrorWriter {
                 return;
             }
             unbindSlot(handle, known.base);
+            table.onVersionAdvance(state.version() - known.version);
             table.setState(handle, state, status, frameNumber);
         } else {
             handle = allocator.allocateHandle();
@@ -211,6 +217,20 @@ final class MirrorWriter {
                     && !isBound(region, handle, table.getState(handle))) {
                 EntityRows.markUnknown(rows, handle);
                 leftTimesNs[handle] = nowNs;
+            }
+        }
+    }
+
+    /** An entity that a keyframe lacks may have arrived in the region, and left it before the keyframe's oldest departure. */
+    private void markUntracedHandoffs(int regionId, long skippedFrameCount) {
+        long[] rows = table.getRows();
+        long nowNs = runningClock.nanoTime();
+        for (int handle = 0; (handle = entityHandles.nextSetBit(handle + 1)) > 0; ) {
+            if (EntityRows.getStatus(EntityRows.getHead(rows, handle)) == EntityStatus.IN_TRANSIT
+                    && table.getState(handle).targetShardId() == regionId
+                    && Math.max(skippedFrameCount, (nowNs - leftTimesNs[handle]) / Limits.TICK_NS)
+                            > KEYFRAME_DEPARTURE_FRAME_COUNT) {
+                EntityRows.markUnknown(rows, handle);
             }
         }
     }

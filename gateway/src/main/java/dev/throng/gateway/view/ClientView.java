@@ -94,7 +94,7 @@ public final class ClientView {
         writableNs = context.runningClock.getLatestNs();
         epoch = context.mirror.getEpoch();
         interests = new Interests(context, state);
-        lists = new ViewLists(context);
+        lists = new ViewLists(context, interests);
         firstTier = new FirstTierSender(context, lists.first, interests, nowMs);
         marks = new FirstTierMarks(writer, lists.first, this, nowMs);
         selection = new TierSelection(context, lists, interests);
@@ -108,6 +108,11 @@ public final class ClientView {
                     entry.version(),
                     context.regions.getRegion(regionId),
                     flags);
+        }
+        marks.updateRegions();
+        if (resumed && cursor.getFirst().version() > attachedVersion) {
+            // The view would skip the events that end a membership or a trade.
+            firstTier.requireReset();
         }
         position = PackedPosition.pack(state.position().x(), state.position().y(), 0);
         startArea(nowMs);
@@ -326,13 +331,14 @@ public final class ClientView {
         if (!started) {
             writeStart();
         }
+        interests.setViewerPosition(position);
         firstTier.writeUpdate(own, nowMs);
         if (firstTier.isResetRequired()) {
             return false;
         }
         lists.hasUnresolvedEntry = firstTier.hasUnresolvedEntry();
         if (firstTier.hasFlaggedEntry()) {
-            lists.removeEndedEntries(interests);
+            lists.removeEndedEntries();
         }
         secondTier.writeDueLists(lists, nowMs);
         if (isOwnAvatarMirrored()) {

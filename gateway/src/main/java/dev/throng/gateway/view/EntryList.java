@@ -15,6 +15,9 @@ sealed class EntryList permits FirstTierList {
     int[] handles = new int[INITIAL_CAPACITY];
     int[] sentVersions = new int[INITIAL_CAPACITY];
 
+    /** The table's count of version jumps at the latest update of this second-tier list. */
+    int versionJumpCount;
+
     void addEntry(int handle, int versionBits) {
         if (size == handles.length) {
             grow(Math.max(CROWD_CAPACITY, size + size / 2));

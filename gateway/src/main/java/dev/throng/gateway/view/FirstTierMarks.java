@@ -104,7 +104,8 @@ final class FirstTierMarks {
         return (int) Math.min(nowMs - oldestFreshMs, ViewFormat.UNKNOWN_AGE);
     }
 
-    private void updateRegions() {
+    /** Call it before the next sweep whenever an entry has a new region, since the sweep drops regions without an observer. */
+    void updateRegions() {
         list.regionsChanged = false;
         List<ObservedRegion> distinctRegions = new ArrayList<>();
         for (int index = 0; index < list.size; index++) {

@@ -53,6 +53,10 @@ final class FirstTierSender {
         return resetRequired;
     }
 
+    void requireReset() {
+        resetRequired = true;
+    }
+
     /** Returns whether the last update left an entry without a handle. */
     boolean hasUnresolvedEntry() {
         return hasUnresolvedEntry;
@@ -150,7 +154,7 @@ final class FirstTierSender {
         if (index == 0) {
             ownPositions = positions;
         }
-        if (interests.isEntitled(entity.base, ownPositions, positions, nowMs)) {
+        if (interests.isEntitled(entity.base, ownPositions, positions[positions.length - 1], nowMs)) {
             list.setFlag(index, FirstTierList.UNVERIFIED, false);
             return true;
         }
@@ -160,18 +164,23 @@ final class FirstTierSender {
     }
 
     private void writeVersions(int index, int gap) {
-        int count = gap <= 1
+        int fittingCount = gap <= 1
                 ? Math.max(0, gap)
                 : truncated ? 0 : VersionWriter.countFitting(context.history, gap, MAX_FRAME_BYTES - writer.size());
+        int count =
+                index == 0 ? fittingCount : VersionWriter.countVisible(context.history, gap, fittingCount, interests);
         if (count > 1) {
             writer.writeByte(ViewFormat.RUN);
             writer.writeVarint(count);
         }
-        for (int age = gap - 1; age >= gap - count; age--) {
+        for (int sentCount = 0; sentCount < count; sentCount++) {
+            int age = gap - 1 - sentCount;
             VersionWriter.writeVersion(writer, context.history, age, entity.version - age, interests, index == 0);
         }
         list.sentVersions[index] += count;
-        if (count < gap) {
+        if (count < fittingCount) {
+            flagEntry(index, FirstTierList.ENDED);
+        } else if (count < gap) {
             truncated = true;
             flagEntry(index, FirstTierList.BEHIND);
         } else if (entity.status == EntityStatus.GONE && gap >= 0 && index > 0) {

@@ -48,6 +48,7 @@ final class Interests {
     private final LongHashSet absentIds = new LongHashSet();
 
     private Roster roster;
+    private long viewerPosition;
     private boolean rosterChanged;
     private boolean changed = true;
 
@@ -110,14 +111,22 @@ final class Interests {
         changed |= members.contains(entityId) || isTradePartner(entityId);
     }
 
-    /** Returns whether the client can have had the entity in its first tier, given where both have been since. */
-    boolean isEntitled(EntityState entity, long[] ownPositions, long[] entityPositions, long nowMs) {
-        int range = (entity.performer() ? PERFORMER_RANGE : PIN_RANGE) + RESUME_MARGIN;
-        for (long ownPosition : ownPositions) {
-            for (long entityPosition : entityPositions) {
-                if (PackedPosition.isWithin(ownPosition, entityPosition, range)) {
-                    return true;
-                }
+    void setViewerPosition(long position) {
+        viewerPosition = position;
+    }
+
+    /** Returns whether the client may learn that the entity is at {@code position}. */
+    boolean isVisible(EntityState entity, long position) {
+        return PackedPosition.isWithin(viewerPosition, position, getRange(entity))
+                || members.contains(entity.id())
+                || isTradePartner(entity.id());
+    }
+
+    /** Returns whether the client can have had the entity in its first tier, when that stood at {@code entityPosition}. */
+    boolean isEntitled(EntityState entity, long[] ownPositions, long entityPosition, long nowMs) {
+        for (long position : ownPositions) {
+            if (PackedPosition.isWithin(position, entityPosition, getRange(entity) + RESUME_MARGIN)) {
+                return true;
             }
         }
         return members.contains(entity.id())
@@ -159,6 +168,10 @@ final class Interests {
                 context.demand.addAbsentAvatar(absentId, false);
             });
         }
+    }
+
+    private static int getRange(EntityState entity) {
+        return entity.performer() ? PERFORMER_RANGE : PIN_RANGE;
     }
 
     private void addTrade(Trade trade) {

@@ -10,6 +10,8 @@ import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,20 @@ final class VersionWriter {
             byteCount += MAX_STATE_BYTES + measureEvents(history.findRecord(versionCount - count));
         }
         return count;
+    }
+
+    /** Returns how many of the oldest {@code maxCount} found versions precede a teleport out of the client's range. */
+    static int countVisible(HistoryReader history, int versionCount, int maxCount, Interests interests) {
+        for (int count = 0; count < maxCount; count++) {
+            VersionRecord record = history.findRecord(versionCount - 1 - count);
+            if (record != null
+                    && record.state != null
+                    && !interests.isVisible(record.state, PackedPosition.pack(record.state.x(), record.state.y(), 0))
+                    && !readTeleports(record).isEmpty()) {
+                return count;
+            }
+        }
+        return maxCount;
     }
 
     /** Writes a version with the events that the client may see. The own avatar's events also update {@code interests}. */
@@ -61,16 +77,24 @@ final class VersionWriter {
             if (record == null) {
                 continue;
             }
-            for (int remaining = record.reader.readLength(); remaining > 0; remaining--) {
-                record.reader.readSigned();
-                if (EntityEvent.CODEC.decode(record.reader.readBytes()) instanceof EntityEvent.Teleported teleported) {
-                    x = Math.clamp((long) x - teleported.dx(), 0, Limits.WORLD_SIZE);
-                    y = Math.clamp((long) y - teleported.dy(), 0, Limits.WORLD_SIZE);
-                    positions.addLong(PackedPosition.pack(x, y, 0));
-                }
+            for (EntityEvent.Teleported teleported : readTeleports(record)) {
+                x = Math.clamp((long) x - teleported.dx(), 0, Limits.WORLD_SIZE);
+                y = Math.clamp((long) y - teleported.dy(), 0, Limits.WORLD_SIZE);
+                positions.addLong(PackedPosition.pack(x, y, 0));
             }
         }
         return positions.toLongArray();
+    }
+
+    private static List<EntityEvent.Teleported> readTeleports(VersionRecord record) {
+        List<EntityEvent.Teleported> teleports = new ArrayList<>();
+        for (int remaining = record.reader.readLength(); remaining > 0; remaining--) {
+            record.reader.readSigned();
+            if (EntityEvent.CODEC.decode(record.reader.readBytes()) instanceof EntityEvent.Teleported teleported) {
+                teleports.add(teleported);
+            }
+        }
+        return teleports;
     }
 
     private static void writeEvents(

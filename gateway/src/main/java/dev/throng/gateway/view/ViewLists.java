@@ -21,6 +21,7 @@ final class ViewLists {
 
     private final EntryList[] lists = new EntryList[1 + SecondTierSchedule.LIST_COUNT];
     private final ViewContext context;
+    private final Interests interests;
     private final ByteWriter writer;
     private final EntitySnapshot entity;
 
@@ -36,11 +37,15 @@ final class ViewLists {
     private int enterListIndex;
     private boolean hasStaleCandidate;
 
-    ViewLists(ViewContext context) {
+    ViewLists(ViewContext context, Interests interests) {
         this.context = context;
+        this.interests = interests;
         writer = context.writer;
         entity = context.snapshot;
         Arrays.setAll(lists, listIndex -> listIndex == FIRST ? first : new EntryList());
+        for (EntryList list : lists) {
+            list.versionJumpCount = context.table.getVersionJumpCount();
+        }
     }
 
     EntryList getList(int listIndex) {
@@ -81,7 +86,7 @@ final class ViewLists {
     }
 
     /** Removes the first-tier entries that have ended. */
-    void removeEndedEntries(Interests interests) {
+    void removeEndedEntries() {
         for (int index = first.size - 1; index > 0; index--) {
             if (first.hasFlag(index, FirstTierList.ENDED)) {
                 interests.onEntryEnded(first.entityIds[index]);
@@ -146,25 +151,36 @@ final class ViewLists {
     /** Writes the latest version of each entity of a second-tier list. */
     void writeSecondTierUpdate(int listIndex) {
         EntryList list = lists[listIndex];
+        int versionJumpCount = context.table.getVersionJumpCount();
+        boolean samplesValid = list.versionJumpCount == versionJumpCount;
+        list.versionJumpCount = versionJumpCount;
         if (list.size == 0) {
             return;
         }
         writer.writePacked(ViewFormat.UPDATE | listIndex << 8, 2);
-        for (int index = -1;
-                (index = EntryEncoding.writeSamples(writer, context.table.getRows(), list, index + 1)) < list.size; ) {
-            context.table.readEntity(list.handles[index], entity);
-            if ((int) entity.version - list.sentVersions[index] > 0) {
-                list.sentVersions[index] = (int) entity.version;
-                writer.writeByte(ViewFormat.SNAPSHOT);
-                EntryEncoding.writeSnapshot(writer, entity);
-            } else {
-                writer.writeByte(ViewFormat.UNCHANGED);
+        for (int index = 0; index < list.size; index++) {
+            if (samplesValid) {
+                index = EntryEncoding.writeSamples(writer, context.table.getRows(), list, index);
+            }
+            if (index < list.size) {
+                writeSecondTierSnapshot(list, index);
             }
         }
     }
 
     void close() {
         setWaitingEntries(NO_HANDLES);
+    }
+
+    private void writeSecondTierSnapshot(EntryList list, int index) {
+        context.table.readEntity(list.handles[index], entity);
+        if ((int) entity.version - list.sentVersions[index] > 0 && interests.isVisible(entity.base, entity.position)) {
+            list.sentVersions[index] = (int) entity.version;
+            writer.writeByte(ViewFormat.SNAPSHOT);
+            EntryEncoding.writeSnapshot(writer, entity);
+        } else {
+            writer.writeByte(ViewFormat.UNCHANGED);
+        }
     }
 
     private void setWaitingEntries(int[] handles) {
@@ -223,7 +239,9 @@ final class ViewLists {
     /** Reads an entity into the snapshot, and returns whether it can enter a list. */
     private boolean readEntrant(int handle, boolean mayBeListed) {
         context.table.readEntity(handle, entity);
-        return entity.isInWorld() && !(mayBeListed && first.containsEntity(entity.base.id()));
+        return entity.isInWorld()
+                && interests.isVisible(entity.base, entity.position)
+                && !(mayBeListed && first.containsEntity(entity.base.id()));
     }
 
     private void addFirstTierEntry(int handle) {

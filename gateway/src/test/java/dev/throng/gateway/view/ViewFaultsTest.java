@@ -3,8 +3,10 @@ package dev.throng.gateway.view;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.throng.gateway.stream.StreamReply;
 import dev.throng.gateway.view.fixture.CheckedClient;
 import dev.throng.gateway.view.fixture.FakeEntity;
+import dev.throng.gateway.view.fixture.FakeNode;
 import dev.throng.gateway.view.fixture.FakeRegion;
 import dev.throng.gateway.view.fixture.FakeWorld;
 import dev.throng.protocol.client.EntityView;
@@ -25,6 +27,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views under faults. {@link CheckedClient} fails on any gap, repeat, wrong value or missing stale mark. */
 class ViewFaultsTest {
@@ -216,6 +219,64 @@ class ViewFaultsTest {
     }
 
     @Test
+    void removesStaleMarksOfResumedViewWhoseFirstFrameIsLate() {
+        createWorld(1, 20);
+        world.behaviour = _ -> {};
+        CheckedClient client = connectAndSettle(1);
+
+        client.writable = false;
+        client.connect(2);
+        world.runFor(1_100);
+        client.writable = true;
+
+        client.assertNearestVisible();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void showsNoFriendWhoseHandoffEndedBeforeTheRetainedFrames(boolean subscribed) {
+        world = new FakeWorld(1, 2);
+        world.addRegion(new Rectangle(0, 0, CENTRE, CENTRE), 1);
+        world.addRegion(Rectangle.WORLD, 2);
+        crowd = world.addCrowd(3, new Rectangle(0, 0, 1_000, 1_000));
+        FakeEntity friend = crowd.get(1);
+        friend.x = CENTRE / 2;
+        crowd.subList(1, 3).forEach(member -> member.roster = new Roster(7, 1, List.of(2L, 3L)));
+        FakeEntity distant = world.addEntity(4, 10 * CENTRE, 0);
+        if (subscribed) {
+            world.connectClient(distant, 1);
+        }
+        connectAndSettle(1);
+        world.network.blocked = (senderId, _) -> senderId == 2;
+        friend.x = 20 * CENTRE;
+        world.runFor(200);
+        friend.forcedShardId = world.getHomeId();
+        world.runFor(10_500);
+        world.network.blocked = (_, _) -> false;
+
+        CheckedClient client = world.connectClient(crowd.getLast(), 1);
+        world.runFor(2_000);
+
+        assertThat(client.findTier(friend)).isNull();
+    }
+
+    @Test
+    void ignoresReplyFromNodeThatDoesNotLeadTheRegion() {
+        createWorld(1, 20);
+        connectAndSettle(1);
+        FakeNode gateway = world.getNode(1);
+        long rangeCount = gateway.getCounter("streamReplayedRanges");
+        byte[] reply =
+                StreamReply.CODEC.encode(new StreamReply.History(world.regions.getFirst().regionId, 0, 1, List.of()));
+
+        gateway.mirror.onStreamMessage(3, reply);
+        assertThat(gateway.getCounter("streamReplayedRanges")).isEqualTo(rangeCount);
+
+        gateway.mirror.onStreamMessage(1, reply);
+        assertThat(gateway.getCounter("streamReplayedRanges")).isEqualTo(rangeCount + 1);
+    }
+
+    @Test
     void migratesWithoutStaleMarkOrLeave() {
         createWorld(1, 300);
         CheckedClient client = connectAndSettle(1);
@@ -374,6 +435,24 @@ class ViewFaultsTest {
         stalled.stalled = false;
         world.runFor(250);
         assertThat(client.countEntities(Tier.FIRST)).isEqualTo(60);
+    }
+
+    @Test
+    void namesTrueSecondTierVersionAfterGapOfAbout2048Versions() {
+        world = new FakeWorld(1, 2);
+        world.addRegion(new Rectangle(0, 0, 5_000, CENTRE), 1);
+        world.addRegion(Rectangle.WORLD, 2);
+        crowd = world.addCrowd(135, new Rectangle(0, 0, 500, 500));
+        crowd.forEach(avatar -> avatar.idle = true);
+        List<FakeEntity> secondTier = world.addCrowd(16, new Rectangle(7_000, 0, 7_500, 500));
+        CheckedClient client = connectAndSettle(1);
+
+        world.network.blocked = (senderId, _) -> senderId == 2;
+        world.runFor(2_042L * Limits.TICK_MS);
+        world.network.blocked = (_, _) -> false;
+        world.runFor(1_000);
+
+        assertThat(secondTier).allMatch(avatar -> client.getLag(avatar) <= 10);
     }
 
     @Test

@@ -248,14 +248,12 @@ class ViewTiersTest {
 
     @Test
     void sendsNoVersionOfDistantStrangerWhomACursorNames() {
-        FakeEntity stranger = world.addEntity(2, 1_100, Y);
+        FakeEntity stranger = world.addEntity(2, FAR_X, Y);
         CheckedClient client = world.connectClient(world.addEntity(1, 1_000, Y), 1);
+        formGroup(7, client.avatar, stranger);
         world.runFor(1_000);
-        stranger.addEvent(new EntityEvent.Teleported(2, 1, FAR_X, 0, 0));
-        while (client.decoder.findEntity(stranger.id()).x() < FAR_X) {
-            world.runFor(1);
-        }
         client.disconnect();
+        client.avatar.addEvent(new EntityEvent.GroupChanged(Roster.NONE));
         var chat = new EntityEvent.Chatted(2, 0, "to those nearby");
         stranger.addEvent(chat);
         world.runFor(1_000);
