@@ -123,6 +123,14 @@ final class Avatar {
                         .anyMatch(login -> login.loggedInUs <= startUs && login.currentUs >= endUs + Run.SECOND_US);
     }
 
+    /** Returns whether the gateway of the session was one of {@code serverIds} at some time in {@code interval}. */
+    boolean wasServedBy(List<Integer> serverIds, Interval interval) {
+        return serverIds.contains(findRoute(interval.startUs()).gatewayNodeId)
+                || routes.stream()
+                        .anyMatch(route -> interval.overlaps(Interval.at(route.startUs))
+                                && serverIds.contains(route.gatewayNodeId));
+    }
+
     /** Returns the owner that the client knew at {@code timeUs}, or -1. */
     int findOwnerNodeId(long timeUs) {
         return findRoute(timeUs).ownerNodeId;

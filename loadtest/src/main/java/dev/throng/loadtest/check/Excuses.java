@@ -167,18 +167,27 @@ final class Excuses {
         return isOutage(wait) || (plan.timingChecked() ? isNodeRecovering(wait) : isFailing(wait));
     }
 
-    /** Returns whether the client stayed away, or an outage lasted, for all of the timeout that ended its session. */
+    /** Returns whether the client stayed away, or an outage that included its gateway lasted, for all of the session timeout. */
     boolean isExpiryExcused(Avatar.Login login, long expiredUs) {
         long minAwayUs = Limits.LOGOUT_TIMEOUT_MS * 1000L - Run.SECOND_US;
         long currentUs = Math.max(login.dueUs, login.currentUs);
-        return Stream.concat(outages.stream(), streamAbsences(login.avatar))
+        return Stream.concat(
+                        outages.stream().filter(outage -> isGatewayLost(login.avatar, outage)),
+                        streamAbsences(login.avatar))
                 .anyMatch(away -> Math.min(away.endUs(), expiredUs) - Math.max(away.startUs(), currentUs) >= minAwayUs);
     }
 
-    /** Returns whether stale marks do not count. A stopped server can cause none once its clients have recovered. */
-    boolean isStaleMarkExcused(Interval interval) {
+    /**
+     * Returns whether the stale marks of {@code observer} do not count. A stopped server can cause none once its clients have
+     * recovered, and a dedicated gateway none for other clients.
+     */
+    boolean isStaleMarkExcused(Avatar observer, Interval interval) {
         return isOutage(interval)
                 || failures.stream()
+                        .filter(failure -> !failure.nodeIds.isEmpty()
+                                || observer.wasServedBy(
+                                        failure.serverIds,
+                                        new Interval(interval.startUs() - RECOVERY_US, interval.endUs())))
                         .map(failure -> failure.isStop()
                                 ? getRecoveryInterval(failure)
                                 : failure.getInterval().extendBy(RECOVERY_US))
@@ -246,6 +255,13 @@ final class Excuses {
         return new Interval(interval.startUs() - REPORT_MEMORY_US, interval.endUs());
     }
 
+    private boolean isGatewayLost(Avatar avatar, Interval interval) {
+        return failures.stream()
+                .anyMatch(failure -> (failure.isStop() || failure.effect == Effect.ISOLATED)
+                        && failure.getInterval().overlaps(interval)
+                        && avatar.wasServedBy(failure.serverIds, failure.getInterval()));
+    }
+
     private boolean isFailing(Interval interval) {
         return failures.stream()
                 .anyMatch(failure -> failure.getInterval().extendBy(RECOVERY_US).overlaps(interval));
@@ -287,7 +303,7 @@ final class Excuses {
         for (Route route : routes.reversed()) {
             boolean affected = failure.regionIds.contains(route.regionId())
                     || (route.startUs() <= failure.endUs
-                            && (failure.serverIds.contains(route.ownerNodeId())
+                            && (failure.nodeIds.contains(route.ownerNodeId())
                                     || failure.serverIds.contains(route.gatewayNodeId())));
             if (affected && route.startUs() <= recoveredUs) {
                 return true;

@@ -22,7 +22,7 @@ final class Fault {
     final Effect effect;
     final List<Integer> serverIds;
 
-    /** The servers that are not dedicated gateways. */
+    /** The servers that are not dedicated gateways, and that affect the clients of every gateway. */
     final List<Integer> nodeIds;
 
     final long startUs;

@@ -1,6 +1,7 @@
 package dev.throng.loadtest.check;
 
 import dev.throng.loadtest.check.Avatar.Route;
+import dev.throng.loadtest.history.FaultKind;
 import dev.throng.loadtest.history.HistoryRecord;
 import dev.throng.loadtest.history.HistoryRecord.ServerSample;
 import dev.throng.protocol.node.Rectangle;
@@ -95,10 +96,19 @@ final class FaultSchedule {
                 : gatewayIds.contains(serverId) && Collections.disjoint(gatewayIds, ownerIds);
     }
 
-    private Fault createFault(HistoryRecord.FaultStarted started, long timeUs) {
+    /** A node that is cut only from dedicated gateways has not failed for any other client. */
+    private List<Integer> listFailedNodeIds(HistoryRecord.FaultStarted started) {
         List<Integer> nodeIds = started.nodeIds().stream()
                 .filter(serverId -> !isDedicatedGateway(serverId))
                 .toList();
+        boolean cutOnlyFromGateways = started.kind() == FaultKind.CUT_LINK
+                && nodeIds.size() == 1
+                && started.nodeIds().size() > 1;
+        return cutOnlyFromGateways ? List.of() : nodeIds;
+    }
+
+    private Fault createFault(HistoryRecord.FaultStarted started, long timeUs) {
+        List<Integer> nodeIds = listFailedNodeIds(started);
         var fault = new Fault(started.kind(), started.nodeIds(), nodeIds, timeUs);
         fault.knownOwnerIds.addAll(ownerIds);
         leaderNodeIds.forEachInt((regionId, nodeId) -> {

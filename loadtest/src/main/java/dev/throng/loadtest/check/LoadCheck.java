@@ -115,7 +115,7 @@ final class LoadCheck implements Check {
         judged.add(activity);
         populations.computeIfAbsent(avatar.population, _ -> new Totals()).add(activity);
         var interval = new Interval(startUs - Run.SECOND_US, startUs + Run.SECOND_US);
-        if (!run.excuses.isStaleMarkExcused(interval)) {
+        if (!run.excuses.isStaleMarkExcused(avatar, interval)) {
             faultFree.add(activity);
         }
         if (avatar.wasPlaying(interval.startUs(), interval.endUs() + Run.SECOND_US)) {

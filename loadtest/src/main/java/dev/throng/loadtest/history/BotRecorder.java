@@ -298,7 +298,11 @@ public final class BotRecorder implements ClientListener {
 
     private void updateAbsence() {
         long nowUs = history.getTimeUs();
-        session.setAbsent((reconnecting && nowUs < reconnectDeadlineUs) || !reading, nowUs);
+        boolean absent = (reconnecting && nowUs < reconnectDeadlineUs) || !reading;
+        if (absent) {
+            inputs.countDelayBeforeAbsence(nowUs);
+        }
+        session.setAbsent(absent, nowUs);
     }
 
     private void recordRoute(long handoffDelayUs) {

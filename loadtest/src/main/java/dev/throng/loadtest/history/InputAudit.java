@@ -145,6 +145,14 @@ final class InputAudit {
         return delayUs;
     }
 
+    /** An absence does not excuse the time that an input has already waited. */
+    void countDelayBeforeAbsence(long nowUs) {
+        PendingInput oldest = pendingInputs.peek();
+        if (oldest != null && !session.wasAbsentSince(oldest.dueUs)) {
+            activity.countDelay(oldest.dueUs, nowUs - oldest.dueUs);
+        }
+    }
+
     void audit(long nowUs) {
         PendingInput oldest = pendingInputs.peek();
         if (oldest != null && nowUs - oldest.dueUs > MAX_FINAL_AGE_US) {

@@ -48,7 +48,8 @@ final class Session {
     private long lagUs;
     private long lagTimeUs;
     private long missedDeadlineSecond;
-    private int missedDeadlineCount;
+    private int unmarkedCount;
+    private int lateUpdateCount;
 
     Session(HistoryRecorder history, int sessionId, long avatarId, boolean slowReader) {
         this.history = history;
@@ -113,10 +114,16 @@ final class Session {
         long second = history.getTimeUs() / 1_000_000;
         if (second != missedDeadlineSecond) {
             missedDeadlineSecond = second;
-            missedDeadlineCount = 0;
+            unmarkedCount = 0;
+            lateUpdateCount = 0;
         }
-        boolean rateLimited = kind == DeadlineKind.UNMARKED_STALENESS || kind == DeadlineKind.SECOND_TIER_RATE;
-        if (!rateLimited || ++missedDeadlineCount <= MAX_MISSED_DEADLINES_PER_SECOND) {
+        // Each kind has its own limit, since a fault excuses a late update but no missing mark.
+        int missedCount = switch (kind) {
+            case UNMARKED_STALENESS -> ++unmarkedCount;
+            case SECOND_TIER_RATE -> ++lateUpdateCount;
+            default -> 0;
+        };
+        if (missedCount <= MAX_MISSED_DEADLINES_PER_SECOND) {
             history.append(
                     new HistoryRecord.MissedDeadline(kind, avatarId, subjectId, startUs, format.formatted(arguments)));
         }

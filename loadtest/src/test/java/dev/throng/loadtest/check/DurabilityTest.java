@@ -15,6 +15,8 @@ import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Trade;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DurabilityTest extends SyntheticRunTestBase {
     private static final long ITEM_ID = Ids.getStarterItemId(3, 0);
@@ -73,8 +75,10 @@ class DurabilityTest extends SyntheticRunTestBase {
         assertViolates(Promise.P2, "chat 100, which was rejected");
     }
 
-    @Test
-    void rejectsLostItem() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsLostItem(boolean timingChecked) {
+        run.timingChecked = timingChecked;
         run.send(3, 100, new Action.Drop(ITEM_ID), ActionStatus.BUSY, new ItemRemoved(ITEM_ID));
         assertViolates(Promise.P2, "item 48 is not conserved: avatars []");
     }
@@ -115,8 +119,10 @@ class DurabilityTest extends SyntheticRunTestBase {
         assertPasses();
     }
 
-    @Test
-    void rejectsLostItemWhoseReceiverLearnedOfTradeAtLogin() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsLostItemWhoseReceiverLearnedOfTradeAtLogin(boolean timingChecked) {
+        run.timingChecked = timingChecked;
         offerBeforeLogin();
         run.send(4, 290, new Action.AcceptTrade(3, 280, 0), ActionStatus.OK);
         run.emit(3, 291, new ActionResult(280, ActionStatus.OK));
@@ -131,8 +137,10 @@ class DurabilityTest extends SyntheticRunTestBase {
         assertPasses();
     }
 
-    @Test
-    void rejectsLostPaymentOfAnsweredOffer() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsLostPaymentOfAnsweredOffer(boolean timingChecked) {
+        run.timingChecked = timingChecked;
         payBeforeOffer();
         run.send(3, 290, new Action.OfferTrade(4, ITEM_ID, 0), ActionStatus.OK, new ItemRemoved(ITEM_ID));
         assertViolates(Promise.P2, "item 64 is not conserved: avatars []");

@@ -325,6 +325,7 @@ class ExcusesTest extends SyntheticRunTestBase {
     @CsvSource({"true, 55000, false", "true, 53000, true", "false, 55000, false", "false, 53000, true"})
     void outageExcusesExpiryOnlyIfItLastsForTimeout(boolean timingChecked, int endMs, boolean violated) {
         run.timingChecked = timingChecked;
+        run.gatewayByAvatar = _ -> 3;
         injectOutage(5_000, endMs);
         assertExpiry(violated);
     }
@@ -514,6 +515,118 @@ class ExcusesTest extends SyntheticRunTestBase {
         run.tier = delivery -> matchPair(3, 1).test(delivery) ? null : Tier.FIRST;
         assertThat(assertViolates(Promise.P3, "client 3 lacks avatar 1").unchecked())
                 .containsOnlyKeys("P2", "P3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsHungClusterWhoseClientsMarkEverythingStale(boolean stopDeclared) {
+        run.durationSeconds = 95;
+        run.injectFault(FaultKind.KILL, 10_000, 500_000, 5);
+        run.injectFault(FaultKind.PAUSE, 42_000, 42_100, 1, 2);
+        if (stopDeclared) {
+            run.injectFault(FaultKind.PAUSE, 67_000, 500_000, 1, 2, 3, 4);
+        }
+        run.crowdTotalByTick = tick -> tick >= 67 * 20 ? null : 4;
+        run.stall(_ -> true, 67_000, 500_000, true);
+        run.doctor = (delivery, version) -> delivery.tick() >= 67 * 20 ? null : version;
+
+        assertViolates(Promise.P5, "at the final audit");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"13, false", "14, true"})
+    void cutLinkOfDedicatedGatewayHitsOnlyItsClients(int gatewayId, boolean violated) {
+        run.gatewayByAvatar = avatarId -> 10 + avatarId;
+        run.injectFault(FaultKind.CUT_LINK, 5_000, 30_000, 2, gatewayId);
+        run.stall(delivery -> delivery.observerId() == 3, 5_000, 5_600, true);
+
+        assertFinding(violated, Promise.P5, LATE_INPUT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "KILL, 13, 5500, false",
+        "KILL, 14, 5500, true",
+        "SLOW_CPU, 13, 15000, false",
+        "SLOW_CPU, 14, 15000, true"
+    })
+    void failedGatewayExcusesStaleMarksOnlyOfItsClients(FaultKind kind, int gatewayId, int markMs, boolean violated) {
+        run.gatewayByAvatar = avatarId -> 10 + avatarId;
+        run.injectFault(kind, 5_000, 20_000, gatewayId);
+        run.schedule(markMs, 3, client -> client.setStale(1, true));
+        run.schedule(markMs + 700, 3, client -> client.setStale(1, false));
+
+        assertFinding(violated, Promise.P4, "were marked stale");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"13, true", "14, false"})
+    void failedGatewayExcusesLatencyOnlyOfItsClients(int gatewayId, boolean goalMet) {
+        run.gatewayByAvatar = avatarId -> 10 + avatarId;
+        run.injectFault(FaultKind.KILL, 5_000, 20_000, gatewayId);
+        for (int startMs = 5_000; startMs < 7_000; startMs += 500) {
+            run.stall(delivery -> delivery.observerId() == 3, startMs, startMs + 400, true);
+        }
+
+        assertThat(run.check().latencyGoalMet()).isEqualTo(goalMet);
+    }
+
+    @Test
+    void outageExcusesNoExpiryOfClientWhoseGatewayIsUp() {
+        injectOutage(5_000, 66_000);
+
+        assertExpiry(true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5450, false", "5550, true"})
+    void absenceDoesNotExcuseInputThatWasAlreadyOverdue(int absentMs, boolean violated) {
+        run.stall(delivery -> delivery.observerId() == 3, 5_000, 6_000, true);
+        run.schedule(absentMs, 3, client -> client.recorder.onReconnect(0));
+        run.schedule(5_999, 3, client -> client.recorder.onGatewayChange(3));
+
+        assertFinding(violated, Promise.P5, LATE_INPUT);
+    }
+
+    @Test
+    void excusedSecondTierMissesDoNotSuppressMissingStaleMark() {
+        run.durationSeconds = 15;
+        run.avatarCount = 14;
+        run.injectFault(FaultKind.PAUSE, 5_000, 5_500, 2);
+        run.tier = delivery -> delivery.observerId() == 1 && delivery.subjectId() > 2 ? Tier.SECOND : Tier.FIRST;
+        run.doctor = (delivery, version) ->
+                run.tier.apply(delivery) == Tier.SECOND && delivery.tick() == 111 ? null : version;
+        run.stall(matchPair(1, 2), 6_300, 6_700, false);
+
+        assertViolates(Promise.P4, "without a stale mark");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"295, false", "305, true"})
+    void untimedGroupMustTeleportAsUnitFiveSecondsAfterFailure(int teleportTick, boolean violated) {
+        run.timingChecked = false;
+        run.injectFault(FaultKind.PARTITION, 5_000, 10_000, 5);
+        run.ownerByAvatarAndTick = (avatarId, tick) -> avatarId == 2 && tick > 100 ? 3 : 1;
+        run.send(
+                1,
+                teleportTick,
+                new Action.Teleport(TELEPORT.destination(), true),
+                ActionStatus.OK,
+                new Teleported(1, teleportTick, 999_900, 0, 0));
+
+        assertThat(run.check().violations().get(Promise.P6)).isEqualTo(violated ? 1 : 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, false", "4, true"})
+    void capacityOfDrainingNodeDoesNotCountAtRefusal(int drainingNodeId, boolean violated) {
+        run.statusDoctorBySecond = (_, status) -> {
+            status.capacity = status.nodeId == 5 ? 100 : 1;
+            status.draining = status.nodeId == drainingNodeId;
+        };
+        run.send(3, 100, TELEPORT, ActionStatus.REFUSED);
+
+        assertFinding(violated, Promise.P6, "was refused with only");
     }
 
     private void injectOutage(int startMs, int endMs) {

@@ -16,6 +16,7 @@ final class FakeStatus {
     final List<WorldStatus.TreeChange> changes = new ArrayList<>();
     List<Rectangle> area;
     int capacity = 100;
+    boolean draining;
     long skewMicros = 300;
 
     FakeStatus(int nodeId) {
@@ -27,6 +28,7 @@ final class FakeStatus {
         var node = new NodeDescriptor(nodeId, 1, "domain", "peer", "client", "admin", capacity);
         var region = new WorldStatus.ShardStatus(
                 ShardIds.of(nodeId, 1), false, 0, area, List.of(), 0, 0, List.of(), List.of());
-        return new WorldStatus(node, true, false, 0, List.of(region), counters, 2_000, skewMicros, changes, List.of());
+        return new WorldStatus(
+                node, true, draining, 0, List.of(region), counters, 2_000, skewMicros, changes, List.of());
     }
 }
