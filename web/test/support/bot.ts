@@ -16,6 +16,7 @@ import { waitUntil } from "./wait.js";
 /** A Node.js client that turns on the spot, until its test ends. */
 export class Bot {
   closeDetail: string | undefined;
+  gatewayId: number | undefined;
   private readonly results = new Map<number, ActionStatus>();
 
   private constructor(
@@ -23,15 +24,22 @@ export class Bot {
     readonly avatarId: number,
   ) {
     client.addListener({
+      onGatewayChange: (gatewayId) => (this.gatewayId = gatewayId),
       onActionResult: (sequence, status) => status !== "PENDING" && this.results.set(sequence, status),
       onClosed: (reason, detail) => (this.closeDetail = `${reason}: ${detail}`),
     });
   }
 
-  static async start(context: TestContext, api: AdminApi, avatarId: number, spawn: Position): Promise<Bot> {
+  static async start(
+    context: TestContext,
+    api: AdminApi,
+    avatarId: number,
+    spawn: Position,
+    addresses?: string[],
+  ): Promise<Bot> {
     const { token, gatewayAddresses } = await api.createLoginToken(avatarId);
     const client = login({
-      gatewayAddresses,
+      gatewayAddresses: addresses ?? gatewayAddresses,
       spawn,
       getToken: () => token,
       createSocket: (address) => new WebSocket(address),

@@ -56,7 +56,15 @@ export class LocalCluster {
 
   async killNode(nodeId: number): Promise<void> {
     this.liveAdminAddresses.delete(nodeId);
-    process.kill(Number(await readFile(join(this.directory, `node-${nodeId}`, "pid"), "utf8")), "SIGKILL");
+    await this.killProcess(`node-${nodeId}`);
+  }
+
+  async killGateway(gatewayId: number): Promise<void> {
+    await this.killProcess(`gateway-${gatewayId}`);
+  }
+
+  private async killProcess(directoryName: string): Promise<void> {
+    process.kill(Number(await readFile(join(this.directory, directoryName, "pid"), "utf8")), "SIGKILL");
   }
 
   private getAdminAddress(): string {

@@ -36,9 +36,11 @@ public final class Gateway implements Component {
     private final GroupRendezvous rendezvous;
     private final GatewayAdvertiser advertiser;
     private final DirectoryFeed feed;
+    private final BalancePlanner balancePlanner;
     private final List<SessionWorker> workers = new ArrayList<>();
     private IntHashSet shardIdsWithNewLeader = new IntHashSet();
     private long refreshDueNs = Long.MIN_VALUE;
+    private long balanceDueNs = Long.MIN_VALUE;
 
     /**
      * Creates a dedicated gateway. Session threads run {@code wake} to make the cluster thread call {@link #poll}.
@@ -74,6 +76,7 @@ public final class Gateway implements Component {
         rendezvous = new GroupRendezvous(context.link());
         advertiser = new GatewayAdvertiser(descriptor, directory, shared);
         feed = new DirectoryFeed(environment, directory, advertiser, embedded);
+        balancePlanner = new BalancePlanner(descriptor.nodeId(), environment.random());
         cluster.founders().forEach(this::addPeer);
     }
 
@@ -135,6 +138,12 @@ public final class Gateway implements Component {
             context.voice().refresh(nowNs);
             rendezvous.expireEntries(nowNs);
         }
+        if (nowNs >= balanceDueNs) {
+            balanceDueNs = nowNs + REFRESH_INTERVAL_NS;
+            context.migrations()
+                    .setPlannedTargets(
+                            balancePlanner.planRedirects(directory.listAvailableGateways(), getSessionCount()));
+        }
         context.link().flush();
         dueNs = Math.min(dueNs, context.voice().poll(nowNs, context.mirror().getTickTimeNs()));
         dueNs = Math.min(dueNs, context.mirror().poll());
@@ -149,7 +158,7 @@ public final class Gateway implements Component {
 
     /** While draining, the gateway refuses connections and moves its sessions away. It is done at 0 sessions. */
     public void setDraining(boolean draining) {
-        context.migrations().setDraining(draining);
+        context.migrations().setDraining(draining, getSessionCount());
         advertiser.setDraining(draining);
     }
 

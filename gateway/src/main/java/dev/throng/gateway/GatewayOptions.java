@@ -7,7 +7,7 @@ import dev.throng.protocol.game.Limits;
  *
  * @param maxConnectionCount the most client connections, standbys included; keep it below the file descriptor limit
  * @param helloTimeoutMs how long a connection may stay unauthenticated
- * @param sessionCapacity the session count that the gateway advertises as its capacity
+ * @param sessionCapacity the most sessions that balancing and admission plan for this gateway; resumes may exceed it
  */
 public record GatewayOptions(int maxConnectionCount, int helloTimeoutMs, int sessionCapacity) {
     /** A client has one active connection and two standbys. */
@@ -24,5 +24,9 @@ public record GatewayOptions(int maxConnectionCount, int helloTimeoutMs, int ses
     /** Derives {@code sessionCapacity} from {@code maxConnectionCount}. */
     public GatewayOptions(int maxConnectionCount, int helloTimeoutMs) {
         this(maxConnectionCount, helloTimeoutMs, Math.ceilDiv(maxConnectionCount, CONNECTIONS_PER_SESSION));
+    }
+
+    public GatewayOptions withSessionCapacity(int newSessionCapacity) {
+        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, newSessionCapacity);
     }
 }

@@ -1,14 +1,23 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Limits how fast sessions leave a draining gateway, and how fast they arrive from others. */
+/** Limits how fast sessions leave this gateway, to drain or to balance it, and how fast they arrive from others. */
 final class MigrationPacer {
-    private static final int REDIRECTS_PER_SECOND = 1_500;
+    private static final int REDIRECTS_PER_SECOND = 500;
+
+    /** A drain is faster than that if it would otherwise take longer than this. */
+    private static final int DRAIN_SECONDS = 3;
+
     private static final int BURST_REDIRECTS = 50;
     private static final int ARRIVALS_PER_SECOND = 800;
 
@@ -16,12 +25,13 @@ final class MigrationPacer {
     private static final int BURST_ARRIVALS = 2 * Limits.MAX_GROUP_SIZE;
 
     /** A client that has not migrated by then is disconnected, and fails over. */
-    private static final long DRAIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+    private static final long DRAIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
 
     private static final byte[] READY = GatewayMessage.CODEC.encode(new GatewayMessage.Ready());
 
     private final Clock clock;
-    private final TokenBucket redirectBudget;
+    private TokenBucket redirectBudget;
+    private volatile Queue<Endpoint> plannedTargets = new ConcurrentLinkedQueue<>();
     private final TokenBucket arrivalBudget;
     private final LinkedHashSet<ClientChannel> waitingArrivals = new LinkedHashSet<>();
     private volatile boolean draining;
@@ -33,8 +43,10 @@ final class MigrationPacer {
         arrivalBudget = new TokenBucket(ARRIVALS_PER_SECOND, BURST_ARRIVALS, clock.nanoTime());
     }
 
-    void setDraining(boolean draining) {
-        if (draining && !this.draining) {
+    synchronized void setDraining(boolean draining, int sessionCount) {
+        int rate = Math.max(REDIRECTS_PER_SECOND, draining ? sessionCount / DRAIN_SECONDS : 0);
+        if (draining != this.draining) {
+            redirectBudget = new TokenBucket(rate, BURST_REDIRECTS, clock.nanoTime());
             drainStartNs = clock.nanoTime();
         }
         this.draining = draining;
@@ -53,6 +65,17 @@ final class MigrationPacer {
     /** Any thread may call it. */
     synchronized boolean tryTakeRedirect() {
         return redirectBudget.tryTake(1, clock.nanoTime());
+    }
+
+    /** Replaces the previous plan of the {@link BalancePlanner}. */
+    void setPlannedTargets(List<Endpoint> targets) {
+        plannedTargets = new ConcurrentLinkedQueue<>(targets);
+    }
+
+    /** Returns the target of a planned redirect, if one is due. Any thread may call it. */
+    @Nullable
+    Endpoint takePlannedTarget() {
+        return !plannedTargets.isEmpty() && tryTakeRedirect() ? plannedTargets.poll() : null;
     }
 
     /** Answers {@code Ready} in turn. The client stays on its old gateway meanwhile, so waiting delays no input. */

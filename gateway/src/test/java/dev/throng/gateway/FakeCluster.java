@@ -26,6 +26,7 @@ import java.util.stream.LongStream;
 /** Real gateways, views and clients around a {@link FakeWorld}, on one thread in virtual time. */
 final class FakeCluster implements ClientLoop, Connector {
     static final int NODE_COUNT = 8;
+    static final String ROUND_ROBIN_ADDRESS = "any";
     static final long MS = 1_000_000;
 
     enum Health {
@@ -55,6 +56,7 @@ final class FakeCluster implements ClientLoop, Connector {
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::timeNs).thenComparingLong(Event::index));
     private long eventCount;
+    private int roundRobinCount;
 
     /** Clocks have an arbitrary origin, so this one crosses zero. */
     private long nowNs = -3000 * MS;
@@ -212,7 +214,10 @@ final class FakeCluster implements ClientLoop, Connector {
 
     @Override
     public FakeSocket connect(String address, Listener listener) {
-        var socket = new FakeSocket(this, Integer.parseInt(address), listener);
+        var socket = new FakeSocket(
+                this,
+                address.equals(ROUND_ROBIN_ADDRESS) ? roundRobinCount++ % NODE_COUNT + 1 : Integer.parseInt(address),
+                listener);
         sockets.add(socket);
         return socket;
     }

@@ -149,6 +149,18 @@ class SessionFailoverTest {
     }
 
     @Test
+    void loginThroughOneRoundRobinAddressPassesOverPausedAndPartitionedGateways() {
+        var cluster = new FakeCluster(1);
+        cluster.getNode(1).setHealth(Health.PAUSED);
+        cluster.getNode(2).setHealth(Health.PARTITIONED);
+        var player = new Player(cluster, 1, "1:0", WEST_X, List.of(FakeCluster.ROUND_ROBIN_ADDRESS));
+        cluster.runFor(1000);
+
+        assertThat(player.gatewayIds).containsExactly(3);
+        Player.assertConverged(cluster, List.of(player));
+    }
+
+    @Test
     void failoverDirectlyAfterLoginNeedsNoReset() {
         var cluster = new FakeCluster(1);
         var player = new Player(cluster, 1, 0, WEST_X);

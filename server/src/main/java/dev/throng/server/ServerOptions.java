@@ -127,7 +127,7 @@ abstract class ServerOptions {
             names = "--session-capacity",
             paramLabel = "SESSIONS",
             description =
-                    "The session count that the gateway advertises as its capacity. Default: a third of --max-connections.")
+                    "The most sessions that balancing and admission plan for the gateway. Default: a third of --max-connections.")
     @Nullable
     Integer sessionCapacity;
 

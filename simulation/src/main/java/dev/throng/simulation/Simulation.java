@@ -150,6 +150,10 @@ public final class Simulation {
     private void recordStatuses(HistoryRecorder recorder) {
         if (!areBotsFinished()) {
             cluster.listStatuses().forEach(status -> recorder.recordServerStatus(status, 0, 0));
+            cluster.getGateways().stream()
+                    .filter(gateway -> gateway.findProcess().isPresent())
+                    .forEach(gateway -> recorder.recordGatewayCapacity(
+                            gateway.getNodeId(), cluster.getProfile().sessionCapacity()));
             cluster.listRunningDedicatedGateways()
                     .forEach(gateway -> recorder.recordGatewayStatus(gateway.nodeId(), gateway.bootNonce(), 0, 0));
             cluster.getServers()

@@ -34,6 +34,15 @@ public record SimulationSpec(
                 scenario, cluster.withGatewayCount(gatewayCount), faults, timingChecked, churnPopulationIndex);
     }
 
+    public SimulationSpec withSessionCapacity(int sessionCapacity) {
+        return new SimulationSpec(
+                scenario,
+                cluster.withGateways(cluster.gatewayCount(), sessionCapacity),
+                faults,
+                timingChecked,
+                churnPopulationIndex);
+    }
+
     public SimulationSpec withoutFaults() {
         var faultFree = new Scenario(
                 scenario.name(),

@@ -1,5 +1,6 @@
 package dev.throng.simulation;
 
+import dev.throng.gateway.GatewayOptions;
 import dev.throng.loadtest.scenario.ActionRates;
 import dev.throng.loadtest.scenario.Area;
 import dev.throng.loadtest.scenario.Fault;
@@ -77,6 +78,7 @@ public final class SpecGenerator {
         var cluster = new ClusterProfile(
                 nodeCount,
                 0,
+                GatewayOptions.DEFAULTS.sessionCapacity(),
                 capacity,
                 Latency.ofMicros(random.nextInt(50, 1_000), random.nextInt(20, 1_500)),
                 Latency.ofMicros(random.nextInt(200, 5_000), random.nextInt(100, 10_000)),

@@ -197,6 +197,9 @@ final class AdmissionCheck implements Check {
     private void onGroupRefused(Request request, int memberCount, long timeUs) {
         run.series.add(Metric.REFUSED_GROUPS, timeUs, 1);
         long capacity = run.faults.findAvailableCapacity(timeUs);
+        if (request.destination == null) {
+            capacity = Math.min(capacity, run.faults.findSessionLimit(timeUs));
+        }
         double avatarCount =
                 run.series.findMax(Metric.AVATARS, Run.toSecond(request.dueUs) - 1, Run.toSecond(timeUs) + 6);
         if (avatarCount + memberCount < MIN_FILLED_FRACTION * capacity

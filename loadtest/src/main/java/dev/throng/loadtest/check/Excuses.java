@@ -206,8 +206,11 @@ final class Excuses {
         return isNodeUnavailable(nodeId, addReportMemory(interval));
     }
 
-    boolean isCapacityExcused(int nodeId, long refusedUs) {
-        return isNodeUnavailable(nodeId, new Interval(refusedUs - MAX_PENDING_US, refusedUs));
+    boolean isCapacityExcused(int serverId, long refusedUs) {
+        var interval = new Interval(refusedUs - MAX_PENDING_US, refusedUs);
+        return failures.stream()
+                .anyMatch(failure ->
+                        getUnavailableInterval(failure).overlaps(interval) && failure.serverIds.contains(serverId));
     }
 
     /** A region that loses a follower waits for its commit, which is recovery and not a move. */

@@ -5,6 +5,7 @@ import dev.throng.loadtest.history.FaultKind;
 import dev.throng.loadtest.history.HistoryRecord;
 import dev.throng.loadtest.history.HistoryRecord.ServerSample;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.SessionCapacity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,12 +21,15 @@ final class FaultSchedule {
 
     private record ServerReport(long timeUs, ServerSample sample) {}
 
+    private record CapacityReport(long timeUs, int gatewayId, int sessionCapacity) {}
+
     private final AvatarRegistry avatars;
     private final Excuses excuses;
     private final List<Fault> faults = new ArrayList<>();
     private final Map<Long, Fault> faultsByKey = new HashMap<>();
     private final Int2IntHashMap leaderNodeIds = new Int2IntHashMap(-1);
     private final Map<Integer, ServerReport> reports = new TreeMap<>();
+    private final Map<Integer, CapacityReport> capacityReports = new TreeMap<>();
     private final IntHashSet ownerIds = new IntHashSet();
     private final IntHashSet gatewayIds = new IntHashSet();
 
@@ -45,6 +49,8 @@ final class FaultSchedule {
                 sample.regions().forEach(region -> leaderNodeIds.put(region.regionId(), sample.nodeId()));
                 reports.put(sample.nodeId(), new ServerReport(entry.timeUs(), sample));
             }
+            case HistoryRecord.GatewayCapacity(int gatewayId, int sessionCapacity) ->
+                capacityReports.put(gatewayId, new CapacityReport(entry.timeUs(), gatewayId, sessionCapacity));
             case HistoryRecord.FaultStarted started -> {
                 Fault fault = createFault(started, entry.timeUs());
                 faults.add(fault);
@@ -70,6 +76,14 @@ final class FaultSchedule {
                 .filter(sample -> !sample.draining() && !excuses.isCapacityExcused(sample.nodeId(), timeUs))
                 .mapToLong(ServerSample::capacity)
                 .sum();
+    }
+
+    /** Returns how many avatars the available gateways must admit. */
+    long findSessionLimit(long timeUs) {
+        return SessionCapacity.computeAdmissionLimit(capacityReports.values().stream()
+                .filter(report -> report.timeUs > timeUs - MAX_REPORT_AGE_US && report.sessionCapacity > 0)
+                .filter(report -> !excuses.isCapacityExcused(report.gatewayId, timeUs))
+                .mapToInt(CapacityReport::sessionCapacity));
     }
 
     private void learnRoute(HistoryRecord.RouteChanged route) {

@@ -1,5 +1,6 @@
 package dev.throng.loadtest.cluster;
 
+import dev.throng.gateway.GatewayOptions;
 import dev.throng.server.GatewayCommand;
 import dev.throng.server.NodeCommand;
 import dev.throng.server.UsageException;
@@ -78,8 +79,16 @@ final class ServerCommandLine {
         arguments.addAll(List.of(
                 process.getIdentifyingArgument(),
                 GatewayCommand.class.getName(),
-                "--session-threads=" + Math.max(1, cpuCount)));
+                "--session-threads=" + Math.max(1, cpuCount),
+                "--session-capacity=" + computeSessionCapacity(manifest.gatewayCount())));
         return arguments;
+    }
+
+    /** After the loss of two gateways, a client has at most one connection to each survivor. */
+    private static int computeSessionCapacity(int gatewayCount) {
+        return Math.max(
+                GatewayOptions.DEFAULTS.sessionCapacity(),
+                GatewayOptions.DEFAULTS.maxConnectionCount() / Math.max(1, gatewayCount - 2));
     }
 
     /** Returns a mutable list of the role's file, then {@code localOptions}, then the role's environment variable. */

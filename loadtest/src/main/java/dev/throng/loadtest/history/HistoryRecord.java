@@ -58,6 +58,10 @@ public sealed interface HistoryRecord {
             long residentBytes)
             implements HistoryRecord {}
 
+    /** The session capacity of a dedicated or embedded gateway; 0 while it drains. */
+    @Tag(45)
+    record GatewayCapacity(int gatewayId, int sessionCapacity) implements HistoryRecord {}
+
     /** A region that a node leads; {@code area} is empty for a spare. */
     record RegionArea(int regionId, List<Rectangle> area) {}
 

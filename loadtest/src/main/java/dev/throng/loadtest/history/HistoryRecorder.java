@@ -109,6 +109,11 @@ public final class HistoryRecorder implements AutoCloseable {
                 residentBytes));
     }
 
+    /** Records the session capacity of a server, or 0 if it takes no sessions. Call it about every second. */
+    public void recordGatewayCapacity(int serverId, int sessionCapacity) {
+        append(new HistoryRecord.GatewayCapacity(serverId, sessionCapacity));
+    }
+
     /** Records the cumulative telemetry of a node or a dedicated gateway. Call it about every second. */
     public void recordTelemetry(int serverId, long bootNonce, Telemetry totals) {
         telemetryLog.recordReading("server " + serverId, bootNonce, totals);

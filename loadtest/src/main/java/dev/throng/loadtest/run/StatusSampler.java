@@ -53,6 +53,13 @@ final class StatusSampler implements AutoCloseable {
                 recorder.recordGatewayStatus(
                         server.nodeId(), server.bootNonce(), status.cpuSeconds(), status.residentBytes());
             }
+            recorder.recordGatewayCapacity(
+                    server.nodeId(),
+                    status.world().draining()
+                            ? 0
+                            : status.counters()
+                                    .getOrDefault(NodeStatus.SESSION_CAPACITY, 0L)
+                                    .intValue());
             recorder.recordTelemetry(server.nodeId(), server.bootNonce(), status.telemetry());
         } catch (IOException _) {
             statusesByAddress.remove(address);

@@ -141,6 +141,27 @@ class GroupTest extends SyntheticRunTestBase {
     }
 
     @Test
+    void acceptsRefusalOfLoginWhenAllButTwoGatewaysAreFull() {
+        run.admitted = avatarId -> avatarId > 2;
+        run.sessionCapacities = new int[] {100, 3, 100};
+        assertThat(assertPasses().refusedGroups()).isEqualTo(1);
+    }
+
+    @Test
+    void rejectsRefusalOfLoginWhileGatewaysHaveCapacity() {
+        run.admitted = avatarId -> avatarId > 2;
+        run.sessionCapacities = new int[] {100, 3, 100, 50};
+        assertViolates(Promise.P6, "only 2 avatars online and a capacity of 53");
+    }
+
+    @Test
+    void rejectsRefusalOfTeleportBecauseGatewaysAreFull() {
+        run.sessionCapacities = new int[] {1, 1, 1};
+        run.send(3, 100, TELEPORT, ActionStatus.REFUSED);
+        assertViolates(Promise.P6, "a capacity of 500");
+    }
+
+    @Test
     void rejectsRefusalOfPartOfGroup() {
         run.admitted = avatarId -> avatarId != 2;
         run.statusDoctorBySecond = (_, status) -> status.capacity = 1;

@@ -65,6 +65,8 @@ final class SyntheticRun {
     List<RunPlan.Fault> listedFaults = List.of();
     List<Integer> sampledGatewayIds = List.of();
 
+    int[] sessionCapacities = {};
+
     /** Whether another node owns the avatars of a stopped one, from 1 s after the stop until its end. */
     boolean failingOver = true;
 
@@ -306,6 +308,9 @@ final class SyntheticRun {
     }
 
     private void reportStatus(int second) {
+        for (int index = 0; index < sessionCapacities.length; index++) {
+            recorders.getFirst().recordGatewayCapacity(index + 1, sessionCapacities[index]);
+        }
         sampledGatewayIds.forEach(
                 gatewayId -> recorders.getFirst().recordGatewayStatus(gatewayId, 1, second * 0.1, 1 << 20));
         for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {

@@ -1,5 +1,6 @@
 package dev.throng.simulation.cluster;
 
+import dev.throng.gateway.GatewayOptions;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.ReplicationLimits;
@@ -19,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 public record ClusterProfile(
         int nodeCount,
         int gatewayCount,
+        int sessionCapacity,
         int nodeCapacity,
         Latency peerLatency,
         Latency clientLatency,
@@ -33,9 +35,14 @@ public record ClusterProfile(
     }
 
     public ClusterProfile withGatewayCount(int newGatewayCount) {
+        return withGateways(newGatewayCount, sessionCapacity);
+    }
+
+    public ClusterProfile withGateways(int newGatewayCount, int newSessionCapacity) {
         return new ClusterProfile(
                 nodeCount,
                 newGatewayCount,
+                newSessionCapacity,
                 nodeCapacity,
                 peerLatency,
                 clientLatency,
@@ -49,6 +56,7 @@ public record ClusterProfile(
         return new ClusterProfile(
                 nodeCount,
                 0,
+                GatewayOptions.DEFAULTS.sessionCapacity(),
                 nodeCapacity,
                 Latency.ofMicros(100, 100),
                 Latency.ofMicros(200, 100),

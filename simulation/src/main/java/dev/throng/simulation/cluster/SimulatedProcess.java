@@ -195,7 +195,7 @@ public final class SimulatedProcess {
                 descriptor,
                 cluster.getDefinition(),
                 cluster.getTokens(),
-                GatewayOptions.DEFAULTS);
+                GatewayOptions.DEFAULTS.withSessionCapacity(cluster.getProfile().sessionCapacity()));
         startComponent(true, embedded, embedded.getGateway().getDirectory(), router);
         port.startListening(List.of(new GatewayPort.Acceptor(getComponent(true).thread, embedded::acceptConnection)));
         return embedded.getGateway();
@@ -208,7 +208,7 @@ public final class SimulatedProcess {
                 descriptor,
                 cluster.getDefinition(),
                 cluster.getTokens(),
-                GatewayOptions.DEFAULTS,
+                GatewayOptions.DEFAULTS.withSessionCapacity(cluster.getProfile().sessionCapacity()),
                 () -> wakeThread(getComponent(true).thread));
         startComponent(true, created, created.getDirectory(), router);
         List<GatewayPort.Acceptor> acceptors = new ArrayList<>();

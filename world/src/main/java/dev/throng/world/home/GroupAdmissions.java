@@ -60,6 +60,7 @@ final class GroupAdmissions {
     private final Groups groups;
     private final GroupVerdicts verdicts;
     private final SeatClient seats;
+    private final SessionQuota quota;
     private final Consumer<Command> proposer;
     private final Map<Long, Decision> decisions = new LinkedHashMap<>();
 
@@ -67,11 +68,17 @@ final class GroupAdmissions {
     private final LinkedHashMap<Long, Age> agesByGroupId = new LinkedHashMap<>();
 
     GroupAdmissions(
-            NodeContext context, Groups groups, GroupVerdicts verdicts, SeatClient seats, Consumer<Command> proposer) {
+            NodeContext context,
+            Groups groups,
+            GroupVerdicts verdicts,
+            SeatClient seats,
+            SessionQuota quota,
+            Consumer<Command> proposer) {
         this.context = context;
         this.groups = groups;
         this.verdicts = verdicts;
         this.seats = seats;
+        this.quota = quota;
         this.proposer = proposer;
         verdicts.listGroupIds().forEach(groupId -> agesByGroupId.put(groupId, new Age(context.nanoTime(), 0)));
     }
@@ -123,6 +130,7 @@ final class GroupAdmissions {
         var search = new SeatSearch(
                 context,
                 seats,
+                quota,
                 Seat.getGroupKey(groupId),
                 request.spawn(),
                 roster.memberIds().size(),

@@ -38,9 +38,10 @@ public final class HomeLeader implements ShardLeader {
         this.context = context;
         this.state = state;
         this.seats = new SeatClient(context, state.getShardId());
-        this.logins = new Logins(context, state, seats, pendingCommands::add);
-        this.admissions =
-                new GroupAdmissions(context, state.getGroups(), state.getVerdicts(), seats, pendingCommands::add);
+        var quota = new SessionQuota(context.getDirectory());
+        this.logins = new Logins(context, state, seats, quota, pendingCommands::add);
+        this.admissions = new GroupAdmissions(
+                context, state.getGroups(), state.getVerdicts(), seats, quota, pendingCommands::add);
     }
 
     @Override

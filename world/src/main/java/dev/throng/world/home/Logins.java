@@ -56,13 +56,15 @@ final class Logins {
     private final NodeContext context;
     private final HomeState state;
     private final SeatClient seats;
+    private final SessionQuota quota;
     private final Consumer<Command> proposer;
     private final Map<Long, Login> logins = new LinkedHashMap<>();
 
-    Logins(NodeContext context, HomeState state, SeatClient seats, Consumer<Command> proposer) {
+    Logins(NodeContext context, HomeState state, SeatClient seats, SessionQuota quota, Consumer<Command> proposer) {
         this.context = context;
         this.state = state;
         this.seats = seats;
+        this.quota = quota;
         this.proposer = proposer;
     }
 
@@ -172,7 +174,7 @@ final class Logins {
     }
 
     private void startSearch(Login login, Seat.Kind kind, boolean refusable) {
-        login.search = new SeatSearch(context, seats, login.getAvatarId(), login.spawn, 1, kind, refusable);
+        login.search = new SeatSearch(context, seats, quota, login.getAvatarId(), login.spawn, 1, kind, refusable);
     }
 
     private void propose(Login login, int regionId, long seatKey) {

@@ -19,6 +19,7 @@ final class SeatSearch {
 
     private final NodeContext context;
     private final SeatClient seats;
+    private final SessionQuota quota;
     private final Seat seat;
     private final boolean refusable;
     private final long deadlineNs;
@@ -27,20 +28,24 @@ final class SeatSearch {
     private boolean noNodeHasRoom;
     private int grantedRegionId;
     private boolean refused;
+    private boolean awaitingQuota;
     private boolean askedWhileFull;
 
     /** Unless {@code refusable}, a search that finds no room ends at the spawn point's owner, as a failover's avatars do. */
     SeatSearch(
             NodeContext context,
             SeatClient seats,
+            SessionQuota quota,
             long key,
             Position spawn,
             int count,
             Seat.Kind kind,
             boolean refusable) {
         this.refusable = refusable;
+        awaitingQuota = refusable && kind == Seat.Kind.ENTRY;
         this.context = context;
         this.seats = seats;
+        this.quota = quota;
         this.seat = new Seat(key, spawn.x(), spawn.y(), count, kind, false);
         this.deadlineNs = context.nanoTime() + TIMEOUT_NS;
         this.fallbackNs =
@@ -62,6 +67,16 @@ final class SeatSearch {
             return;
         }
         long nowNs = context.nanoTime();
+        if (awaitingQuota) {
+            SessionQuota.Result result = quota.reserveSessions(seat.count(), nowNs);
+            awaitingQuota = result != SessionQuota.Result.GRANTED;
+            if (awaitingQuota) {
+                if (result == SessionQuota.Result.REFUSED || nowNs - deadlineNs >= 0) {
+                    endWithoutRoom();
+                }
+                return;
+            }
+        }
         if (nowNs - fallbackNs >= 0) {
             fallbackNs = nowNs + FALLBACK_INTERVAL_NS;
             // Only the spawn point's owner can tell whether a cluster this full refuses the entry.

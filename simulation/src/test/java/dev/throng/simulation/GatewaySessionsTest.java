@@ -1,0 +1,75 @@
+package dev.throng.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.loadtest.scenario.ScenarioReader;
+import dev.throng.simulation.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Failover, balancing and admission on five dedicated gateways, judged by the checker. */
+class GatewaySessionsTest {
+    private final List<List<Integer>> sessionCountsBySecond = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"kill", "pause", "partition", "partitionOneWay"})
+    void clientsRecoverWithin400MsFromTheLossOfTwoGateways(String action) {
+        SeedResult result = runChecked(createSpec(60, 16, createFault(action, 2)));
+
+        assertThat(result.counters().get("gateway.resumes")).isBetween(24L, 40L);
+        assertThat(result.report().recoveryMs().max()).isStrictlyBetween(0.0, 400.0);
+    }
+
+    @Test
+    void drainedGatewayEmptiesWithin5sAndIsFilledAgain() {
+        runChecked(createSpec(300, 32, createFault("drain", 1)));
+
+        assertThat(sessionCountsBySecond.subList(8, 12)).anyMatch(counts -> counts.contains(0));
+        assertThat(sessionCountsBySecond.get(27))
+                .allMatch(count -> count >= 35)
+                .isEqualTo(sessionCountsBySecond.get(30));
+    }
+
+    @Test
+    void wholeGroupsAreRefusedBeyondTheCapacityOfAllButTwoGatewaysAndResumesAreNot() {
+        SeedResult result =
+                runChecked(createSpec(300, 16, createFault("kill", 2)).withSessionCapacity(40));
+
+        assertThat(result.report().refusedGroups()).isPositive();
+        assertThat((long) result.report().peakAvatars()).isBetween(110L, 145L);
+        assertThat(result.counters().get("gateway.resumes")).isGreaterThan(40);
+    }
+
+    private SeedResult runChecked(SimulationSpec spec) {
+        SeedResult result = Simulation.runSpec(spec, this::recordSessionCounts);
+        assertThat(result.failures()).isEmpty();
+        return result;
+    }
+
+    private void recordSessionCounts(SimulatedCluster cluster) {
+        sessionCountsBySecond.add(cluster.getGateways().stream()
+                .map(gateway -> gateway.findProcess()
+                        .map(process -> process.getGateway().getSessionCount())
+                        .orElse(0))
+                .toList());
+    }
+
+    private static String createFault(String action, int count) {
+        return """
+                {"atSeconds": 8, "action": "%s", "target": "gateway", "count": %d, "durationSeconds": 4}
+                """.formatted(action, count);
+    }
+
+    private static SimulationSpec createSpec(int avatarCount, int durationSeconds, String fault) {
+        String json = """
+                {"name": "towns", "seed": 1, "durationSeconds": %d, "warmupSeconds": 6, "faults": [%s],
+                 "populations": [{"name": "walkers", "count": %d, "joinDurationSeconds": 2,
+                   "groupSizes": [{"size": 1, "weight": 1}, {"size": 4, "weight": 1}],
+                   "spawn": {"shape": "rectangle", "x": 32000, "y": 32000, "width": 500, "height": 500}}]}
+                """.formatted(durationSeconds, fault, avatarCount);
+        return SimulationSpec.ofScenario(ScenarioReader.parse(json), 5, 400).withGatewayCount(5);
+    }
+}
