@@ -1,12 +1,11 @@
 package dev.throng.client.netty;
 
 import dev.throng.client.ClientLoop;
+import dev.throng.client.netty.internal.ReadBufferAllocator;
 import dev.throng.protocol.game.Limits;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Threads that run clients over real sockets. One thread serves many clients. */
 public final class NettyClientGroup implements AutoCloseable {
-    private static final int RECEIVE_BUFFER_BYTES = 16 << 10;
 
     private final List<EventLoop> eventLoops = new ArrayList<>();
     private final List<ClientLoop> loops = new ArrayList<>();
@@ -55,9 +53,7 @@ public final class NettyClientGroup implements AutoCloseable {
             Bootstrap bootstrap = new Bootstrap()
                     .group(eventLoop)
                     .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
-                    // The thread's cache then returns the same buffer for every read, which stays in the CPU's cache.
-                    .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
-                    .option(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(RECEIVE_BUFFER_BYTES))
+                    .option(ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator())
                     .option(ChannelOption.TCP_NODELAY, true);
             loops.add(new NettyClientLoop(eventLoop, bootstrap, backlog, this::getSslContext));
         }

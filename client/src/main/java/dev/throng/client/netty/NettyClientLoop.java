@@ -6,8 +6,8 @@ import dev.throng.client.Connector;
 import dev.throng.client.LoginOptions;
 import dev.throng.client.ThrongClient;
 import dev.throng.client.ThrongClients;
+import dev.throng.client.netty.internal.FrameEncoder;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.security.SecureRandom;
@@ -20,7 +20,7 @@ final class NettyClientLoop implements ClientLoop, Connector {
     private final Bootstrap bootstrap;
     private final Supplier<SslContext> sslContext;
     private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
-    private final FrameEncoder encoder = new FrameEncoder();
+    private final FrameEncoder encoder = new FrameEncoder(true);
     private final TimerQueue timers;
     private final ReadBacklog backlog;
     private byte[] messageBuffer = new byte[16 << 10];
@@ -68,13 +68,11 @@ final class NettyClientLoop implements ClientLoop, Connector {
         return encoder;
     }
 
-    /** Copies {@code content} to the start of a buffer that is valid until the next call. */
-    byte[] copyMessage(ByteBuf content) {
-        int length = content.readableBytes();
+    /** Returns a buffer of at least {@code length} bytes, which is valid until the next call. */
+    byte[] getMessageBuffer(int length) {
         if (length > messageBuffer.length) {
             messageBuffer = new byte[Math.max(length, messageBuffer.length * 2)];
         }
-        content.getBytes(content.readerIndex(), messageBuffer, 0, length);
         return messageBuffer;
     }
 

@@ -1,37 +1,32 @@
 package dev.throng.client.netty;
 
 import dev.throng.client.Connector;
+import dev.throng.client.netty.internal.FrameDecoder;
+import dev.throng.client.netty.internal.FrameFormat;
+import dev.throng.client.netty.internal.SocketWriter;
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.SessionLimits;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
-import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
-import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker13;
-import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketVersion;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.ReferenceCountUtil;
 import java.net.URI;
-import java.util.Objects;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,23 +34,26 @@ import org.jspecify.annotations.Nullable;
  * reading is off, and hides the close code.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
-final class WebSocketConnection extends ChannelInboundHandlerAdapter implements Connector.Connection {
+final class WebSocketConnection extends FrameDecoder implements Connector.Connection, WebSocketFrameDecoder {
     private static final int MAX_HANDSHAKE_BYTES = 8192;
     private static final long CLOSE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
     private static final int CLOSE_NORMAL = 1000;
-    private static final int CLOSE_UNSUPPORTED_DATA = 1003;
     private static final int CLOSE_NO_STATUS = 1005;
+
+    /** A gateway that has left this much unread is gone; the session resends its inputs on another connection. */
+    private static final int MAX_UNSENT_BYTES = 1 << 20;
 
     private final NettyClientLoop loop;
     private final Connector.Listener listener;
     private @Nullable Channel channel;
-    private @Nullable WebSocketClientHandshaker handshaker;
-    private @Nullable FrameSender sender;
-    private boolean secure;
+
+    /** Null until the upgrade is complete. */
+    private @Nullable SocketWriter writer;
+
     private boolean closed;
 
-    /** By default, the decoder closes the socket on a violation, before a close frame can be sent. */
-    private static final class Handshaker extends WebSocketClientHandshaker13 {
+    /** Installs this connection as the decoder. */
+    private final class Handshaker extends WebSocketClientHandshaker13 {
         Handshaker(URI uri) {
             super(
                     uri,
@@ -68,15 +66,46 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
 
         @Override
         protected WebSocketFrameDecoder newWebsocketDecoder() {
-            return new WebSocket13FrameDecoder(WebSocketDecoderConfig.newBuilder()
-                    .expectMaskedFrames(false)
-                    .maxFramePayloadLength(maxFramePayloadLength())
-                    .closeOnProtocolViolation(false)
-                    .build());
+            return WebSocketConnection.this;
+        }
+    }
+
+    /** Runs the HTTP upgrade, and reports the failure of the channel before or after it. */
+    private final class UpgradeHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
+        private final Handshaker handshaker;
+        private final SocketWriter installedWriter;
+
+        UpgradeHandler(URI uri, SocketWriter installedWriter) {
+            super(FullHttpResponse.class);
+            handshaker = new Handshaker(uri);
+            this.installedWriter = installedWriter;
+        }
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            handshaker.handshake(context.channel());
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+            handshaker.finishHandshake(context.channel(), response);
+            writer = installedWriter;
+            listener.onOpen();
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            fail("connection closed");
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            fail(cause.toString());
         }
     }
 
     WebSocketConnection(NettyClientLoop loop, Connector.Listener listener) {
+        super(false, SessionLimits.MAX_GATEWAY_MESSAGE_BYTES);
         this.loop = loop;
         this.listener = listener;
     }
@@ -99,7 +128,7 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
 
     @Override
     public void send(byte[] bytes, int offset, int length) {
-        sendFrame(FrameEncoder.OPCODE_BINARY, bytes, offset, length);
+        sendFrame(FrameFormat.OPCODE_BINARY, bytes, offset, length);
     }
 
     @Override
@@ -115,68 +144,67 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
     }
 
     @Override
-    public void channelActive(ChannelHandlerContext context) {
-        Objects.requireNonNull(handshaker).handshake(context.channel());
+    protected boolean isClosing() {
+        return closed;
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
+    protected byte[] getPayloadBuffer(int length) {
+        return loop.getMessageBuffer(length);
+    }
+
+    @Override
+    protected void onMessage(byte[] bytes, int length) {
         try {
-            if (message instanceof BinaryWebSocketFrame frame) {
-                int length = frame.content().readableBytes();
-                deliverMessage(loop.copyMessage(frame.content()), length);
-            } else if (message instanceof FullHttpResponse response) {
-                Objects.requireNonNull(handshaker).finishHandshake(context.channel(), response);
-                sender = new FrameSender(context.channel(), secure);
-                listener.onOpen();
-            } else if (message instanceof CloseWebSocketFrame frame) {
-                reportClosed(frame.content().isReadable() ? frame.statusCode() : CLOSE_NO_STATUS, frame.reasonText());
-            } else if (message instanceof PingWebSocketFrame frame) {
-                byte[] payload = ByteBufUtil.getBytes(frame.content());
-                sendFrame(FrameEncoder.OPCODE_PONG, payload, 0, payload.length);
-            } else if (message instanceof TextWebSocketFrame) {
-                reportClosed(CLOSE_UNSUPPORTED_DATA, "received a text message, expected binary");
-            }
-        } finally {
-            ReferenceCountUtil.release(message);
+            listener.onMessage(bytes, 0, length);
+        } catch (RuntimeException | Error e) {
+            // The view may hold half a frame, so the session cannot continue.
+            NettyClientLoop.reportException(e);
+            reportClosed(CloseCode.PROTOCOL_ERROR, "listener threw " + e);
         }
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        fail("connection closed");
+    protected void onPing(byte[] payload, int length) {
+        sendFrame(FrameFormat.OPCODE_PONG, payload, 0, length);
     }
 
     @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof CorruptedWebSocketFrameException violation) {
-            reportClosed(violation.closeStatus().code(), cause.toString());
-        } else {
-            fail(cause.toString());
-        }
+    protected void onPong(byte[] payload, int length) {}
+
+    @Override
+    protected void onCloseFrame(byte[] payload, int length) {
+        ByteBuf body = Unpooled.wrappedBuffer(payload, 0, length);
+        int code = length == 0 ? CLOSE_NO_STATUS : body.readUnsignedShort();
+        reportClosed(code, body.toString(StandardCharsets.UTF_8));
+    }
+
+    @Override
+    protected void onInputEnd() {}
+
+    @Override
+    protected void onViolation(int code, String reason) {
+        reportClosed(code, reason);
     }
 
     private void connect(Bootstrap bootstrap, URI uri, Supplier<SslContext> sslContext) {
-        secure = uri.getScheme().equals("wss");
+        boolean secure = uri.getScheme().equals("wss");
         int defaultPort = secure ? 443 : 80;
         int port = uri.getPort() < 0 ? defaultPort : uri.getPort();
-        handshaker = new Handshaker(uri);
         // The socket is not bound first, so the kernel can use each local port once per destination.
         ChannelFuture connecting = bootstrap
                 .clone()
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel created) {
-                        if (secure) {
-                            created.pipeline()
-                                    .addLast(sslContext.get().newHandler(created.alloc(), uri.getHost(), port));
-                        }
+                        SSLEngine engine =
+                                secure ? sslContext.get().newEngine(created.alloc(), uri.getHost(), port) : null;
+                        var installedWriter = SocketWriter.install(created, engine, MAX_UNSENT_BYTES, () -> false);
                         created.pipeline()
                                 .addLast(
                                         new HttpClientCodec(),
                                         new HttpObjectAggregator(MAX_HANDSHAKE_BYTES),
-                                        new WebSocketFrameAggregator(SessionLimits.MAX_GATEWAY_MESSAGE_BYTES),
-                                        WebSocketConnection.this);
+                                        new UpgradeHandler(uri, installedWriter));
                     }
                 })
                 .connect(uri.getHost(), port);
@@ -190,8 +218,9 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
     }
 
     private void sendFrame(int opcode, byte[] bytes, int offset, int length) {
-        if (!closed && sender != null) {
-            sender.sendFrame(loop.getEncoder().encodeFrame(opcode, bytes, offset, length));
+        if (!closed && writer != null) {
+            loop.getEncoder().appendFrame(opcode, bytes, offset, length);
+            loop.getEncoder().flushFrames(writer);
         }
     }
 
@@ -199,28 +228,16 @@ final class WebSocketConnection extends ChannelInboundHandlerAdapter implements 
     private void closeWithCode(int code) {
         Channel current = channel;
         if (!closed && current != null) {
-            if (sender == null || code == Connector.Listener.ABNORMAL_CLOSURE) {
+            if (writer == null || code == Connector.Listener.ABNORMAL_CLOSURE) {
                 current.close();
             } else {
                 byte[] payload = {(byte) (code >> Byte.SIZE), (byte) code};
-                sendFrame(FrameEncoder.OPCODE_CLOSE, payload, 0, code == CLOSE_NO_STATUS ? 0 : payload.length);
+                sendFrame(FrameFormat.OPCODE_CLOSE, payload, 0, code == CLOSE_NO_STATUS ? 0 : payload.length);
                 current.config().setAutoRead(true);
                 loop.schedule(loop.nanoTime() + CLOSE_TIMEOUT_NS, current::close);
             }
         }
         closed = true;
-    }
-
-    private void deliverMessage(byte[] bytes, int length) {
-        try {
-            if (!closed) {
-                listener.onMessage(bytes, 0, length);
-            }
-        } catch (RuntimeException | Error e) {
-            // The view may hold half a frame, so the session cannot continue.
-            NettyClientLoop.reportException(e);
-            reportClosed(CloseCode.PROTOCOL_ERROR, "listener threw " + e);
-        }
     }
 
     /** Reports later, since a failure can arise within a call from the listener, or on another thread. */

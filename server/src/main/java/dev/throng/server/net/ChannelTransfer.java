@@ -1,5 +1,6 @@
 package dev.throng.server.net;
 
+import dev.throng.client.netty.internal.SocketWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -18,14 +19,14 @@ final class ChannelTransfer extends SimpleChannelInboundHandler<ByteBuf> {
     private static final long FIRST_DATA_TIMEOUT_SECONDS = 10;
 
     private final List<SessionThread> threads;
-    private final Sockets sockets;
+    private final SocketWriter writer;
     private final Future<?> timeout;
     private final ByteBuf receivedBytes = Unpooled.buffer();
 
-    ChannelTransfer(Channel channel, List<SessionThread> threads, Sockets sockets) {
+    ChannelTransfer(Channel channel, List<SessionThread> threads, SocketWriter writer) {
         super(ByteBuf.class);
         this.threads = threads;
-        this.sockets = sockets;
+        this.writer = writer;
         timeout = Sockets.closeAfter(channel, FIRST_DATA_TIMEOUT_SECONDS);
     }
 
@@ -61,7 +62,7 @@ final class ChannelTransfer extends SimpleChannelInboundHandler<ByteBuf> {
         thread.countSocket(channel);
         thread.loop.getEventLoop().register(channel).addListener(registration -> {
             if (registration.isSuccess()) {
-                channel.pipeline().addLast(new HttpRequestDecoder(), new WebSocketUpgrade(thread, sockets));
+                channel.pipeline().addLast(new HttpRequestDecoder(), new WebSocketUpgrade(thread, writer));
                 context.fireChannelRead(receivedBytes);
                 channel.pipeline().remove(this);
             }

@@ -56,11 +56,12 @@ public final class PeerNetwork {
                 worldTransport = transport;
             }
             Map<Integer, PeerReceiver> newestReceivers = new HashMap<>();
-            ServerBootstrap bootstrap = sockets.createServer(
+            ServerBootstrap bootstrap = Sockets.createServer(
                             loop.getEventLoop(),
-                            TlsContexts::peerServer,
-                            channel ->
-                                    channel.pipeline().addLast(new PeerReceiver(context, transport, newestReceivers)))
+                            sockets.createPeerInitializer(
+                                    TlsContexts::peerServer,
+                                    channel -> channel.pipeline()
+                                            .addLast(new PeerReceiver(context, transport, newestReceivers))))
                     .option(ChannelOption.AUTO_READ, false);
             var address = new InetSocketAddress(bindAddress.getAddress(), getPort(bindAddress.getPort(), gateway));
             listeners.add(Sockets.bind(bootstrap, address, "--peer-port"));

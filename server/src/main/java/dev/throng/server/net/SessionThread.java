@@ -1,5 +1,6 @@
 package dev.throng.server.net;
 
+import dev.throng.client.netty.internal.FrameEncoder;
 import dev.throng.gateway.ClientConnection;
 import dev.throng.protocol.client.SessionLimits;
 import io.netty.channel.Channel;
@@ -18,7 +19,7 @@ public final class SessionThread {
     /** Holds the one message that is being delivered. */
     final byte[] messageBuffer = new byte[SessionLimits.MAX_CLIENT_MESSAGE_BYTES];
 
-    final RecycledBuffer frameBuffer = new RecycledBuffer();
+    final FrameEncoder frameEncoder = new FrameEncoder(false);
 
     private final IntSupplier sessionCount;
     private final AtomicInteger socketCount = new AtomicInteger();

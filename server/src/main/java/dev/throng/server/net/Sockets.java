@@ -25,7 +25,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.ImmediateExecutor;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
@@ -53,9 +52,7 @@ public record Sockets(@Nullable TlsContexts tls, @Nullable NetworkPartition part
         return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(threadName, true), handlerFactory);
     }
 
-    /** Returns a bootstrap whose channels get {@code initializer} after the TLS and fault handlers. */
-    ServerBootstrap createServer(
-            EventLoopGroup loops, Function<TlsContexts, SslContext> role, Consumer<Channel> initializer) {
+    static ServerBootstrap createServer(EventLoopGroup loops, ChannelHandler initializer) {
         Class<? extends ServerChannel> type =
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
         return new ServerBootstrap()
@@ -70,7 +67,7 @@ public record Sockets(@Nullable TlsContexts tls, @Nullable NetworkPartition part
                                 .maxMessagesPerRead(MAX_ACCEPTS_PER_CYCLE))
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childHandler(createInitializer(role, initializer));
+                .childHandler(initializer);
     }
 
     Bootstrap createPeerClient(EventLoop loop, Consumer<Channel> initializer) {
@@ -78,7 +75,7 @@ public record Sockets(@Nullable TlsContexts tls, @Nullable NetworkPartition part
                 .group(loop)
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-                .handler(createInitializer(TlsContexts::peerClient, initializer));
+                .handler(createPeerInitializer(TlsContexts::peerClient, initializer));
         return Epoll.isAvailable()
                 ? bootstrap
                         .channel(EpollSocketChannel.class)
@@ -103,18 +100,23 @@ public record Sockets(@Nullable TlsContexts tls, @Nullable NetworkPartition part
         return channel.eventLoop().schedule(close, delaySeconds, TimeUnit.SECONDS);
     }
 
-    private ChannelHandler createInitializer(Function<TlsContexts, SslContext> role, Consumer<Channel> initializer) {
+    /** Returns a handler that runs {@code initializer} after it has added the fault and TLS handlers. */
+    ChannelHandler createPeerInitializer(Function<TlsContexts, SslContext> role, Consumer<Channel> initializer) {
+        return createInitializer(channel -> {
+            if (tls != null) {
+                channel.pipeline().addLast(role.apply(tls).newHandler(channel.alloc(), PEER_HANDSHAKE_EXECUTOR));
+            }
+            initializer.accept(channel);
+        });
+    }
+
+    /** Returns a handler that runs {@code initializer} after it has added the fault handlers. */
+    ChannelHandler createInitializer(Consumer<Channel> initializer) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
                 if (partition != null) {
                     partition.addChannel(channel);
-                }
-                if (tls != null) {
-                    SslContext context = role.apply(tls);
-                    Executor executor =
-                            context.equals(tls.gateway()) ? ImmediateExecutor.INSTANCE : PEER_HANDSHAKE_EXECUTOR;
-                    channel.pipeline().addLast(context.newHandler(channel.alloc(), executor));
                 }
                 initializer.accept(channel);
             }

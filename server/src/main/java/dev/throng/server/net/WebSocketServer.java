@@ -1,6 +1,8 @@
 package dev.throng.server.net;
 
-import dev.throng.protocol.client.MessageFragments;
+import dev.throng.client.netty.internal.ReadBufferAllocator;
+import dev.throng.client.netty.internal.SocketWriter;
+import dev.throng.server.fault.NetworkPartition;
 import dev.throng.server.security.TlsContexts;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -9,7 +11,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -23,8 +24,8 @@ public final class WebSocketServer implements AutoCloseable {
     private static final int SEND_BUFFER_BYTES = 128 << 10;
     /** The part of the send buffer that may wait for the congestion window or the client's receive window. */
     private static final long MAX_KERNEL_UNSENT_BYTES = 16 << 10;
-    /** A client can decrypt only whole records, so a larger one would hide the arrival of the fragments in it. */
-    private static final int TLS_RECORD_BYTES = MessageFragments.MAX_FRAGMENT_BYTES + 16;
+
+    private static final int MAX_UNSENT_BYTES = 4 << 20;
 
     private final List<SessionThread> threads;
     final EventLoopGroup handshakeLoops;
@@ -47,8 +48,8 @@ public final class WebSocketServer implements AutoCloseable {
 
     /** Starts listening, and returns the bound port. */
     public int bind(Sockets sockets, InetSocketAddress address) {
-        ServerBootstrap bootstrap = sockets.createServer(
-                        handshakeLoops, TlsContexts::gateway, channel -> initializeChannel(channel, sockets))
+        ServerBootstrap bootstrap = Sockets.createServer(
+                        handshakeLoops, sockets.createInitializer(channel -> initializeChannel(channel, sockets)))
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
                 .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator());
@@ -67,10 +68,13 @@ public final class WebSocketServer implements AutoCloseable {
             return;
         }
         channel.closeFuture().addListener(_ -> socketPermits.release());
-        SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
-        if (tlsHandler != null) {
-            tlsHandler.setWrapDataSize(TLS_RECORD_BYTES);
-        }
-        channel.pipeline().addLast(new ChannelTransfer(channel, threads, sockets));
+        TlsContexts tls = sockets.tls();
+        NetworkPartition partition = sockets.partition();
+        var writer = SocketWriter.install(
+                channel,
+                tls == null ? null : tls.gateway().newEngine(channel.alloc()),
+                MAX_UNSENT_BYTES,
+                partition == null ? () -> false : partition::isOutboundBlocked);
+        channel.pipeline().addLast(new ChannelTransfer(channel, threads, writer));
     }
 }

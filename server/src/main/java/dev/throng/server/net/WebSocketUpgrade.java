@@ -1,8 +1,6 @@
 package dev.throng.server.net;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.ChannelFutureListener;
+import dev.throng.client.netty.internal.SocketWriter;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
@@ -45,15 +43,15 @@ final class WebSocketUpgrade extends SimpleChannelInboundHandler<HttpObject> {
     private static final Pattern KEY_PATTERN = Pattern.compile("[A-Za-z0-9+/]{22}==");
 
     private final SessionThread thread;
-    private final Sockets sockets;
+    private final SocketWriter writer;
     private @Nullable ScheduledFuture<?> timeout;
     private String key = "";
     private boolean refused;
 
-    WebSocketUpgrade(SessionThread thread, Sockets sockets) {
+    WebSocketUpgrade(SessionThread thread, SocketWriter writer) {
         super(HttpObject.class);
         this.thread = thread;
-        this.sockets = sockets;
+        this.writer = writer;
     }
 
     @Override
@@ -78,10 +76,11 @@ final class WebSocketUpgrade extends SimpleChannelInboundHandler<HttpObject> {
         if (refusal != null) {
             refused = true;
             thread.counters.clientProtocolErrors.increment();
-            context.writeAndFlush(encodeText(context, refusal)).addListener(ChannelFutureListener.CLOSE);
+            writer.writeBytes(StandardCharsets.US_ASCII.encode(refusal));
+            writer.closeAfterWrites();
         } else if (part instanceof LastHttpContent) {
-            var writer = new SocketWriter(context.channel(), sockets);
-            writer.write(encodeText(context, ACCEPTANCE_PREFIX + computeAcceptValue(key) + "\r\n\r\n"));
+            writer.writeBytes(
+                    StandardCharsets.US_ASCII.encode(ACCEPTANCE_PREFIX + computeAcceptValue(key) + "\r\n\r\n"));
             var connection = new WebSocketConnection(thread, context.channel(), writer);
             context.pipeline().replace(this, null, connection);
             connection.open();
@@ -133,11 +132,5 @@ final class WebSocketUpgrade extends SimpleChannelInboundHandler<HttpObject> {
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("the JDK lacks SHA-1", e);
         }
-    }
-
-    private static ByteBuf encodeText(ChannelHandlerContext context, String text) {
-        ByteBuf buffer = context.alloc().directBuffer(text.length());
-        ByteBufUtil.writeAscii(buffer, text);
-        return buffer;
     }
 }

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Service;
-import dev.throng.server.security.TlsContexts;
 import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -52,11 +51,9 @@ class ComponentLoopTest {
         var pollCount = new AtomicInteger();
         var acceptedAtPoll = new CompletableFuture<Integer>();
         Channel listener = Sockets.bind(
-                new Sockets(null, null)
-                        .createServer(
-                                loop.getEventLoop(),
-                                TlsContexts::gateway,
-                                _ -> acceptedAtPoll.complete(pollCount.get())),
+                Sockets.createServer(
+                        loop.getEventLoop(),
+                        new Sockets(null, null).createInitializer(_ -> acceptedAtPoll.complete(pollCount.get()))),
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 "port");
         try (var socket = new Socket()) {

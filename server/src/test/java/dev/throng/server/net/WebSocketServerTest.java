@@ -3,6 +3,7 @@ package dev.throng.server.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.throng.client.netty.internal.SocketWriter;
 import dev.throng.gateway.ClientConnection;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.server.fault.NetworkPartition;
@@ -213,7 +214,8 @@ class WebSocketServerTest {
         var channel = new EmbeddedChannel();
         channel.freezeTime();
         channel.pipeline()
-                .addLast(new WebSocketConnection(thread, channel, new SocketWriter(channel, new Sockets(null, null))));
+                .addLast(new WebSocketConnection(
+                        thread, channel, SocketWriter.install(channel, null, 1 << 20, () -> false)));
         String pingAndClose = "8980 00000000 8880 00000000";
         for (byte next : HexFormat.of().parseHex((frame + pingAndClose).replace(" ", ""))) {
             if (channel.isOpen()) {
@@ -407,7 +409,7 @@ class WebSocketServerTest {
             var channel = new EmbeddedChannel();
             var errors = new ArrayList<Throwable>();
             var connection =
-                    new WebSocketConnection(thread, channel, new SocketWriter(channel, new Sockets(null, null)));
+                    new WebSocketConnection(thread, channel, SocketWriter.install(channel, null, 1 << 20, () -> false));
             for (int frame = 0; frame < 6; frame++) {
                 var bytes = new byte[6 + random.nextInt(140)];
                 random.nextBytes(bytes);

@@ -1,4 +1,4 @@
-package dev.throng.server.net;
+package dev.throng.client.netty.internal;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -8,12 +8,14 @@ import io.netty.util.UncheckedBooleanSupplier;
 import io.netty.util.concurrent.FastThreadLocal;
 
 /**
- * Reads every client socket of one thread into the same buffer, once per cycle. Netty's allocators keep several objects
+ * Reads every socket of one thread into the same buffer, once per cycle. Netty's allocators keep several objects
  * per socket, each of which is a cache miss per input. Epoll is level-triggered, so it reports unread bytes again.
  */
-final class ReadBufferAllocator implements RecvByteBufAllocator, RecvByteBufAllocator.ExtendedHandle {
+public final class ReadBufferAllocator implements RecvByteBufAllocator, RecvByteBufAllocator.ExtendedHandle {
+    private static final int CAPACITY = 16 << 10;
+
     private static final class ReadState {
-        final RecycledBuffer buffer = new RecycledBuffer();
+        final RecycledBuffer buffer = new RecycledBuffer(CAPACITY);
         int attemptedBytes;
         int readBytes;
     }
@@ -38,7 +40,7 @@ final class ReadBufferAllocator implements RecvByteBufAllocator, RecvByteBufAllo
 
     @Override
     public int guess() {
-        return RecycledBuffer.CAPACITY;
+        return CAPACITY;
     }
 
     @Override

@@ -1,4 +1,4 @@
-package dev.throng.server.net;
+package dev.throng.client.netty.internal;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -6,9 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One thread's direct buffer, which stays in the CPU cache because each use normally releases it before the next. */
 final class RecycledBuffer {
-    static final int CAPACITY = 8 << 10;
-
+    private final int capacity;
     private @Nullable ByteBuf buffer;
+
+    RecycledBuffer(int capacity) {
+        this.capacity = capacity;
+    }
 
     /** Returns an empty buffer that the caller must release. A caller that has kept the previous one now owns it. */
     ByteBuf acquire(ByteBufAllocator allocator) {
@@ -16,7 +19,7 @@ final class RecycledBuffer {
             if (buffer != null) {
                 buffer.release();
             }
-            buffer = allocator.directBuffer(CAPACITY, CAPACITY);
+            buffer = allocator.directBuffer(capacity, capacity);
         }
         return buffer.clear().retain();
     }

@@ -1,0 +1,139 @@
+package dev.throng.client.netty.internal;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.nio.ByteBuffer;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import javax.net.ssl.SSLEngineResult.Status;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes one connection's input through its {@link SSLEngine}, and runs the handshake. Unlike Netty's handler it has no
+ * buffer, queue or promise per connection. The owner of the channel limits the duration of the handshake, and closes
+ * the channel after an exception. See journal/tls-path.md.
+ */
+final class TlsReader extends ChannelInboundHandlerAdapter {
+    /** The largest encrypted record of TLS 1.2 (RFC 5246, section 6.2.3). That of TLS 1.3 is smaller. */
+    private static final int MAX_RECORD_BYTES = (1 << 14) + 2048;
+
+    private static final FastThreadLocal<RecycledBuffer> PLAINTEXT = new FastThreadLocal<>() {
+        @Override
+        protected RecycledBuffer initialValue() {
+            return new RecycledBuffer(MAX_RECORD_BYTES);
+        }
+    };
+
+    private final SSLEngine engine;
+    private final SocketWriter writer;
+    private @Nullable ByteBuf incompleteRecord;
+    private boolean established;
+    private boolean closed;
+
+    TlsReader(SSLEngine engine, SocketWriter writer) {
+        this.engine = engine;
+        this.writer = writer;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) throws SSLException {
+        engine.beginHandshake();
+        advanceHandshake(context, engine.getHandshakeStatus());
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws SSLException {
+        ByteBuf input = (ByteBuf) message;
+        if (incompleteRecord != null) {
+            input = incompleteRecord.writeBytes(input);
+            incompleteRecord = null;
+            ReferenceCountUtil.release(message);
+        }
+        try {
+            ByteBuffer records = input.internalNioBuffer(input.readerIndex(), input.readableBytes());
+            decryptRecords(context, records);
+            if (records.hasRemaining() && !closed) {
+                incompleteRecord =
+                        context.alloc().directBuffer(records.remaining()).writeBytes(records);
+            }
+        } catch (SSLException e) {
+            closed = true;
+            throw e;
+        } finally {
+            input.release();
+        }
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        closed = true;
+        ReferenceCountUtil.release(incompleteRecord);
+        incompleteRecord = null;
+        ReferenceCountUtil.release(engine);
+    }
+
+    private void decryptRecords(ChannelHandlerContext context, ByteBuffer records) throws SSLException {
+        boolean pending = true;
+        while (pending && !closed) {
+            ByteBuf plaintext = PLAINTEXT.get().acquire(ByteBufAllocator.DEFAULT);
+            try {
+                SSLEngineResult result = engine.unwrap(records, plaintext.internalNioBuffer(0, MAX_RECORD_BYTES));
+                if (result.getStatus() == Status.BUFFER_OVERFLOW) {
+                    throw new SSLException("TLS record exceeds maxBytes=" + MAX_RECORD_BYTES);
+                }
+                // After a handshake step, the engine may continue with input that it has already consumed.
+                pending =
+                        (result.getStatus() != Status.CLOSED && advanceHandshake(context, result.getHandshakeStatus()))
+                                || (result.bytesConsumed() > 0 && (records.hasRemaining() || !established));
+                if (result.bytesProduced() > 0) {
+                    context.fireChannelRead(
+                            plaintext.writerIndex(result.bytesProduced()).retain());
+                }
+                closeIfEnded(context, result);
+            } finally {
+                plaintext.release();
+            }
+        }
+    }
+
+    /** Runs the handshake, or a key update, until it needs input. Returns whether there was a step to run. */
+    private boolean advanceHandshake(ChannelHandlerContext context, HandshakeStatus initialStatus) throws SSLException {
+        HandshakeStatus status = initialStatus;
+        boolean advanced = false;
+        while (!closed && (status == HandshakeStatus.NEED_TASK || status == HandshakeStatus.NEED_WRAP)) {
+            advanced = true;
+            if (status == HandshakeStatus.NEED_TASK) {
+                for (Runnable task = engine.getDelegatedTask(); task != null; task = engine.getDelegatedTask()) {
+                    task.run();
+                }
+                status = engine.getHandshakeStatus();
+            } else {
+                SSLEngineResult result = writer.sendControlRecords(engine);
+                // BoringSSL's engine throws the cause of an alert in the call after the one that produced it.
+                status = result.bytesProduced() > 0 ? HandshakeStatus.NEED_WRAP : result.getHandshakeStatus();
+                closeIfEnded(context, result);
+            }
+        }
+        if (!established
+                && !closed
+                && (status == HandshakeStatus.FINISHED || status == HandshakeStatus.NOT_HANDSHAKING)) {
+            established = true;
+            context.fireChannelActive();
+            return true;
+        }
+        return advanced;
+    }
+
+    private void closeIfEnded(ChannelHandlerContext context, SSLEngineResult result) {
+        if (result.getStatus() == Status.CLOSED) {
+            closed = true;
+            var _ = context.close();
+        }
+    }
+}
