@@ -13,9 +13,9 @@ import io.netty.util.concurrent.FastThreadLocal;
  */
 public final class ReadBufferAllocator implements RecvByteBufAllocator, RecvByteBufAllocator.ExtendedHandle {
     private static final int CAPACITY = 16 << 10;
+    private static final RecycledBuffer BUFFER = new RecycledBuffer(CAPACITY);
 
     private static final class ReadState {
-        final RecycledBuffer buffer = new RecycledBuffer(CAPACITY);
         int attemptedBytes;
         int readBytes;
     }
@@ -35,7 +35,7 @@ public final class ReadBufferAllocator implements RecvByteBufAllocator, RecvByte
 
     @Override
     public ByteBuf allocate(ByteBufAllocator allocator) {
-        return STATE.get().buffer.acquire(allocator);
+        return BUFFER.acquireBuffer();
     }
 
     @Override

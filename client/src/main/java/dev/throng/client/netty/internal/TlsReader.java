@@ -1,11 +1,9 @@
 package dev.throng.client.netty.internal;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
-import io.netty.util.concurrent.FastThreadLocal;
 import java.nio.ByteBuffer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -23,12 +21,7 @@ final class TlsReader extends ChannelInboundHandlerAdapter {
     /** The largest encrypted record of TLS 1.2 (RFC 5246, section 6.2.3). That of TLS 1.3 is smaller. */
     private static final int MAX_RECORD_BYTES = (1 << 14) + 2048;
 
-    private static final FastThreadLocal<RecycledBuffer> PLAINTEXT = new FastThreadLocal<>() {
-        @Override
-        protected RecycledBuffer initialValue() {
-            return new RecycledBuffer(MAX_RECORD_BYTES);
-        }
-    };
+    private static final RecycledBuffer PLAINTEXT = new RecycledBuffer(MAX_RECORD_BYTES);
 
     private final SSLEngine engine;
     private final SocketWriter writer;
@@ -81,7 +74,7 @@ final class TlsReader extends ChannelInboundHandlerAdapter {
     private void decryptRecords(ChannelHandlerContext context, ByteBuffer records) throws SSLException {
         boolean pending = true;
         while (pending && !closed) {
-            ByteBuf plaintext = PLAINTEXT.get().acquire(ByteBufAllocator.DEFAULT);
+            ByteBuf plaintext = PLAINTEXT.acquireBuffer();
             try {
                 SSLEngineResult result = engine.unwrap(records, plaintext.internalNioBuffer(0, MAX_RECORD_BYTES));
                 if (result.getStatus() == Status.BUFFER_OVERFLOW) {
