@@ -15,6 +15,15 @@ public interface ShardHost extends Component {
      */
     void createShard(ShardDefinition definition);
 
+    /** Moves the next heartbeat to {@code delayNs} from now. The later ones follow at the usual interval. */
+    void scheduleHeartbeat(long delayNs);
+
+    /**
+     * Sets whether polls may do work that no commit waits for: applying a follower's entries, and starting checkpoints.
+     * One poll does one short step of it. The default is true.
+     */
+    void setBackgroundWorkAllowed(boolean allowed);
+
     /** Returns the shards of which this node stores a committed entry. */
     List<Integer> listStoredShardIds();
 

@@ -61,7 +61,10 @@ public final class WorldNode implements Component {
     private final ShardHost host;
     private final ShardAvailability availability;
     private final NodeLifecycle lifecycle;
+    private final BackgroundWindow backgroundWindow;
     private boolean started;
+
+    private boolean plannersDue;
     private long lastTickNs;
 
     public WorldNode(
@@ -82,6 +85,7 @@ public final class WorldNode implements Component {
         this.advertiser = new Advertiser(context, gossip, nodeLoad);
         this.partitioner = new Partitioner(context, nodeLoad);
         this.itemGrants = new ItemGrants(context);
+        this.backgroundWindow = new BackgroundWindow(context.nanoTime());
         this.lastTickNs = context.nanoTime() - Limits.TICK_NS;
         cluster.founders().forEach(gossip::addPeer);
         advertiser.advertiseNode();
@@ -111,6 +115,9 @@ public final class WorldNode implements Component {
 
     @Override
     public long poll() {
+        // A poll that commits a tick starts outside the window, so its frames are written before any background work.
+        boolean inBackground = tryEnterBackgroundWindow();
+        host.setBackgroundWorkAllowed(inBackground);
         long hostDeadlineNs = host.poll();
         if (!started) {
             started = true;
@@ -120,12 +127,14 @@ public final class WorldNode implements Component {
         long logicalNs = clock.getTimeNs();
         long nowNs = context.nanoTime();
         long tickNs = nowNs - Math.floorMod(logicalNs, Limits.TICK_NS);
+        long windowDelayNs = tickNs + BackgroundWindow.START_PHASE_NS - nowNs;
         // A step of the logical clock is not a reason to tick twice.
         boolean tickDue = tickNs - lastTickNs > Limits.TICK_NS / 2;
         if (tickDue) {
             leaderships.values().forEach(leadership -> leadership.onTick(tickNs));
             streams.onTick(tickNs);
             lastTickNs = tickNs;
+            host.scheduleHeartbeat(windowDelayNs);
         } else if (gossip.takeLeaderChanged()) {
             leaderships.values().forEach(Leadership::flushChannels);
         }
@@ -139,12 +148,19 @@ public final class WorldNode implements Component {
         if (proposed) {
             hostDeadlineNs = host.poll();
         }
-        if (tickDue) {
-
-            partitioner.onTick(leaderships.values(), advertiser.isDraining());
-            lifecycle.updateState();
-            advertiser.onTick(leaderships.values());
-            itemGrants.onTick();
+        // Planners count ticks, so they also run if the previous tick had no window.
+        if (plannersDue && (inBackground || tickDue)) {
+            plannersDue = false;
+            runPlanners();
+        }
+        plannersDue |= tickDue;
+        if (inBackground) {
+            leaderships.values().forEach(Leadership::prepareStateHash);
+        } else if (tryEnterBackgroundWindow()) {
+            delayNs = 0;
+        }
+        if (windowDelayNs > 0) {
+            delayNs = Math.min(delayNs, windowDelayNs);
         }
         advertiser.advertiseTreeChanges(leaderships.values());
         delayNs = Math.min(delayNs, gossip.poll(nowNs));
@@ -233,6 +249,22 @@ public final class WorldNode implements Component {
                 metrics.listRefusals(),
                 health,
                 lifecycle.findDecommission());
+    }
+
+    private boolean tryEnterBackgroundWindow() {
+        long nowNs = context.nanoTime();
+        boolean commitPending = nowNs - lastTickNs >= Limits.TICK_NS;
+        for (Leadership leadership : leaderships.values()) {
+            commitPending |= leadership.isTickInFlight();
+        }
+        return backgroundWindow.tryEnter(nowNs, Math.floorMod(clock.getTimeNs(), Limits.TICK_NS), commitPending);
+    }
+
+    private void runPlanners() {
+        partitioner.onTick(leaderships.values(), advertiser.isDraining());
+        lifecycle.updateState();
+        advertiser.onTick(leaderships.values());
+        itemGrants.onTick();
     }
 
     private void onWorldMessage(int senderNodeId, WorldMessage message) {

@@ -13,14 +13,12 @@ final class Applier {
     /** Bounds the time for which one replica's catch-up holds the world thread. */
     private static final int MAX_ENTRIES_PER_POLL = 16;
 
-    private static final long NOT_DUE = Long.MAX_VALUE;
-
     private final HostContext context;
     private final ReplicaStore store;
     private final StateMachine stateMachine;
     private @Nullable Snapshot pendingSnapshot;
     private long appliedIndex;
-    private long followerDueNs = NOT_DUE;
+    private long caughtUpNs;
     /** The term for which the state machine believes that it leads, or 0. */
     private long announcedTerm;
 
@@ -44,21 +42,18 @@ final class Applier {
         appliedIndex = snapshot.index();
     }
 
-    /** Returns whether a follower leaves its committed entries for a later poll, which this requests. */
-    boolean postponeEntries() {
-        long pendingCount = store.getCommitIndex() - appliedIndex;
-        if (pendingCount == 0
-                || pendingCount >= MAX_ENTRIES_PER_POLL
-                || pendingSnapshot != null
-                || announcedTerm != 0) {
-            return false;
-        }
-        followerDueNs = Math.min(followerDueNs, context.getNowNs() + Timing.FOLLOWER_APPLY_DELAY_NS);
-        if (context.getNowNs() >= followerDueNs) {
-            return false;
-        }
-        context.requestPoll(followerDueNs);
-        return true;
+    long countPendingEntries() {
+        return store.getCommitIndex() - appliedIndex;
+    }
+
+    /** Returns whether a follower has committed entries, and may leave them to background steps. */
+    boolean canPostponeEntries() {
+        long pendingCount = countPendingEntries();
+        return pendingCount > 0 && pendingCount < MAX_ENTRIES_PER_POLL && pendingSnapshot == null && announcedTerm == 0;
+    }
+
+    boolean isApplicationDue() {
+        return context.getNowNs() - caughtUpNs >= Timing.FOLLOWER_APPLY_INTERVAL_NS;
     }
 
     /** Applies committed entries. {@code leaderTerm} is the term in which the replica leads, or 0. */
@@ -73,20 +68,24 @@ final class Applier {
         }
         long lastIndex = Math.min(store.getCommitIndex(), appliedIndex + MAX_ENTRIES_PER_POLL);
         while (appliedIndex < lastIndex) {
-            LogEntry entry = store.getLog().getEntry(++appliedIndex);
-            if (!entry.membership()) {
-                context.countEvent(Counter.APPLIED_ENTRIES);
-                stateMachine.apply(entry.payload());
-            } else if (entry.term() == leaderTerm && announcedTerm == 0) {
-                announcedTerm = leaderTerm;
-                stateMachine.onLeadershipAcquired(leaderTerm);
-            }
+            applyNextEntry(leaderTerm);
         }
-        if (appliedIndex < store.getCommitIndex()) {
-            context.requestPoll(context.getNowNs());
-        } else {
-            followerDueNs = NOT_DUE;
+    }
+
+    /** Applies one committed entry, and returns its size in bytes. */
+    int applyNextEntry(long leaderTerm) {
+        LogEntry entry = store.getLog().getEntry(++appliedIndex);
+        if (!entry.membership()) {
+            context.countEvent(Counter.APPLIED_ENTRIES);
+            stateMachine.apply(entry.payload());
+        } else if (entry.term() == leaderTerm && announcedTerm == 0) {
+            announcedTerm = leaderTerm;
+            stateMachine.onLeadershipAcquired(leaderTerm);
         }
+        if (countPendingEntries() == 0) {
+            caughtUpNs = context.getNowNs();
+        }
+        return entry.payload().length;
     }
 
     /** Returns the applied state. Call it after {@link #applyEntries} in the same poll. */

@@ -110,7 +110,7 @@ final class Election {
         ballot = preVote;
         deadlineNs = context.getNowNs()
                 + context.random.nextLong(Timing.HEARTBEAT_INTERVAL_NS, 2 * Timing.HEARTBEAT_INTERVAL_NS);
-        context.requestPoll(deadlineNs);
+        replica.requestPollAt(deadlineNs);
         replica.announceDefinition();
         sendRequest(preVote.request);
         witness.recordPreVote(context.nodeId, preVote.request);
@@ -179,7 +179,7 @@ final class Election {
         context.countEvent(Counter.ELECTIONS_STARTED);
         replica.raiseTerm(term);
         deadlineNs += context.random.nextLong(Timing.RANK_DELAY_NS);
-        context.requestPoll(context.getNowNs());
+        replica.requestPoll();
         Ballot vote = createBallot(false);
         ballot = vote;
         voteStartClockNs = context.getClockNs();

@@ -28,6 +28,7 @@ final class FollowerStream {
     private boolean responded;
     private long lastResponseNs;
     private long lastProgressNs;
+    private long earliestHeartbeatNs;
     private boolean snapshotNeeded;
     private @Nullable SnapshotSender snapshotSender;
 
@@ -127,15 +128,14 @@ final class FollowerStream {
             rewindStream(sentIndex);
         }
         RaftLog log = store.getLog();
-        boolean sent = false;
+
         while (!snapshotNeeded
                 && sentIndex < log.getLastIndex()
                 && sentIndex >= log.getBaseIndex()
                 && !isWindowFull()) {
             sendAppend(sentIndex, log.readEntries(sentIndex + 1, context.limits.messageBytes()));
-            sent = true;
         }
-        if (heartbeat && !sent) {
+        if (heartbeat && context.getNowNs() >= earliestHeartbeatNs) {
             sendAppend(Math.max(sentIndex, log.getBaseIndex()), List.of());
         }
     }
@@ -176,5 +176,6 @@ final class FollowerStream {
                         store.getCommitIndex(),
                         entries));
         sentIndex += entries.size();
+        earliestHeartbeatNs = context.getNowNs() + Timing.MIN_HEARTBEAT_GAP_NS;
     }
 }

@@ -24,6 +24,9 @@ final class HostContext {
     final Outbox outbox;
     final Map<Integer, RaftReplica> replicas = new LinkedHashMap<>();
 
+    /** The earliest protocol time at which a replica needs a poll. */
+    long replicaPollNs;
+
     private final Clock clock;
     private final long bootNonce;
     private final Map<Counter, Long> counters = new EnumMap<>(Counter.class);
@@ -76,23 +79,23 @@ final class HostContext {
         return clockNs;
     }
 
-    /** Returns whether protocol time has reached {@code deadlineNs}, and otherwise requests a poll for then. */
+    /** Returns whether protocol time has reached {@code deadlineNs}, and otherwise requests a poll of the current replica. */
     boolean isDue(long deadlineNs) {
         if (nowNs < deadlineNs) {
-            requestPoll(deadlineNs);
+            wakeUpNs = Math.min(wakeUpNs, deadlineNs);
         }
         return nowNs >= deadlineNs;
     }
 
-    void requestPoll(long deadlineNs) {
-        wakeUpNs = Math.min(wakeUpNs, deadlineNs);
+    /** Returns the earliest requested poll, and forgets the requests. */
+    long takeWakeUpTime() {
+        long requestedNs = wakeUpNs;
+        wakeUpNs = Long.MAX_VALUE;
+        return requestedNs;
     }
 
-    /** Returns the earliest requested poll as a time of the node's clock, and forgets the requests. */
-    long takeWakeUpTime() {
-        long delayNs = wakeUpNs - nowNs;
-        wakeUpNs = Long.MAX_VALUE;
-        return clockNs + delayNs;
+    long toClockTime(long protocolTimeNs) {
+        return clockNs + protocolTimeNs - nowNs;
     }
 
     /** Returns a value that no other run of the process draws, even from an equally seeded random source. */

@@ -173,7 +173,7 @@ final class Leader {
         if (quorumIndex > store.getCommitIndex() && log.getTerm(quorumIndex) == term) {
             planRequested |= store.getCommitIndex() < membership.index();
             store.raiseCommitIndex(quorumIndex);
-            context.requestPoll(context.getNowNs());
+            replica.requestPoll();
         }
     }
 

@@ -39,18 +39,21 @@ final class Outbox {
         appendMessage(nodeId, message);
     }
 
-    void flushBatches(boolean heartbeat) {
+    /** Returns whether it sent a batch. */
+    boolean flushBatches(boolean heartbeat) {
         if (heartbeat) {
             batches.values().removeIf(batch -> batch.writer.size() == 0 && !batch.urgent);
         } else if (!urgent) {
-            return;
+            return false;
         }
         urgent = false;
+        long previousBatchCount = sentBatchCount;
         batches.forEach((nodeId, batch) -> {
             if (heartbeat || batch.urgent) {
                 sendBatch(nodeId, batch);
             }
         });
+        return sentBatchCount > previousBatchCount;
     }
 
     long getSentBatchCount() {

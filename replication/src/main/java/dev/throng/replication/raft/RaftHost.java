@@ -19,9 +19,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +33,9 @@ import org.slf4j.LoggerFactory;
 public final class RaftHost implements ShardHost {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftHost.class);
 
+    /** The entry bytes after which a background step returns to the sockets. */
+    private static final int BACKGROUND_STEP_BYTES = 8 << 10;
+
     private final HostContext context;
     private final Storage storage;
     private final long bootNonce;
@@ -38,6 +43,8 @@ public final class RaftHost implements ShardHost {
     private final SnapshotReceiver snapshotReceiver;
     private final Set<Integer> hostedShardIds = new HashSet<>();
     private final Map<Integer, ShardDefinition> pendingDefinitions = new LinkedHashMap<>();
+    private final SequencedSet<RaftReplica> backgroundQueue = new LinkedHashSet<>();
+    private boolean backgroundWorkAllowed = true;
     private boolean recovered;
     private long nextHeartbeatNs;
 
@@ -70,7 +77,6 @@ public final class RaftHost implements ShardHost {
         }
         if (definition.members().contains(new ShardDefinition.Member(context.nodeId, bootNonce))) {
             pendingDefinitions.putIfAbsent(definition.shardId(), definition);
-            context.requestPoll(context.getNowNs());
         }
     }
 
@@ -98,17 +104,27 @@ public final class RaftHost implements ShardHost {
             nextHeartbeatNs = context.getNowNs() + Timing.HEARTBEAT_INTERVAL_NS;
             snapshotReceiver.expireTransfers();
         }
-        // A state machine may propose to any shard while it applies, so all of them apply before any sends.
-        for (RaftReplica replica : context.replicas.values()) {
-            replica.applyCommittedEntries();
-        }
-        for (RaftReplica replica : context.replicas.values()) {
-            replica.pollRole(heartbeat);
+        if (heartbeat || context.getNowNs() >= context.replicaPollNs) {
+            pollReplicas(heartbeat);
         }
         context.wal.flushRecords();
-        context.outbox.flushBatches(heartbeat);
-        context.requestPoll(nextHeartbeatNs);
-        return Math.min(context.takeWakeUpTime(), storage.getNextCompletionNs());
+        // The driver writes the batches only after this poll, so a background step would delay them.
+        if (!context.outbox.flushBatches(heartbeat) && backgroundWorkAllowed) {
+            runBackgroundStep();
+        }
+        boolean workPending = !pendingDefinitions.isEmpty() || (backgroundWorkAllowed && !backgroundQueue.isEmpty());
+        long deadlineNs = workPending ? context.getNowNs() : Math.min(nextHeartbeatNs, context.replicaPollNs);
+        return Math.min(context.toClockTime(deadlineNs), storage.getNextCompletionNs());
+    }
+
+    @Override
+    public void scheduleHeartbeat(long delayNs) {
+        nextHeartbeatNs = context.getNowNs() + delayNs;
+    }
+
+    @Override
+    public void setBackgroundWorkAllowed(boolean allowed) {
+        backgroundWorkAllowed = allowed;
     }
 
     @Override
@@ -144,6 +160,38 @@ public final class RaftHost implements ShardHost {
         counters.put("walWrittenBytes", context.wal.getWrittenBytes());
         counters.put("walSegments", (long) context.wal.getSegmentCount());
         return counters;
+    }
+
+    /** Polls the replicas that have had an event or reached a deadline, and all of them on a heartbeat. */
+    private void pollReplicas(boolean heartbeat) {
+        // A state machine may propose to any shard while it applies, so all of them apply before any sends.
+        for (RaftReplica replica : context.replicas.values()) {
+            if (heartbeat || replica.isPollDue()) {
+                replica.applyCommittedEntries();
+            }
+        }
+        context.replicaPollNs = Long.MAX_VALUE;
+        for (RaftReplica replica : context.replicas.values()) {
+            if (heartbeat || replica.isPollDue()) {
+                replica.poll(heartbeat);
+            }
+            if (heartbeat && replica.hasBackgroundWork()) {
+                backgroundQueue.add(replica);
+            }
+            context.replicaPollNs = Math.min(context.replicaPollNs, replica.getPollTimeNs());
+        }
+    }
+
+    private void runBackgroundStep() {
+        long remainingBytes = BACKGROUND_STEP_BYTES;
+        while (remainingBytes > 0 && !backgroundQueue.isEmpty()) {
+            RaftReplica replica = backgroundQueue.getFirst();
+            if (replica.hasPostponedEntries()) {
+                remainingBytes -= replica.applier.applyNextEntry(0);
+            } else if (backgroundQueue.removeFirst().tryStartCheckpoint()) {
+                return;
+            }
+        }
     }
 
     private void recoverReplicas() {
@@ -182,6 +230,7 @@ public final class RaftHost implements ShardHost {
         long nonce = hostedShardIds.add(store.getShardId()) ? bootNonce : context.drawNonce();
         var replica = new RaftReplica(context, store, nonce, snapshot, stateMachineFactory);
         context.replicas.put(store.getShardId(), replica);
+        replica.requestPoll();
         return replica;
     }
 
@@ -209,6 +258,9 @@ public final class RaftHost implements ShardHost {
 
     private void dispatchMessage(int senderNodeId, Message message) {
         RaftReplica replica = context.replicas.get(message.shardId());
+        if (replica != null) {
+            replica.requestPoll();
+        }
         if (message instanceof Message.Create create) {
             createShard(create.definition());
             createPendingShards();
@@ -219,6 +271,7 @@ public final class RaftHost implements ShardHost {
         } else if (message instanceof Message.Removed removed) {
             if (replica.isSupersededBy(removed)) {
                 context.replicas.remove(removed.shardId());
+                backgroundQueue.remove(replica);
                 replica.deleteReplica();
             }
         } else {

@@ -36,6 +36,7 @@ final class RaftReplica implements Replica {
     private boolean installing;
 
     private boolean deleted;
+    private long pollTimeNs;
 
     RaftReplica(
             HostContext context, ReplicaStore store, long nonce, Snapshot base, ShardHost.StateMachineFactory factory) {
@@ -57,6 +58,7 @@ final class RaftReplica implements Replica {
             throw new IllegalArgumentException("entryBytes=%d exceeds maxEntryBytes=%d for shardId=%d"
                     .formatted(entry.length, MAX_ENTRY_BYTES, getShardId()));
         }
+        requestPoll();
         return leader != null && applier.getAnnouncedTerm() == store.getTerm() && leader.proposeEntry(entry);
     }
 
@@ -64,6 +66,7 @@ final class RaftReplica implements Replica {
     public void setPreferredLeader(int nodeId) {
         if (leader != null) {
             leader.setPreferredNodeId(nodeId);
+            requestPoll();
         }
     }
 
@@ -254,14 +257,14 @@ final class RaftReplica implements Replica {
         election.onLeaderContact();
         leader = new Leader(this);
         leader.startTerm(recoveredNonces);
-        context.requestPoll(context.getNowNs());
+        requestPoll();
     }
 
     /** Gives up leadership. The pre-vote that follows tells the followers at once. */
     void resignLeadership() {
         endLeadership();
         election.scheduleCampaign(0);
-        context.requestPoll(context.getNowNs());
+        requestPoll();
     }
 
     /** Runs {@code action} once the replica's state is fsynced, unless its term has changed by then. */
@@ -269,18 +272,64 @@ final class RaftReplica implements Replica {
         long term = store.getTerm();
         context.wal.runWhenDurable(() -> {
             if (!deleted && store.getTerm() == term) {
+                requestPoll();
                 action.run();
             }
         });
     }
 
+    /** Call it on every event that can give this replica work. Without one, only deadlines and heartbeats poll it. */
+    void requestPoll() {
+        requestPollAt(context.getNowNs());
+    }
+
+    void requestPollAt(long timeNs) {
+        pollTimeNs = Math.min(pollTimeNs, timeNs);
+        context.replicaPollNs = Math.min(context.replicaPollNs, timeNs);
+    }
+
+    long getPollTimeNs() {
+        return pollTimeNs;
+    }
+
+    boolean isPollDue() {
+        return context.getNowNs() >= pollTimeNs;
+    }
+
     void applyCommittedEntries() {
-        if (follower == null || !applier.postponeEntries()) {
+        if (!hasPostponedEntries()) {
             applier.applyEntries(leader == null ? 0 : store.getTerm());
         }
     }
 
-    void pollRole(boolean heartbeat) {
+    boolean hasPostponedEntries() {
+        return follower != null && applier.canPostponeEntries();
+    }
+
+    boolean hasBackgroundWork() {
+        return (hasPostponedEntries() && applier.isApplicationDue()) || store.needsCheckpoint();
+    }
+
+    /** Starts a checkpoint if one is due, and returns whether it did. */
+    boolean tryStartCheckpoint() {
+        if (installing || !store.needsCheckpoint() || !context.tryAcquireCheckpointPermit()) {
+            return false;
+        }
+        context.countEvent(Counter.CHECKPOINTS);
+        store.writeCheckpoint(applier.takeSnapshot(), context::releaseCheckpointPermit);
+        return true;
+    }
+
+    void poll(boolean heartbeat) {
+        pollTimeNs = Long.MAX_VALUE;
+        pollRole(heartbeat);
+        requestPollAt(context.takeWakeUpTime());
+        if (applier.countPendingEntries() > 0 && !hasPostponedEntries()) {
+            requestPoll();
+        }
+    }
+
+    private void pollRole(boolean heartbeat) {
         if (installing) {
             return;
         }
@@ -297,10 +346,6 @@ final class RaftReplica implements Replica {
             getLog().trimPrefix(
                             leader == null ? appliedIndex : leader.findTrimIndex(appliedIndex),
                             context.limits.retainedLogBytes());
-            if (store.needsCheckpoint() && context.tryAcquireCheckpointPermit()) {
-                context.countEvent(Counter.CHECKPOINTS);
-                store.writeCheckpoint(applier.takeSnapshot(), context::releaseCheckpointPermit);
-            }
         }
     }
 
@@ -321,7 +366,7 @@ final class RaftReplica implements Replica {
             long admittedNonce = nonce;
             context.wal.runWhenDurable(() -> {
                 counted = nonce == admittedNonce;
-                context.requestPoll(context.getNowNs());
+                requestPoll();
                 if (follower != null && !installing) {
                     follower.sendAcceptance();
                 }
@@ -336,6 +381,7 @@ final class RaftReplica implements Replica {
                 return;
             }
             installing = false;
+            requestPoll();
             election.onLeaderContact();
             if (!admitted) {
                 checkAdmission();

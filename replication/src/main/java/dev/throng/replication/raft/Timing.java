@@ -7,12 +7,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 final class Timing {
     static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(50);
 
+    /** A heartbeat skips a follower that was sent an append within this time. */
+    static final long MIN_HEARTBEAT_GAP_NS = MILLISECONDS.toNanos(20);
+
     /**
-     * How long a follower leaves a committed entry unapplied. It learns of a commit with the next tick's entry, so
-     * applying at once would delay that entry's fsync. This delay ends between two ticks' commits, lets three entries
-     * share their cache misses, and is over before a follower campaigns. See journal/tick-timeline.md.
+     * A follower applies entries after the first heartbeat that is this long after it last caught up, so that the entries
+     * of three ticks share their cache misses. See journal/tick-schedule.md.
      */
-    static final long FOLLOWER_APPLY_DELAY_NS = MILLISECONDS.toNanos(135);
+    static final long FOLLOWER_APPLY_INTERVAL_NS = MILLISECONDS.toNanos(110);
 
     static final long RANK_DELAY_NS = MILLISECONDS.toNanos(20);
 

@@ -47,7 +47,11 @@ public final class Leadership {
     private long proposedNs;
     private long proposalDelayNs;
     private long stateTimeNs;
-    private long entryCount;
+    private int unhashedEntryCount = HASH_INTERVAL_ENTRIES;
+
+    /** The hash of the current state for the next entry, or 0. */
+    private long stateHash;
+
     private long advertisementCount;
 
     Leadership(
@@ -135,6 +139,18 @@ public final class Leadership {
         pump.flush(context.nanoTime());
     }
 
+    public boolean isTickInFlight() {
+        return inFlight && !home;
+    }
+
+    /** Hashes the state if the next entry should carry a hash. Only that entry can change the state. */
+    public void prepareStateHash() {
+        if (!inFlight && unhashedEntryCount >= HASH_INTERVAL_ENTRIES) {
+            unhashedEntryCount = 0;
+            stateHash = StateHash.hashShard(Entry.FORMAT_VERSION, channels, state);
+        }
+    }
+
     /** Proposes an entry if one is due, and returns whether it did. */
     public boolean proposeIfDue(long nowNs) {
         if (inFlight || !(home ? nowNs - stateTimeNs >= HOME_ENTRY_INTERVAL_NS : tickDue)) {
@@ -167,6 +183,10 @@ public final class Leadership {
     }
 
     private void propose(long nowNs) {
+        // A shard that always has an entry in flight gets no other opportunity.
+        if (unhashedEntryCount >= 2 * HASH_INTERVAL_ENTRIES) {
+            prepareStateHash();
+        }
         long elapsedMs = Math.max(0, TimeUnit.NANOSECONDS.toMillis(nowNs - stateTimeNs));
         stateTimeNs += TimeUnit.MILLISECONDS.toNanos(elapsedMs);
         List<Command> commands = new ArrayList<>();
@@ -180,14 +200,14 @@ public final class Leadership {
                         rulesId,
                         context.getNodeId(),
                         (int) Math.min(elapsedMs, maxElapsedMs),
-                        entryCount++ % HASH_INTERVAL_ENTRIES == 0
-                                ? StateHash.hashShard(Entry.FORMAT_VERSION, channels, state)
-                                : 0,
+                        stateHash,
                         pump.takeAcknowledgements(),
                         batches,
                         commands,
                         inputs)
                 .encode();
+        stateHash = 0;
+        unhashedEntryCount++;
         inFlight = true;
         proposedNs = nowNs;
         timer.onProposal(dueNs, nowNs);

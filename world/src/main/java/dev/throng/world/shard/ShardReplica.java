@@ -66,7 +66,9 @@ public final class ShardReplica implements StateMachine {
         lastApplyNs = context.nanoTime();
         Entry entry = Entry.decode(bytes);
         rules.selectRules(entry.rulesId());
-        if (entry.stateHash() != 0
+        // A leader applies only its own entries, whose hashes it has computed from this state.
+        if (leadership == null
+                && entry.stateHash() != 0
                 && entry.stateHash() != StateHash.hashShard(entry.formatVersion(), channels, state)) {
             reportDivergence(entry);
         }
