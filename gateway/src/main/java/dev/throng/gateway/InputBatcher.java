@@ -12,13 +12,13 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
-/** Sends the inputs of all session threads to each region in one batch, timed by that region's clock to arrive just before its tick. */
+/** Sends the inputs of all session threads to each region together, timed by that region's clock to arrive just before its tick. */
 final class InputBatcher {
-    /** The batch leaves this long before the last possible moment, which covers the jitter of both threads and of the network. */
-    private static final long[] LEADS_NS = Arrays.stream(
-                    System.getProperty("leads", "20000,2000").split(","))
-            .mapToLong(lead -> Long.parseLong(lead) * 1000)
-            .toArray();
+    /**
+     * Batches leave this long before the last possible moment. The second lead covers the usual jitter. The first batch keeps the
+     * older inputs, which have no time left for a further tick, out of that risk.
+     */
+    private static final long[] LEADS_NS = {18_000_000, 3_000_000};
 
     /** Regions whose times differ by less than this share one wake-up. */
     private static final long COALESCING_NS = TimeUnit.MILLISECONDS.toNanos(1);
