@@ -5,6 +5,7 @@ import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.PublishedEntity;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -87,5 +88,18 @@ public final class VersionRecord {
         stateOffset = reader.position();
         state = (flags & STATE) == 0 ? null : EntityState.read(reader, frame.regionId, frame.layoutId, slot);
         step = state == null ? (int) reader.readPacked(Integer.BYTES) : 0;
+    }
+
+    /** Consumes the version's events, and returns those of {@code type}. */
+    public <T extends EntityEvent> List<T> readEvents(Class<T> type) {
+        List<T> events = new ArrayList<>();
+        for (int remaining = reader.readLength(); remaining > 0; remaining--) {
+            reader.readSigned();
+            EntityEvent event = EntityEvent.CODEC.decode(reader.readBytes());
+            if (type.isInstance(event)) {
+                events.add(type.cast(event));
+            }
+        }
+        return events;
     }
 }

@@ -332,6 +332,7 @@ public final class ClientView {
             writeStart();
         }
         interests.setViewerPosition(position);
+        interests.resolveOfferAges(own, nowMs);
         firstTier.writeUpdate(own, nowMs);
         if (firstTier.isResetRequired()) {
             return false;

@@ -1,14 +1,18 @@
 package dev.throng.gateway.view;
 
+import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.mirror.EntityTable;
+import dev.throng.gateway.mirror.HistoryReader;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.mirror.SpatialIndex;
 import dev.throng.gateway.stream.EntityState;
 import dev.throng.gateway.stream.PackedPosition;
+import dev.throng.gateway.stream.VersionRecord;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
 import java.util.ArrayList;
@@ -49,6 +53,7 @@ final class Interests {
 
     private Roster roster;
     private long viewerPosition;
+    private boolean hasOfferOfUnknownAge;
     private boolean rosterChanged;
     private boolean changed = true;
 
@@ -59,6 +64,7 @@ final class Interests {
         roster = state.roster();
         members = new GroupMembers(context, avatarId, roster);
         state.openTrades().forEach(this::addTrade);
+        hasOfferOfUnknownAge = state.openTrades().stream().anyMatch(trade -> trade.offererId() == avatarId);
     }
 
     Roster getRoster() {
@@ -109,6 +115,23 @@ final class Interests {
 
     void onEntryEnded(long entityId) {
         changed |= members.contains(entityId) || isTradePartner(entityId);
+    }
+
+    /** Takes the age of the offers that the view started with from the own avatar's recent versions, once the mirror has them. */
+    void resolveOfferAges(EntitySnapshot own, long nowMs) {
+        if (!hasOfferOfUnknownAge || !own.isInWorld() || own.version < attachedVersion) {
+            return;
+        }
+        int versionCount = (int) (OFFER_VALIDATION_MS / Limits.TICK_MS);
+        HistoryReader.Result result = context.history.findVersions(own, versionCount);
+        hasOfferOfUnknownAge = result == HistoryReader.Result.PENDING;
+        if (result == HistoryReader.Result.COMPLETE) {
+            openTrades.replaceAll(open -> {
+                long openedMs = nowMs - (long) findOfferAge(open.trade, versionCount) * Limits.TICK_MS;
+                return new OpenTrade(
+                        open.trade, open.partnerId, Math.min(open.validatedMs, openedMs + OFFER_VALIDATION_MS));
+            });
+        }
     }
 
     void setViewerPosition(long position) {
@@ -172,6 +195,19 @@ final class Interests {
 
     private static int getRange(EntityState entity) {
         return entity.performer() ? PERFORMER_RANGE : PIN_RANGE;
+    }
+
+    /** Returns the age of the found version that opened the trade, or {@code versionCount} if none did. */
+    private int findOfferAge(Trade trade, int versionCount) {
+        var opened = new EntityEvent.TradeOpened(trade);
+        for (int age = 0; age < versionCount; age++) {
+            VersionRecord record = context.history.findRecord(age);
+            if (record != null
+                    && record.readEvents(EntityEvent.TradeOpened.class).contains(opened)) {
+                return age;
+            }
+        }
+        return versionCount;
     }
 
     private void addTrade(Trade trade) {

@@ -10,8 +10,6 @@ import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
-import java.util.ArrayList;
-import java.util.List;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +36,7 @@ final class VersionWriter {
             if (record != null
                     && record.state != null
                     && !interests.isVisible(record.state, PackedPosition.pack(record.state.x(), record.state.y(), 0))
-                    && !readTeleports(record).isEmpty()) {
+                    && !record.readEvents(EntityEvent.Teleported.class).isEmpty()) {
                 return count;
             }
         }
@@ -77,24 +75,13 @@ final class VersionWriter {
             if (record == null) {
                 continue;
             }
-            for (EntityEvent.Teleported teleported : readTeleports(record)) {
+            for (EntityEvent.Teleported teleported : record.readEvents(EntityEvent.Teleported.class)) {
                 x = Math.clamp((long) x - teleported.dx(), 0, Limits.WORLD_SIZE);
                 y = Math.clamp((long) y - teleported.dy(), 0, Limits.WORLD_SIZE);
                 positions.addLong(PackedPosition.pack(x, y, 0));
             }
         }
         return positions.toLongArray();
-    }
-
-    private static List<EntityEvent.Teleported> readTeleports(VersionRecord record) {
-        List<EntityEvent.Teleported> teleports = new ArrayList<>();
-        for (int remaining = record.reader.readLength(); remaining > 0; remaining--) {
-            record.reader.readSigned();
-            if (EntityEvent.CODEC.decode(record.reader.readBytes()) instanceof EntityEvent.Teleported teleported) {
-                teleports.add(teleported);
-            }
-        }
-        return teleports;
     }
 
     private static void writeEvents(

@@ -8,10 +8,12 @@ import dev.throng.gateway.view.fixture.FakeWorld;
 import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.client.ViewCursor;
 import dev.throng.protocol.client.ViewFormat;
+import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.game.Trade;
 import dev.throng.protocol.node.Rectangle;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -151,6 +153,39 @@ class ViewPrivacyTest {
         world.runFor(200);
 
         assertThat(client.received).contains("own chat");
+    }
+
+    @Test
+    void resumeRevealsNoDistantReceiverOfNewOffer() {
+        stranger.x = FAR_X;
+        world.connectClient(stranger, 2);
+        CheckedClient client = world.connectClient(own, 1);
+        world.runFor(1_000);
+        own.addEvent(new EntityEvent.TradeOpened(new Trade(own.id(), 5, stranger.id(), 16, 0)));
+        world.runFor(100);
+
+        client.connect(2);
+        world.runFor(400);
+        own.addEvent(new EntityEvent.TradeClosed(own.id(), 5, ActionStatus.OUT_OF_REACH));
+        world.runFor(1_000);
+
+        assertThat(client.findTier(stranger)).isNull();
+        assertThat(client.leftIds).isEmpty();
+    }
+
+    @Test
+    void resumeContinuesDistantReceiverOfOldOfferWithoutDelay() {
+        CheckedClient client = world.connectClient(own, 1);
+        own.addEvent(new EntityEvent.TradeOpened(new Trade(own.id(), 5, stranger.id(), 16, 0)));
+        world.runFor(1_000);
+        teleportAvatar(stranger, FAR_X);
+        world.runFor(1_000);
+
+        client.connect(2);
+        world.runFor(220);
+
+        assertThat(client.getLag(stranger)).isLessThanOrEqualTo(1);
+        assertThat(client.staleMarkCount).isZero();
     }
 
     @Test
