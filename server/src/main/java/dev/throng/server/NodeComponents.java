@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,13 @@ final class NodeComponents extends Components {
     void setDraining(boolean draining) {
         directoryLoop.execute(() -> world.setDraining(draining));
         super.setDraining(draining);
+    }
+
+    @Override
+    <T> T callDirectoryThread(Supplier<T> task) {
+        var result = new CompletableFuture<T>();
+        directoryLoop.execute(() -> world.runInBackground(() -> result.complete(task.get())));
+        return LoopCalls.waitForResult(result, LoopCalls.CALL_TIMEOUT, "the world thread");
     }
 
     void setDecommissioning(boolean decommissioning) {

@@ -36,10 +36,12 @@ import dev.throng.world.shard.VersionedRules;
 import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldMetrics;
 import dev.throng.world.shard.WorldTiming;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -58,6 +60,7 @@ public final class WorldNode implements Component {
     private final ItemGrants itemGrants;
     private final Map<Integer, Leadership> leaderships = new TreeMap<>();
     private final Set<ShardReplica> newShards = new LinkedHashSet<>();
+    private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
     private final ShardHost host;
     private final ShardAvailability availability;
     private final NodeLifecycle lifecycle;
@@ -156,6 +159,9 @@ public final class WorldNode implements Component {
         plannersDue |= tickDue;
         if (inBackground) {
             leaderships.values().forEach(Leadership::prepareStateHash);
+            while (!backgroundTasks.isEmpty()) {
+                backgroundTasks.remove().run();
+            }
         } else if (tryEnterBackgroundWindow()) {
             delayNs = 0;
         }
@@ -166,6 +172,11 @@ public final class WorldNode implements Component {
         delayNs = Math.min(delayNs, gossip.poll(nowNs));
         return nowNs
                 + Math.min(delayNs, Math.min(Math.min(hostDeadlineNs, streams.poll()), nowNs + Limits.TICK_NS) - nowNs);
+    }
+
+    /** Runs {@code task} within a later poll, when it delays no tick. */
+    public void runInBackground(Runnable task) {
+        backgroundTasks.add(task);
     }
 
     public Directory getDirectory() {

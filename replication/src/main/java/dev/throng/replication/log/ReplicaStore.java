@@ -1,7 +1,6 @@
 package dev.throng.replication.log;
 
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.function.LongSupplier;
 
 /** One replica's durable state. Changes apply in memory at once, and are durable at the log's next barrier. */
@@ -102,19 +101,14 @@ public final class ReplicaStore {
 
     /** Writes the current state, with {@code snapshot} in place of the entries that it covers. */
     public void writeCheckpoint(Snapshot snapshot, Runnable onDurable) {
-        List<byte[]> parts = new Checkpoint(
-                        wal.getNextLsn(),
-                        term,
-                        established,
-                        snapshot,
-                        log.readEntries(snapshot.index() + 1, Long.MAX_VALUE))
-                .encode();
+        var checkpoint = new Checkpoint(
+                wal.getNextLsn(), term, established, snapshot, log.readEntries(snapshot.index() + 1, Long.MAX_VALUE));
         supersededLsns.add(firstLsn);
         firstLsn = NO_LSN;
         recordCount = 0;
         entryBytes = 0;
         // A checkpoint ahead of the durable log would, after a crash, mask new records that reuse its LSNs.
-        wal.runWhenDurable(() -> wal.storage.writeCheckpoint(shardId, parts, () -> {
+        wal.runWhenDurable(() -> wal.storage.writeCheckpoint(shardId, checkpoint::encode, () -> {
             supersededLsns.remove();
             onDurable.run();
         }));

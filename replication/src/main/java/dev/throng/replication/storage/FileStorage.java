@@ -19,6 +19,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ public final class FileStorage implements Storage, AutoCloseable {
     private static final String LOCK_FILE = "wal.lock";
     private static final int MAX_SPARE_COUNT = 8;
     private static final int WRITE_BUFFER_BYTES = 256 << 10;
+
+    /** A checkpoint is fsynced in steps of this size, which bounds the writes behind which the log's fsync can queue. */
+    private static final int CHECKPOINT_SYNC_BYTES = 512 << 10;
 
     // The lock file records the end of the last fsynced write. Only discardUnsyncedWrites reads it.
     private static final int SYNCED_SEGMENT_OFFSET = 0;
@@ -187,9 +191,9 @@ public final class FileStorage implements Storage, AutoCloseable {
     }
 
     @Override
-    public void writeCheckpoint(int shardId, List<byte[]> parts, Runnable onDurable) {
+    public void writeCheckpoint(int shardId, Supplier<List<byte[]>> encoder, Runnable onDurable) {
         submitOperation(checkpointExecutor, "write and fsync a checkpoint", () -> {
-            replaceFile(resolveFile(directory, shardId, CHECKPOINT_SUFFIX), parts);
+            replaceFile(resolveFile(directory, shardId, CHECKPOINT_SUFFIX), encoder.get());
             reportCompletion(onDurable);
         });
     }
@@ -264,8 +268,15 @@ public final class FileStorage implements Storage, AutoCloseable {
     private void replaceFile(Path file, List<byte[]> parts) throws IOException {
         Path temporary = directory.resolve(TEMPORARY_FILE);
         try (FileChannel channel = FileChannel.open(temporary, CREATE, WRITE, TRUNCATE_EXISTING)) {
-            writeParts(channel, checkpointBuffer, parts);
-            channel.force(false);
+            int endIndex = 0;
+            do {
+                int startIndex = endIndex;
+                for (long byteCount = 0; endIndex < parts.size() && byteCount < CHECKPOINT_SYNC_BYTES; endIndex++) {
+                    byteCount += parts.get(endIndex).length;
+                }
+                writeParts(channel, checkpointBuffer, parts.subList(startIndex, endIndex));
+                channel.force(false);
+            } while (endIndex < parts.size());
         }
         Files.move(temporary, file, ATOMIC_MOVE);
         syncPath(directory);

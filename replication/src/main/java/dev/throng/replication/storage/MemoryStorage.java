@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -173,7 +174,8 @@ public final class MemoryStorage implements Storage {
     }
 
     @Override
-    public void writeCheckpoint(int shardId, List<byte[]> parts, Runnable onDurable) {
+    public void writeCheckpoint(int shardId, Supplier<List<byte[]>> encoder, Runnable onDurable) {
+        List<byte[]> parts = encoder.get();
         queueAtomicOperation(() -> checkpoints.put(shardId, parts), onDurable);
     }
 

@@ -2,6 +2,7 @@ package dev.throng.replication.storage;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Reports the bytes that are durable on {@code disk} to an observer. Reads find the writes that completed during a crash. */
 public record ObservedStorage(Storage disk, Consumer<byte[]> segmentObserver, Consumer<byte[]> checkpointObserver)
@@ -40,8 +41,9 @@ public record ObservedStorage(Storage disk, Consumer<byte[]> segmentObserver, Co
     }
 
     @Override
-    public void writeCheckpoint(int shardId, List<byte[]> parts, Runnable onDurable) {
-        disk.writeCheckpoint(shardId, parts, () -> {
+    public void writeCheckpoint(int shardId, Supplier<List<byte[]>> encoder, Runnable onDurable) {
+        List<byte[]> parts = encoder.get();
+        disk.writeCheckpoint(shardId, () -> parts, () -> {
             parts.forEach(checkpointObserver);
             onDurable.run();
         });

@@ -1,6 +1,7 @@
 package dev.throng.replication.storage;
 
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * A node's disk: numbered log segments and one checkpoint per shard, all opaque bytes. The world thread makes every
@@ -33,8 +34,8 @@ public interface Storage {
     /** Writes and fsyncs {@code bytes}. Offset 0 creates the segment, and ends all writing to earlier ones. */
     void writeSegment(long segmentNumber, int offset, byte[] bytes, Runnable onDurable);
 
-    /** Atomically replaces the shard's checkpoint with the concatenation of {@code parts}. */
-    void writeCheckpoint(int shardId, List<byte[]> parts, Runnable onDurable);
+    /** Atomically replaces the shard's checkpoint with the concatenated parts from {@code encoder}, which any thread may call. */
+    void writeCheckpoint(int shardId, Supplier<List<byte[]>> encoder, Runnable onDurable);
 
     void deleteSegment(long segmentNumber);
 

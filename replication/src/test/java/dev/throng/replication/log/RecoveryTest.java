@@ -91,7 +91,7 @@ class RecoveryTest {
         writeEntries(store, 10);
         store.writeCheckpoint(INITIAL, () -> {});
         writeEntries(store, 10);
-        disk.writeCheckpoint(SHARD_ID, List.of(oldCheckpoint), () -> {});
+        disk.writeCheckpoint(SHARD_ID, () -> List.of(oldCheckpoint), () -> {});
         assertReplicaIsDeleted();
     }
 
@@ -108,7 +108,7 @@ class RecoveryTest {
         createReplica();
         byte[] file = disk.readCheckpoint(SHARD_ID);
         ByteBuffer.wrap(file).putInt(8, 2).putInt(4, WalFrame.computeChecksum(file, 8, file.length - 8));
-        disk.writeCheckpoint(SHARD_ID, List.of(file), () -> {});
+        disk.writeCheckpoint(SHARD_ID, () -> List.of(file), () -> {});
         completeWrites();
         assertThatThrownBy(this::recoverReplicas)
                 .isInstanceOf(StorageException.class)

@@ -31,9 +31,10 @@ class FileStorageTest {
         try (FileStorage storage = openStorage()) {
             waitForWrite(storage, done -> storage.writeSegment(1, 0, new byte[] {1}, done));
             waitForWrite(storage, done -> storage.writeSegment(1, Storage.BLOCK_BYTES, large, done));
-            waitForWrite(storage, done -> storage.writeCheckpoint(5, List.of(large), done));
-            waitForWrite(storage, done -> storage.writeCheckpoint(5, List.of(new byte[] {1}, new byte[] {2}), done));
-            waitForWrite(storage, done -> storage.writeCheckpoint(6, List.of(large), done));
+            waitForWrite(storage, done -> storage.writeCheckpoint(5, () -> List.of(large), done));
+            waitForWrite(
+                    storage, done -> storage.writeCheckpoint(5, () -> List.of(new byte[] {1}, new byte[] {2}), done));
+            waitForWrite(storage, done -> storage.writeCheckpoint(6, () -> List.of(large), done));
             waitForWrite(storage, done -> storage.deleteCheckpoint(6, done));
         }
         try (FileStorage storage = openStorage()) {

@@ -1,8 +1,8 @@
 package dev.throng.world.home;
 
 import dev.throng.protocol.codec.ByteReader;
-import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.world.shard.Command;
+import dev.throng.world.shard.SnapshotWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,7 @@ final class GroupVerdicts {
         verdicts.remove(groupId);
     }
 
-    void write(ByteWriter writer) {
+    void write(SnapshotWriter writer) {
         verdicts.write(writer);
     }
 

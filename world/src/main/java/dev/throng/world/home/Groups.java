@@ -1,13 +1,13 @@
 package dev.throng.world.home;
 
 import dev.throng.protocol.codec.ByteReader;
-import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import dev.throng.world.entity.EntityMessage;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.entity.MessageSender;
+import dev.throng.world.shard.SnapshotWriter;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -97,7 +97,7 @@ final class Groups {
         }
     }
 
-    void write(ByteWriter writer) {
+    void write(SnapshotWriter writer) {
         groups.write(writer);
         parties.write(writer);
     }

@@ -20,6 +20,7 @@ import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.Outbox;
 import dev.throng.world.shard.ShardState;
+import dev.throng.world.shard.SnapshotWriter;
 import dev.throng.world.shard.WorldMetrics;
 import java.util.ArrayList;
 import java.util.List;
@@ -141,7 +142,7 @@ public final class HomeState implements ShardState {
     }
 
     @Override
-    public List<byte[]> write(ByteWriter writer) {
+    public List<byte[]> write(SnapshotWriter writer) {
         tables.forEach(table -> table.write(writer));
         groups.write(writer);
         verdicts.write(writer);

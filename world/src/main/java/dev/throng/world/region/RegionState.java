@@ -23,6 +23,7 @@ import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.Outbox;
 import dev.throng.world.shard.ShardState;
+import dev.throng.world.shard.SnapshotWriter;
 import dev.throng.world.shard.StateHash;
 import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
@@ -118,9 +119,9 @@ public final class RegionState implements ShardState {
     }
 
     @Override
-    public List<byte[]> write(ByteWriter writer) {
-        writeWithoutEntities(writer);
-        entities.write(writer);
+    public List<byte[]> write(SnapshotWriter writer) {
+        writeWithoutEntities(writer.getBuffer());
+        entities.write(writer.getBuffer());
         return stream.exportFrames();
     }
 

@@ -1,7 +1,6 @@
 package dev.throng.world.shard;
 
 import dev.throng.protocol.codec.ByteReader;
-import dev.throng.protocol.codec.ByteWriter;
 import java.util.List;
 
 /** The deterministic part of a region or home shard. It depends on committed entries alone. */
@@ -19,7 +18,7 @@ public interface ShardState {
     long computeFormat2Hash();
 
     /** Writes the state, and returns further immutable chunks that belong to the snapshot. */
-    List<byte[]> write(ByteWriter writer);
+    List<byte[]> write(SnapshotWriter writer);
 
     void read(ByteReader reader, int formatVersion, List<byte[]> chunks);
 

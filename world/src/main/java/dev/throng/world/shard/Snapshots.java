@@ -4,26 +4,23 @@ import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.replication.channel.Channels;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** The snapshot format: a header chunk (version, state chunk count), the state in chunks, then the shard's own chunks. */
 final class Snapshots {
-    private static final int CHUNK_BYTES = 1 << 20;
 
     private Snapshots() {}
 
     static List<byte[]> write(Channels channels, ShardState state) {
-        var writer = new ByteWriter(1 << 12);
-        channels.write(writer);
+        var writer = new SnapshotWriter();
+        channels.write(writer.getBuffer());
         List<byte[]> extraChunks = state.write(writer);
+        List<byte[]> stateChunks = writer.toChunks();
         var header = new ByteWriter();
         header.writeSigned(Entry.FORMAT_VERSION);
-        header.writeVarint(Math.ceilDiv(writer.size(), CHUNK_BYTES));
+        header.writeVarint(stateChunks.size());
         List<byte[]> chunks = new ArrayList<>(List.of(header.toByteArray()));
-        for (int offset = 0; offset < writer.size(); offset += CHUNK_BYTES) {
-            chunks.add(Arrays.copyOfRange(writer.array(), offset, Math.min(writer.size(), offset + CHUNK_BYTES)));
-        }
+        chunks.addAll(stateChunks);
         chunks.addAll(extraChunks);
         return chunks;
     }

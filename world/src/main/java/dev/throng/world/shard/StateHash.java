@@ -23,8 +23,12 @@ public final class StateHash {
     public long hashEncoding(Consumer<ByteWriter> encoder) {
         buffer.clear();
         encoder.accept(buffer);
+        return hashBytes(buffer.array(), 0, buffer.size());
+    }
+
+    public long hashBytes(byte[] bytes, int offset, int length) {
         checksum.reset();
-        checksum.update(buffer.array(), 0, buffer.size());
+        checksum.update(bytes, offset, length);
         // A CRC is linear, so without mixing, opposite changes to two values would often cancel in a sum.
         long product = checksum.getValue() * ODD_MULTIPLIER;
         return (product ^ (product >>> Integer.SIZE)) * ODD_MULTIPLIER;

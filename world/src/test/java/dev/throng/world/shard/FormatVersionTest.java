@@ -18,7 +18,7 @@ class FormatVersionTest {
             Map.of(2, "cf011b55bd71868b", 3, "58652b2e1c101d7c");
 
     /** Only the current version's snapshots are written, so older versions have no digest. */
-    private static final Map<Integer, String> SNAPSHOT_DIGESTS_BY_VERSION = Map.of(3, "a176cdcb");
+    private static final Map<Integer, String> SNAPSHOT_DIGESTS_BY_VERSION = Map.of(3, "3560d1c");
 
     private static final String FAILURE_MESSAGE = """
             formatVersion=%d has %s=%s, expected %s.

@@ -1,0 +1,82 @@
+package dev.throng.world.home;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.world.shard.SnapshotWriter;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class HashedTableTest {
+    record Row(long key, List<Long> values) {}
+
+    private final Random random = new Random(1);
+    private final HashedTable<Row> table = HashedTable.of(Row.class, Row::key);
+
+    @Test
+    void behavesAsMapAndLaterChangesDoNotAffectSnapshot() {
+        Map<Long, Row> expected = new TreeMap<>();
+        applyRandomChanges(expected);
+        List<byte[]> snapshot = takeSnapshot();
+        long snapshotHash = table.getHash();
+        applyRandomChanges(new TreeMap<>(expected));
+
+        var bytes = new ByteWriter();
+        snapshot.forEach(chunk -> bytes.writeRaw(chunk, 0, chunk.length));
+        table.read(new ByteReader(bytes.toByteArray()));
+
+        assertThat(table.getHash()).isEqualTo(snapshotHash);
+        assertContents(expected);
+        applyRandomChanges(expected);
+    }
+
+    @Test
+    void snapshotsShareAllUnchangedBuckets() {
+        LongStream.range(0, 20_000).forEach(key -> table.put(createRow(key)));
+        var firstChunks = new HashSet<Object>(takeSnapshot());
+
+        table.put(createRow(7));
+
+        int copiedByteCount = takeSnapshot().stream()
+                .filter(chunk -> !firstChunks.contains(chunk))
+                .mapToInt(chunk -> chunk.length)
+                .sum();
+        assertThat(copiedByteCount).isBetween(1, 8_000);
+    }
+
+    private void applyRandomChanges(Map<Long, Row> expected) {
+        for (int step = 0; step < 10_000; step++) {
+            long key = random.nextInt(5_000);
+            if (random.nextInt(3) == 0) {
+                assertThat(table.remove(key)).isEqualTo(expected.remove(key));
+            } else {
+                Row row = createRow(key);
+                table.put(row);
+                expected.put(key, row);
+            }
+        }
+        assertContents(expected);
+    }
+
+    private void assertContents(Map<Long, Row> expected) {
+        assertThat(table.size()).isEqualTo(expected.size());
+        assertThat(table.listKeys()).isEqualTo(List.copyOf(expected.keySet()));
+        expected.forEach((key, row) -> assertThat(table.get(key)).isEqualTo(row));
+    }
+
+    private Row createRow(long key) {
+        return new Row(key, random.longs(random.nextInt(8)).boxed().toList());
+    }
+
+    private List<byte[]> takeSnapshot() {
+        var writer = new SnapshotWriter();
+        table.write(writer);
+        return writer.toChunks();
+    }
+}
