@@ -2,9 +2,11 @@ package dev.throng.client;
 
 import dev.throng.protocol.client.CrowdSummary;
 import dev.throng.protocol.client.EntityView;
+import dev.throng.protocol.client.UpdateBatch;
 import dev.throng.protocol.client.ViewListener;
 import dev.throng.protocol.game.EntityEvent;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Passes a view on to the application, after it has shown the own avatar's versions to the session. */
 final class ViewTap implements ViewListener {
@@ -23,6 +25,7 @@ final class ViewTap implements ViewListener {
     private final long ownAvatarId;
     private final Owner owner;
     private ViewListener listener;
+    private @Nullable UpdateBatch latestBatch;
     private List<EntityEvent> ownEvents = List.of();
 
     ViewTap(long ownAvatarId, Owner owner, ViewListener listener) {
@@ -34,6 +37,9 @@ final class ViewTap implements ViewListener {
     /** Withholds the rest of the view, since a session can end in the middle of a frame. */
     void mute() {
         listener = MUTED;
+        if (latestBatch != null) {
+            latestBatch.discardUpdates();
+        }
     }
 
     @Override
@@ -51,6 +57,12 @@ final class ViewTap implements ViewListener {
             owner.onOwnVersion(entity, events);
         }
         listener.onUpdate(entity, events);
+    }
+
+    @Override
+    public void onUpdates(UpdateBatch updates) {
+        latestBatch = updates;
+        listener.onUpdates(updates);
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.throng.loadtest.history.RecordingListener;
 import dev.throng.loadtest.scenario.Plan;
 import dev.throng.loadtest.scenario.Population;
 import dev.throng.protocol.client.EntityView;
+import dev.throng.protocol.client.UpdateBatch;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.AvatarState;
@@ -157,6 +158,10 @@ final class Bot implements ClientListener {
             }
         }
     }
+
+    /** A bot reacts only to events, and a batch has none. */
+    @Override
+    public void onUpdates(UpdateBatch updates) {}
 
     @Override
     public void onActionResult(long sequence, ActionStatus status) {

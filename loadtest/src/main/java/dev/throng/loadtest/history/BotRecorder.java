@@ -3,6 +3,7 @@ package dev.throng.loadtest.history;
 import dev.throng.client.ClientListener;
 import dev.throng.protocol.client.CrowdSummary;
 import dev.throng.protocol.client.EntityView;
+import dev.throng.protocol.client.UpdateBatch;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.AvatarState;
@@ -220,6 +221,13 @@ public final class BotRecorder implements ClientListener {
             inputs.onOwnUpdate(events, frameTimeUs);
             arrivals.onOwnUpdate(events, frameTimeUs);
             actions.onOwnUpdate(entity.version(), events, frameTimeUs);
+        }
+    }
+
+    @Override
+    public void onUpdates(UpdateBatch updates) {
+        if (session.online) {
+            view.onUpdates(updates, getFrameTimeUs());
         }
     }
 

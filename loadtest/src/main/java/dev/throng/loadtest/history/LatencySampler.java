@@ -3,6 +3,7 @@ package dev.throng.loadtest.history;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -43,6 +44,16 @@ final class LatencySampler {
         for (LatencyProbe probe : probes) {
             if (probe.observation == observation) {
                 probe.exitUs = nowUs;
+            }
+        }
+    }
+
+    /** Passes the table index of each first-tier avatar that has an unfinished probe. */
+    void forEachProbedIndex(IntConsumer consumer) {
+        for (int position = 0; position < probes.size(); position++) {
+            Observation observation = probes.get(position).observation;
+            if (!observation.removed) {
+                consumer.accept(observation.index);
             }
         }
     }

@@ -26,9 +26,6 @@ final class ObservationTable {
     /** The entity is known to be the avatar of a bot in this process. */
     private static final int LOCAL = 16;
 
-    /** The bits above the flags hold the low bits of the entity's identifier. */
-    private static final int ID_SHIFT = Long.SIZE - Byte.SIZE;
-
     private static final Slot[] SHARED_SLOTS =
             IntStream.range(0, 2_048).mapToObj(Slot::new).toArray(Slot[]::new);
     private static final int VERSION = 0;
@@ -37,6 +34,9 @@ final class ObservationTable {
     private static final int FIELD_COUNT = 3;
     private static final int FLAG_SHIFT = SharedEntity.FINGERPRINT_BITS;
     private static final long FINGERPRINT_MASK = (1L << FLAG_SHIFT) - 1;
+
+    private static final long REGULAR_UPDATE_MASK =
+            (long) (FIRST_TIER | PROBED) << FLAG_SHIFT | SharedEntity.OWNER_BITS;
 
     private final IntArrayList freeIndexes = new IntArrayList();
     private @Nullable Observation[] observations = new Observation[16];
@@ -61,7 +61,6 @@ final class ObservationTable {
         }
         observations[index] = new Observation(this, index, entity);
         recentVersions[index] = entity.recentVersions;
-        fields[index * FIELD_COUNT + FINGERPRINT_AND_FLAGS] = entity.id << ID_SHIFT;
         setFlag(index, FIRST_TIER, firstTier);
         return index < SHARED_SLOTS.length ? SHARED_SLOTS[index] : new Slot(index);
     }
@@ -97,21 +96,21 @@ final class ObservationTable {
         return indexes;
     }
 
-    /** Loads what the first tier's next versions will be compared with, so that the cache misses overlap. */
-    void prefetchComparisons(Sampling sampling) {
+    /** Reads each cache line of the fields in a short loop, so that the misses overlap. */
+    void prefetchFields() {
         long checksum = 0;
-        for (int fromIndex = 0; fromIndex < endIndex; fromIndex += Long.SIZE) {
-            // The selection has no branch: a mispredicted one would wait for each load in turn.
-            long selectedMask = 0;
-            for (int index = fromIndex; index < Math.min(endIndex, fromIndex + Long.SIZE); index++) {
-                long word = fields[index * FIELD_COUNT + FINGERPRINT_AND_FLAGS];
-                long offset = sampling.getComparisonOffset(word >>> ID_SHIFT, getVersion(index) + 1);
-                selectedMask |= ((offset - 1) >>> (Long.SIZE - 1) & word >>> FLAG_SHIFT & FIRST_TIER) << index;
-            }
-            for (; selectedMask != 0; selectedMask &= selectedMask - 1) {
-                int index = fromIndex + Long.numberOfTrailingZeros(selectedMask);
-                checksum += SharedEntity.getRecentVersion(recentVersions[index], getVersion(index) + 1);
-            }
+        for (int offset = 0, endOffset = endIndex * FIELD_COUNT; offset < endOffset; offset += Long.BYTES) {
+            checksum += fields[offset];
+        }
+        prefetchChecksum = checksum;
+    }
+
+    /** Loads what the versions at the first {@code count} of {@code indexes} are compared with, so that the misses overlap. */
+    void prefetchComparisons(int[] indexes, int count) {
+        long checksum = 0;
+        for (int position = 0; position < count; position++) {
+            int index = indexes[position];
+            checksum += SharedEntity.getRecentVersion(recentVersions[index], getVersion(index));
         }
         prefetchChecksum = checksum;
     }
@@ -150,6 +149,21 @@ final class ObservationTable {
         fields[offset + FINGERPRINT_AND_FLAGS] =
                 (fields[offset + FINGERPRINT_AND_FLAGS] & ~FINGERPRINT_MASK) | fingerprint;
         fields[offset + UPDATED_US] = updatedUs;
+    }
+
+    /** Stores a regular update: the next version of a first-tier entity without a probe, from the same owner. Returns false for any other. */
+    boolean tryAdvanceVersion(int index, long version, long fingerprint, long updatedUs) {
+        long[] words = fields;
+        int offset = index * FIELD_COUNT;
+        long previous = words[offset + FINGERPRINT_AND_FLAGS];
+        long expected = fingerprint | ((long) FIRST_TIER << FLAG_SHIFT);
+        if (words[offset + VERSION] != version - 1 || ((previous ^ expected) & REGULAR_UPDATE_MASK) != 0) {
+            return false;
+        }
+        words[offset + VERSION] = version;
+        words[offset + FINGERPRINT_AND_FLAGS] = (previous & ~FINGERPRINT_MASK) | fingerprint;
+        words[offset + UPDATED_US] = updatedUs;
+        return true;
     }
 
     boolean hasFlag(int index, int flag) {

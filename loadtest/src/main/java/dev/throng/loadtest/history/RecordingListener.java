@@ -3,6 +3,7 @@ package dev.throng.loadtest.history;
 import dev.throng.client.ClientListener;
 import dev.throng.protocol.client.CrowdSummary;
 import dev.throng.protocol.client.EntityView;
+import dev.throng.protocol.client.UpdateBatch;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
@@ -82,6 +83,12 @@ public final class RecordingListener implements ClientListener {
     public void onUpdate(EntityView entity, List<EntityEvent> events) {
         recorder.onUpdate(entity, events);
         bot.onUpdate(entity, events);
+    }
+
+    @Override
+    public void onUpdates(UpdateBatch updates) {
+        recorder.onUpdates(updates);
+        bot.onUpdates(updates);
     }
 
     @Override

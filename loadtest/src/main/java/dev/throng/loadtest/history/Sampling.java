@@ -69,12 +69,7 @@ record Sampling(
     }
 
     boolean isCompared(long entityId, long version) {
-        return getComparisonOffset(entityId, version) == 0;
-    }
-
-    /** Returns how many versions ago the entity was last compared. Only the low byte of {@code entityId} matters. */
-    long getComparisonOffset(long entityId, long version) {
-        return (entityId + version) & compareMask;
+        return ((entityId + version) & compareMask) == 0;
     }
 
     boolean isPublished(long entityId, long version) {

@@ -14,6 +14,7 @@ final class SharedEntity {
     private static final int RETAINED_VERSIONS = 64;
     private static final int VERSION_SHIFT = FINGERPRINT_BITS;
     private static final int OWNER_MASK = 0xFFF;
+    static final long OWNER_BITS = (long) OWNER_MASK << 32;
 
     final long id;
 

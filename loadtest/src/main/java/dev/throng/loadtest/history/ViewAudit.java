@@ -4,6 +4,7 @@ import dev.throng.loadtest.history.HistoryRecord.DeadlineKind;
 import dev.throng.loadtest.history.ObservationTable.Slot;
 import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.client.Tier;
+import dev.throng.protocol.client.UpdateBatch;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Position;
@@ -31,10 +32,15 @@ final class ViewAudit {
 
     private final long[] departedIds = new long[RETAINED_DEPARTURES];
     private final long[] departedVersions = new long[RETAINED_DEPARTURES];
+    private final int[] comparedIndexes = new int[UpdateBatch.MAX_SIZE];
     private int firstTierCount;
     private int markedCount;
     private long frameUs;
     private long scanUs;
+
+    /** No first-tier avatar was last updated before this time. */
+    private long oldestUpdateUs = Long.MIN_VALUE;
+
     private long readingChangedUs = Long.MIN_VALUE;
     private boolean longReconnect;
 
@@ -119,6 +125,29 @@ final class ViewAudit {
         return entity.id() == session.avatarId;
     }
 
+    /** As {@link #onUpdate} for each entity. The comparisons of regular first-tier updates follow together. */
+    void onUpdates(UpdateBatch updates, long nowUs) {
+        int comparedCount = 0;
+        while (updates.moveToNext()) {
+            Object attachment = updates.attachment();
+            boolean first = updates.tier() == Tier.FIRST;
+            if (first
+                    && attachment instanceof Slot slot
+                    && table.tryAdvanceVersion(
+                            slot.index(), updates.version(), SharedEntity.computeFingerprint(updates), nowUs)) {
+                comparedIndexes[comparedCount] = slot.index();
+                comparedCount += sampling.isCompared(updates.id(), updates.version()) ? 1 : 0;
+            } else if (first || attachment != NOT_FOLLOWED) {
+                onUpdate(updates, List.of(), nowUs);
+            }
+        }
+        table.prefetchComparisons(comparedIndexes, comparedCount);
+        for (int position = 0; position < comparedCount; position++) {
+            int index = comparedIndexes[position];
+            compareVersion(index, table.getVersion(index), table.getFingerprint(index), false);
+        }
+    }
+
     void onTierChange(EntityView entity, long nowUs) {
         if (entity.attachment() instanceof Slot(int index) && entity.version() < table.getVersion(index)) {
             reportRegression(entity, table.getVersion(index));
@@ -184,7 +213,7 @@ final class ViewAudit {
      * Checks the first tier before a frame's updates, when it is oldest. */
     void onFrameStart(long nowUs) {
         if (nowUs - scanUs >= Session.TICK_US / 2) {
-            table.prefetchComparisons(sampling);
+            table.prefetchFields();
             scanFirstTier(nowUs);
         }
     }
@@ -215,16 +244,20 @@ final class ViewAudit {
 
     private void scanFirstTier(long nowUs) {
         scanUs = nowUs;
+        latency.forEachProbedIndex(index -> checkStaleness(index, nowUs));
+        if (oldestUpdateUs >= nowUs - MAX_UNMARKED_US) {
+            return;
+        }
+        long oldestUs = nowUs;
         for (int index = 0, endIndex = table.getEndIndex(); index < endIndex; index++) {
-            if (table.hasFlag(index, ObservationTable.FIRST_TIER_AVATAR) && isSuspect(index, nowUs)) {
+            long updatedUs =
+                    table.hasFlag(index, ObservationTable.FIRST_TIER_AVATAR) ? table.getUpdatedUs(index) : nowUs;
+            oldestUs = Math.min(oldestUs, updatedUs);
+            if (nowUs - updatedUs > MAX_UNMARKED_US) {
                 checkStaleness(index, nowUs);
             }
         }
-    }
-
-    /** Returns whether the entity had been silent for too long at {@code timeUs}, or is sampled by a probe. */
-    private boolean isSuspect(int index, long timeUs) {
-        return timeUs - table.getUpdatedUs(index) > MAX_UNMARKED_US || table.hasFlag(index, ObservationTable.PROBED);
+        oldestUpdateUs = oldestUs;
     }
 
     private void follow(EntityView entity, long nowUs) {

@@ -57,7 +57,11 @@ final class FakeClient {
             recorder.onEnter(entity);
         } else {
             entity.value = version;
-            if (entity.tier == tier) {
+            if (entity.tier == tier
+                    && version.id() != avatarId
+                    && version.events().isEmpty()) {
+                recorder.onUpdates(entity);
+            } else if (entity.tier == tier) {
                 recorder.onUpdate(entity, version.events());
             } else {
                 entity.tier = tier;

@@ -2,12 +2,14 @@ package dev.throng.loadtest.check;
 
 import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.client.Tier;
+import dev.throng.protocol.client.UpdateBatch;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.node.ShardIds;
 import java.util.List;
 
 /** A mutable {@link EntityView}, as a client library would hold it. */
-final class FakeEntity implements EntityView {
+final class FakeEntity implements UpdateBatch {
+    private boolean selected;
     /** One version of an entity. */
     record Version(
             long id,
@@ -128,5 +130,17 @@ final class FakeEntity implements EntityView {
     @Override
     public void attach(Object newAttachment) {
         attachment = newAttachment;
+    }
+
+    /** The entity is a batch of one update. */
+    @Override
+    public boolean moveToNext() {
+        selected = !selected;
+        return selected;
+    }
+
+    @Override
+    public void discardUpdates() {
+        throw new UnsupportedOperationException();
     }
 }

@@ -13,7 +13,7 @@ import dev.throng.protocol.game.Limits;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes one row of {@link EntityRows}. By itself it is the cursor that an update moves over a list. */
-sealed class EntityRow implements EntityView permits DecodedEntity {
+sealed class EntityRow implements EntityView permits DecodedEntity, UpdatedRows {
     static final int FIRST_TIER = 1 << 8;
     static final int MARKED_STALE = 1 << 9;
     static final int STALE = 1 << 10;
@@ -83,7 +83,7 @@ sealed class EntityRow implements EntityView permits DecodedEntity {
         setField(GROUP_ID, source.groupId());
     }
 
-    private long getField(int field) {
+    long getField(int field) {
         return rows.fields[getIndex() * FIELD_COUNT + field];
     }
 
@@ -91,7 +91,7 @@ sealed class EntityRow implements EntityView permits DecodedEntity {
         rows.fields[index * FIELD_COUNT + field] = value;
     }
 
-    private int getIndex() {
+    final int getIndex() {
         if (index == NO_INDEX) {
             throw new IllegalStateException(
                     "the entity passed to onUpdate, onAcknowledged or forEachEntity is valid only during that call; keep the one from onEnter or findEntity");

@@ -12,13 +12,13 @@ import java.util.function.Consumer;
  * a block at a time by a loop without calls, and then reported.
  */
 final class UpdateDecoder {
-    private static final int BLOCK_SIZE = Long.SIZE;
     private static final int UNREPORTED_FLAGS = EntityRow.HIDDEN | EntityRow.SHADOW;
 
     private final ByteReader reader;
     private final ViewListener listener;
     private final Consumer<DecodedEntity> hiddenUpdateHandler;
     private final EntityRow cursor = new EntityRow(new EntityRows(0), EntityRow.NO_INDEX);
+    private final UpdatedRows batch = new UpdatedRows();
 
     /** Bit {@code n} says that the latest block changed its entry {@code n}. */
     private long changedMask;
@@ -32,6 +32,7 @@ final class UpdateDecoder {
     void decodeList(EntityRows list, boolean isFirstTier) {
         list.prefetchRows();
         cursor.rows = list;
+        batch.rows = list;
         for (int index = 0; index < list.size(); ) {
             // The own avatar's versions have an extra field.
             int endIndex = isFirstTier && index == 0 ? 0 : applyBlock(list, index, isFirstTier);
@@ -52,7 +53,7 @@ final class UpdateDecoder {
         byte[] bytes = reader.array();
         int position = reader.position();
         int maxPosition = position + reader.remaining() - Long.BYTES;
-        int endIndex = Math.min(list.size(), fromIndex + BLOCK_SIZE);
+        int endIndex = Math.min(list.size(), fromIndex + UpdateBatch.MAX_SIZE);
         int minHeader = isFirstTier ? ViewFormat.LONG_STEP : ViewFormat.SAMPLE;
         long mask = 0;
         int index = fromIndex;
@@ -76,10 +77,10 @@ final class UpdateDecoder {
     }
 
     private void reportBlock(int fromIndex) {
-        EntityRow row = cursor;
-        for (long mask = changedMask; mask != 0; mask &= mask - 1) {
-            row.index = fromIndex + Long.numberOfTrailingZeros(mask);
-            listener.onUpdate(row, List.of());
+        if (changedMask != 0) {
+            batch.selectRows(fromIndex, changedMask);
+            listener.onUpdates(batch);
+            batch.selectRows(0, 0);
         }
     }
 

@@ -13,6 +13,16 @@ public interface ViewListener {
      */
     default void onUpdate(EntityView entity, List<EntityEvent> events) {}
 
+    /**
+     * Reports several updates that have no events and exclude the own avatar. By default it passes each to {@link
+     * #onUpdate}; override it to save that call per entity. {@code updates} is valid only during the call.
+     */
+    default void onUpdates(UpdateBatch updates) {
+        while (updates.moveToNext()) {
+            onUpdate(updates, List.of());
+        }
+    }
+
     /** Reports, directly after the own avatar's entry or update, the last input that this version includes. As in {@link #onUpdate}, {@code ownAvatar} is valid only during the call. */
     default void onAcknowledged(EntityView ownAvatar, long lastInputSequence) {}
 

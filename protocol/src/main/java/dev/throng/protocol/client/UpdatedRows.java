@@ -1,0 +1,66 @@
+package dev.throng.protocol.client;
+
+/** The rows that one block of an update has changed. */
+final class UpdatedRows extends EntityRow implements UpdateBatch {
+    private int firstIndex;
+
+    /** Bit {@code n} says that the row at {@code firstIndex + n} was updated. */
+    private long updatedMask;
+
+    private long remainingMask;
+
+    // A copy of the current row, so that a getter needs no reference load and no bounds check.
+    private long id;
+    private long version;
+    private long position;
+    private long status;
+    private long groupId;
+
+    UpdatedRows() {
+        super(new EntityRows(0), NO_INDEX);
+    }
+
+    @Override
+    public boolean moveToNext() {
+        if (remainingMask == 0) {
+            remainingMask = updatedMask;
+            index = NO_INDEX;
+            return false;
+        }
+        index = firstIndex + Long.numberOfTrailingZeros(remainingMask);
+        remainingMask &= remainingMask - 1;
+        long[] fields = rows.fields;
+        int offset = index * EntityRows.FIELD_COUNT;
+        groupId = fields[offset + EntityRows.GROUP_ID];
+        id = fields[offset + EntityRows.ID];
+        version = fields[offset + EntityRows.VERSION];
+        position = fields[offset + EntityRows.POSITION];
+        status = fields[offset + EntityRows.STATUS];
+        return true;
+    }
+
+    @Override
+    public void discardUpdates() {
+        updatedMask = 0;
+        remainingMask = 0;
+    }
+
+    void selectRows(int fromIndex, long mask) {
+        index = NO_INDEX;
+        firstIndex = fromIndex;
+        updatedMask = mask;
+        remainingMask = mask;
+    }
+
+    @Override
+    long getField(int field) {
+        var _ = getIndex();
+        return switch (field) {
+            case EntityRows.ID -> id;
+            case EntityRows.VERSION -> version;
+            case EntityRows.POSITION -> position;
+            case EntityRows.STATUS -> status;
+            default -> groupId;
+        };
+    }
+}
