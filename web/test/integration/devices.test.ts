@@ -85,6 +85,28 @@ test("sessions in browsers and on slow links", { concurrency: true }, async (con
       assert.equal(await waitUntil("the session has ended", () => closeReason), "UNAUTHORIZED");
     }),
 
+    context.test("a client with sparse inputs on a downlink of 4 kB/s stays on its gateway", async (context) => {
+      const spawn = { ...CHAT_SPAWN, y: 900_000 };
+      const bots = await Promise.all([21, 22, 23].map((id) => Bot.start(context, api, id, spawn)));
+      const { client, proxy } = await loginThroughProxy(context, api, 20, spawn);
+      const action = { type: "Chat", groupOnly: false, text: "x".repeat(256) } as const;
+      let tickCount = 0;
+      const timer = setInterval(() => {
+        bots.forEach((bot) => bot.client.canSendAction() && bot.client.sendInput({ ...IDLE_INPUT, action }));
+        if (tickCount++ % 10 === 0 && client.canSendInput()) client.sendInput(IDLE_INPUT);
+      }, TICK_MS);
+      context.after(() => clearInterval(timer));
+      let resetCount = 0;
+      let viewStartCount = 0;
+      client.addListener({ onStateReset: () => resetCount++, onGatewayChange: () => viewStartCount++ });
+      proxy.downlinkBytesPerSecond = 4_000;
+
+      await waitUntil("resetCount=2", () => resetCount >= 2);
+      // One switch may follow a real stall of a gateway on a loaded machine.
+      context.diagnostic(`switchCount=${viewStartCount - resetCount}`);
+      assert.ok(viewStartCount - resetCount <= 1);
+    }),
+
     context.test("a downlink slower than the view gets resets and acknowledgements", async (context) => {
       // Five bots that chat in every tick make a view of about 27 kB/s.
       const bots = await Promise.all([11, 12, 13, 14, 15].map((id) => Bot.start(context, api, id, CHAT_SPAWN)));
