@@ -66,9 +66,14 @@ public final class Avatar extends Entity {
 
     private final ResultHistory results = new ResultHistory();
 
-    final List<OpenTrade> trades = new ArrayList<>(0);
+    /** Avatars share the empty list, which saves a cache miss per tick. */
+    private List<OpenTrade> trades = List.of();
+
     final LongArrayList invitedGroupIds = new LongArrayList(0, -1);
-    Roster roster = Roster.NONE;
+    private Roster roster = Roster.NONE;
+
+    /** The identifier in {@link #roster}, which each frame reads. */
+    private long groupId;
 
     /** While a group change is unanswered, the newest known roster of that group; otherwise {@link Roster#NONE}. */
     Roster pendingRoster = Roster.NONE;
@@ -107,7 +112,7 @@ public final class Avatar extends Entity {
 
     @Override
     public long groupId() {
-        return roster.groupId();
+        return groupId;
     }
 
     @Override
@@ -127,6 +132,29 @@ public final class Avatar extends Entity {
 
     public Roster getRoster() {
         return roster;
+    }
+
+    void setRoster(Roster newRoster) {
+        roster = newRoster;
+        groupId = newRoster.groupId();
+    }
+
+    List<OpenTrade> getTrades() {
+        return trades;
+    }
+
+    void addTrade(OpenTrade open) {
+        if (trades.isEmpty()) {
+            trades = new ArrayList<>(1);
+        }
+        trades.add(open);
+    }
+
+    void removeTrade(OpenTrade open) {
+        trades.remove(open);
+        if (trades.isEmpty()) {
+            trades = List.of();
+        }
     }
 
     public long getSessionId() {
@@ -332,13 +360,13 @@ public final class Avatar extends Entity {
         LongLists.read(reader, endedSessionIds);
         LongLists.read(reader, invitedGroupIds);
         results.read(reader);
-        roster = ROSTER_CODEC.read(reader);
+        setRoster(ROSTER_CODEC.read(reader));
         pendingRoster = ROSTER_CODEC.read(reader);
         for (int remaining = reader.readLength(); remaining > 0; remaining--) {
             var open = new OpenTrade(TRADE_CODEC.read(reader));
             open.remainingMs = reader.readSignedInt();
             open.cancelSequence = reader.readVarint();
-            trades.add(open);
+            addTrade(open);
         }
         pendingTeleport = reader.readByte() == 1 ? TELEPORT_CODEC.read(reader) : null;
     }

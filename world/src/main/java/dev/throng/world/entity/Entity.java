@@ -22,7 +22,9 @@ public abstract sealed class Entity implements PublishedEntity permits Avatar, G
     int z;
     private int ownerNodeId;
 
-    private final List<EntityEvent> events = new ArrayList<>(0);
+    /** Entities share the empty list, which saves a cache miss per tick. */
+    private List<EntityEvent> events = List.of();
+
     private @Nullable FrameReference arrival;
     private @Nullable FrameReference departure;
 
@@ -120,6 +122,9 @@ public abstract sealed class Entity implements PublishedEntity permits Avatar, G
     /** Adds an event to the current version. An offline avatar has no versions; its next login reports its state. */
     public void emit(EntityEvent event) {
         if (isOnline()) {
+            if (events.isEmpty()) {
+                events = new ArrayList<>(2);
+            }
             events.add(event);
             markChanged();
         }
@@ -167,7 +172,9 @@ public abstract sealed class Entity implements PublishedEntity permits Avatar, G
     void endTick() {
         changed = false;
         arrival = null;
-        events.clear();
+        if (!events.isEmpty()) {
+            events = List.of();
+        }
     }
 
     private void markChanged() {

@@ -59,10 +59,7 @@ public final class EntityTable {
             if (entities.get(index) instanceof Avatar avatar) {
                 checksum += avatar.version
                         + avatar.lastInputSequence()
-                        + avatar.groupId()
-                        + avatar.events().size()
-                        + avatar.trades.size()
-                        + avatar.customState().length;
+                        + avatar.getTrades().size();
             }
         }
         prefetchChecksum = checksum;

@@ -51,13 +51,14 @@ public final class Memberships {
             if (avatar.groupId() != 0) {
                 sender.sendToGroup(new GroupMessage.Leave(avatar.groupId(), avatar.id, 0));
             }
-            avatar.roster = roster;
+            avatar.setRoster(roster);
         }
     }
 
     public void reportPresence(Avatar avatar, boolean online) {
         if (avatar.groupId() != 0) {
-            sender.sendToGroup(new GroupMessage.Presence(avatar.groupId(), avatar.id, online, avatar.roster.version()));
+            sender.sendToGroup(new GroupMessage.Presence(
+                    avatar.groupId(), avatar.id, online, avatar.getRoster().version()));
         }
     }
 
@@ -116,9 +117,9 @@ public final class Memberships {
     }
 
     void onRosterChanged(Avatar avatar, Roster roster) {
-        if (isNewer(roster, avatar.roster) && roster.memberIds().contains(avatar.id)) {
+        if (isNewer(roster, avatar.getRoster()) && roster.memberIds().contains(avatar.id)) {
             setRoster(avatar, roster);
-        } else if (isNewer(roster, avatar.roster)) {
+        } else if (isNewer(roster, avatar.getRoster())) {
             // An unused invitation would let a removed member join again.
             avatar.invitedGroupIds.removeLong(roster.groupId());
             setRoster(avatar, Roster.NONE);
@@ -171,7 +172,7 @@ public final class Memberships {
     }
 
     private static void setRoster(Avatar avatar, Roster roster) {
-        avatar.roster = roster;
+        avatar.setRoster(roster);
         avatar.emit(new EntityEvent.GroupChanged(roster));
     }
 }

@@ -20,8 +20,8 @@ public final class Trades {
 
     /** Expires the offers that {@code receiver} has held for the trade timeout. */
     public void advanceTime(Avatar receiver, int elapsedMs) {
-        for (int index = receiver.trades.size() - 1; index >= 0; index--) {
-            Avatar.OpenTrade open = receiver.trades.get(index);
+        for (int index = receiver.getTrades().size() - 1; index >= 0; index--) {
+            Avatar.OpenTrade open = receiver.getTrades().get(index);
             if (open.trade.receiverId() == receiver.id) {
                 open.remainingMs -= elapsedMs;
                 if (open.remainingMs <= 0) {
@@ -37,7 +37,7 @@ public final class Trades {
     }
 
     ActionStatus offer(Avatar offerer, Action.OfferTrade action, int regionHint) {
-        if (offerer.trades.size() >= Limits.MAX_OPEN_OFFERS + Limits.MAX_UNRESOLVED_ACTIONS) {
+        if (offerer.getTrades().size() >= Limits.MAX_OPEN_OFFERS + Limits.MAX_UNRESOLVED_ACTIONS) {
             return ActionStatus.BUSY;
         }
         if (!offerer.removeItem(action.itemId())) {
@@ -155,17 +155,17 @@ public final class Trades {
     }
 
     private static void open(Avatar party, Trade trade) {
-        party.trades.add(new Avatar.OpenTrade(trade));
+        party.addTrade(new Avatar.OpenTrade(trade));
         party.emit(new EntityEvent.TradeOpened(trade));
     }
 
     private static void close(Avatar party, Avatar.OpenTrade open, ActionStatus status) {
-        party.trades.remove(open);
+        party.removeTrade(open);
         party.emit(new EntityEvent.TradeClosed(open.trade.offererId(), open.trade.offerSequence(), status));
     }
 
     private static long countReceived(Avatar receiver) {
-        return receiver.trades.stream()
+        return receiver.getTrades().stream()
                 .filter(open -> open.trade.receiverId() == receiver.id)
                 .count();
     }
@@ -175,7 +175,7 @@ public final class Trades {
     }
 
     private static Avatar.@Nullable OpenTrade find(Avatar party, long offererId, long offerSequence) {
-        for (Avatar.OpenTrade open : party.trades) {
+        for (Avatar.OpenTrade open : party.getTrades()) {
             if (open.trade.offererId() == offererId && open.trade.offerSequence() == offerSequence) {
                 return open;
             }
