@@ -125,7 +125,7 @@ test("a silent gateway is replaced by a standby that answers, which gets the cur
       version: 3,
       acknowledgedSequence: 11,
       pinnedIds: [9],
-      cursor: Uint8Array.of(2, 1, 14, 6, 0x82, 1, 0),
+      cursor: Uint8Array.of(4, 1, 14, 6, 0x82, 1, 0),
     },
   ]);
   assert.deepEqual(

@@ -17,12 +17,16 @@ export interface EntityState {
   customState: string;
 }
 
+type Pose = Pick<EntityState, "x" | "y" | "z" | "heading">;
+
 export interface Entity extends EntityState {
   tier: 1 | 2;
   marked: boolean;
   detached: boolean;
   /** Set while the entry is a shadow: the later state that an earlier gateway delivered. */
   displayed: EntityState | null;
+  /** The displacement and the turn of the latest step. */
+  motion: Pose;
 }
 
 export interface CrowdSummary {
@@ -63,7 +67,14 @@ const enum Command {
   CROWD,
   END_RESUME,
 }
-const FORMAT_VERSION = 1;
+const FORMAT_VERSION = 2;
+const STEP_WIDTHS = { xy: [0, 0, 2, 3, 4, 5, 6, 8], z: [0, 0, 0, 0, 3, 6, 4, 6], heading: [0, 2, 5, 8, 2, 2, 8, 8] };
+const SAMPLE_WIDTHS = {
+  xy: [0, 5, 7, 8, 9, 10, 11, 12],
+  z: [0, 0, 7, 7, 8, 8, 10, 10],
+  heading: [0, 8, 0, 8, 0, 8, 0, 8],
+};
+const ENTER_BASE = { version: 0, groupId: 0, performer: false, itemId: 0, customState: "" };
 const NO_EVENTS: readonly EntityEvent[] = [];
 const cursor = createStruct({
   formatVersion: int,
@@ -74,22 +85,89 @@ function extendSign(value: number, bitCount: number): number {
   return (value << (32 - bitCount)) >> (32 - bitCount);
 }
 
-function readState(reader: Reader, entity: Entity): void {
-  entity.x = reader.readVarint();
-  entity.y = reader.readVarint();
-  entity.z = reader.readVarint();
-  entity.heading = reader.readByte();
-  entity.regionId = reader.readVarint();
-  entity.ownerNodeId = reader.readVarint();
-  entity.groupId = reader.readVarint();
-  entity.performer = bool.read(reader);
+/** Adds the bit fields of a frame, and what its states share. */
+class FrameReader extends Reader {
+  readonly position = { x: 0, y: 0 };
+  readonly owners: { regionId: number; ownerNodeId: number }[] = [];
+  private currentByte = 0;
+  private bitOffset = 8;
+
+  /** A byte-aligned value discards the rest of a partly read byte. */
+  override readByte(): number {
+    this.bitOffset = 8;
+    return super.readByte();
+  }
+
+  readBits(bitCount: number): number {
+    let value = 0;
+    for (let remainingCount = bitCount, scale = 1; remainingCount > 0;) {
+      if (this.bitOffset === 8) {
+        this.currentByte = this.readByte();
+        this.bitOffset = 0;
+      }
+      const count = Math.min(8 - this.bitOffset, remainingCount);
+      value += ((this.currentByte >> this.bitOffset) & ((1 << count) - 1)) * scale;
+      scale *= 1 << count;
+      this.bitOffset += count;
+      remainingCount -= count;
+    }
+    return value;
+  }
+
+  readNumber(): number {
+    const width = this.readBits(6);
+    if (width > 53) throw new ProtocolError(`number has width=${width}`);
+    return this.readBits(width);
+  }
+
+  readNearest(width: number, reference: number): number {
+    return reference + (width && extendSign(this.readBits(width) - reference, width));
+  }
 }
 
-function readSnapshot(reader: Reader, entity: Entity): void {
-  entity.version = reader.readVarint();
+function readPose(reader: FrameReader, widths: typeof STEP_WIDTHS, header: number, reference: Pose): void {
+  reference.x = reader.readNearest(widths.xy[header >> 3], reference.x);
+  reference.y = reader.readNearest(widths.xy[header >> 3], reference.y);
+  reference.z = reader.readNearest(widths.z[header & 7], reference.z);
+  reference.heading = reader.readNearest(widths.heading[header & 7], reference.heading) & 255;
+}
+
+function readStep(reader: FrameReader, header: number, entity: Entity): void {
+  const { motion, heading } = entity;
+  motion.heading += heading;
+  readPose(reader, STEP_WIDTHS, header, motion);
+  entity.x += motion.x = extendSign(motion.x, 8);
+  entity.y += motion.y = extendSign(motion.y, 8);
+  entity.z += motion.z = extendSign(motion.z, 6);
+  entity.heading = motion.heading;
+  motion.heading -= heading;
+}
+
+function readState(reader: FrameReader, entity: Entity): void {
+  const { position, owners } = reader;
+  const width = reader.readBits(5);
+  position.x += extendSign(reader.readBits(width), width);
+  position.y += extendSign(reader.readBits(width), width);
+  entity.z = reader.readNumber();
+  entity.heading = reader.readBits(8);
+  const ownerIndex = reader.readBits(32 - Math.clz32(owners.length));
+  if (ownerIndex > owners.length)
+    throw new ProtocolError(`ownerIndex=${ownerIndex} exceeds ownerCount=${owners.length}`);
+  owners[ownerIndex] ??= { regionId: reader.readNumber(), ownerNodeId: reader.readNumber() };
+  Object.assign(entity, position, owners[ownerIndex]);
+  if (reader.readBits(1)) {
+    entity.groupId = reader.readNumber();
+    entity.performer = reader.readBits(1) === 1;
+  }
+}
+
+function readSnapshot(reader: FrameReader, entity: Entity): void {
+  entity.version += reader.readBits(1) ? -reader.readNumber() : reader.readNumber();
   readState(reader, entity);
-  entity.itemId = reader.readVarint();
-  entity.customState = bytes.read(reader);
+  if (reader.readBits(1)) {
+    entity.itemId = reader.readNumber();
+    entity.customState = bytes.read(reader);
+  }
 }
 
 export function copyState(state: EntityState): EntityState {
@@ -125,33 +203,33 @@ export class ViewDecoder {
   }
 
   decodeFrame(frame: Buffer): FrameHeader {
-    const reader = new Reader(frame);
+    const reader = new FrameReader(frame);
     reader.readByte();
     const header = { ageMs: reader.readByte(), sendTimeMs: reader.readVarint(), hasStart: false };
     while (reader.hasRemaining()) {
-      const command = reader.readByte();
+      const firstByte = reader.readByte();
+      const command = firstByte & 15;
       header.hasStart ||= command === Command.START;
-      this.applyCommand(command, reader);
+      this.applyCommand(command, this.getList(firstByte >> 4), reader);
     }
     return header;
   }
 
-  private applyCommand(command: number, reader: Reader): void {
+  private applyCommand(command: number, list: Entity[], reader: FrameReader): void {
     switch (command) {
       case Command.START:
         return this.startView(reader);
       case Command.ENTER:
-        return this.enterEntity(reader);
+        return this.enterEntity(list, reader);
       case Command.LEAVE:
-        return this.removeEntity(this.takeEntry(this.readList(reader), reader.readVarint()).id);
+        return this.removeEntity(this.takeEntry(list, reader.readVarint()).id);
       case Command.PROMOTE: {
-        const entity = this.takeEntry(this.readList(reader), reader.readVarint());
+        const entity = this.takeEntry(list, reader.readVarint());
         this.appendEntry(this.lists[0], entity);
         this.replaceState(reader, entity);
         return this.reportEntity(entity, "snapshot", NO_EVENTS);
       }
       case Command.DEMOTE: {
-        const list = this.readList(reader);
         const entity = this.takeEntry(this.lists[0], reader.readVarint());
         this.appendEntry(list, entity);
         return this.listener.onDemote?.(entity.id);
@@ -163,7 +241,6 @@ export class ViewDecoder {
         return this.listener.onMark?.(entity.id, entity.marked);
       }
       case Command.UPDATE: {
-        const list = this.readList(reader);
         for (const entity of list) {
           if (entity.tier === 1) this.readFirstTierEntry(reader, entity);
           else this.readSecondTierEntry(reader, entity);
@@ -179,7 +256,7 @@ export class ViewDecoder {
     }
   }
 
-  private startView(reader: Reader): void {
+  private startView(reader: FrameReader): void {
     const formatVersion = reader.readByte();
     if (formatVersion !== FORMAT_VERSION) throw new ProtocolError(`formatVersion=${formatVersion} is unsupported`);
     if (!bool.read(reader)) return this.dropEntities();
@@ -191,43 +268,39 @@ export class ViewDecoder {
     for (const list of this.lists.slice(1)) list.length = 0;
   }
 
-  private enterEntity(reader: Reader): void {
-    const list = this.readList(reader);
-    const id = reader.readVarint();
+  private enterEntity(list: Entity[], reader: FrameReader): void {
+    const id = reader.readNumber();
     const known = this.entities.get(id);
     if (known && !known.detached) throw new ProtocolError(`entity id=${id} entered twice`);
     const entity: Entity = known ?? {
       id,
-      version: 0,
+      ...ENTER_BASE,
       x: 0,
       y: 0,
       z: 0,
       heading: 0,
       regionId: 0,
       ownerNodeId: 0,
-      groupId: 0,
-      performer: false,
-      itemId: 0,
-      customState: "",
       tier: 1,
       marked: false,
       detached: false,
       displayed: null,
+      motion: { x: 0, y: 0, z: 0, heading: 0 },
     };
     this.entities.set(id, entity);
     this.appendEntry(list, entity);
-    this.replaceState(reader, entity);
+    this.replaceState(reader, entity, ENTER_BASE);
     this.reportEntity(entity, known ? "snapshot" : "enter", NO_EVENTS, this.readAcknowledgement(reader, entity));
   }
 
-  private replaceState(reader: Reader, entity: Entity): void {
+  private replaceState(reader: FrameReader, entity: Entity, base?: typeof ENTER_BASE): void {
     const previous = entity.displayed ?? copyState(entity);
-    readSnapshot(reader, entity);
+    readSnapshot(reader, Object.assign(entity, base));
     entity.displayed = previous;
   }
 
-  private readAcknowledgement(reader: Reader, entity: Entity): number | undefined {
-    return entity.id === this.ownAvatarId ? reader.readVarint() : undefined;
+  private readAcknowledgement(reader: FrameReader, entity: Entity): number | undefined {
+    return entity.id === this.ownAvatarId ? reader.readNumber() : undefined;
   }
 
   private reportEntity(entity: Entity, cause: UpdateCause, events: readonly EntityEvent[], sequence?: number): void {
@@ -235,56 +308,42 @@ export class ViewDecoder {
     this.listener.onEntity(entity, cause, events, sequence);
   }
 
-  private readFirstTierEntry(reader: Reader, entity: Entity): void {
-    const first = reader.readByte();
-    if (first === 3) {
-      for (let count = reader.readVarint(); count > 0; count--) this.readVersion(reader, entity, reader.readByte());
-    } else if (first !== 0) {
-      this.readVersion(reader, entity, first);
+  private readFirstTierEntry(reader: FrameReader, entity: Entity): void {
+    const header = reader.readBits(6);
+    if (header === 3) {
+      for (let count = reader.readNumber(); count > 0; count--) this.readVersion(reader, entity, reader.readBits(6));
+    } else if (header !== 0) {
+      this.readVersion(reader, entity, header);
     }
   }
 
-  private readVersion(reader: Reader, entity: Entity, first: number): void {
+  private readVersion(reader: FrameReader, entity: Entity, header: number): void {
     let events = NO_EVENTS;
-    for (; first === 1; first = reader.readByte()) {
+    for (; header === 1; header = reader.readBits(6)) {
       const event = entityEvent.read(reader);
       if (event.type === "CustomStateChanged") entity.customState = event.state;
       events = [...events, event];
     }
-    if (first >= 0x40) {
-      if (first < 0x80) entity.z += extendSign(first, 6);
-      entity.x += first < 0x80 ? reader.readSignedByte() : extendSign(first, 7);
-      entity.y += reader.readSignedByte();
-      entity.heading = reader.readByte();
-    } else if (first === 2) {
-      readState(reader, entity);
-    } else {
-      throw new ProtocolError(`first-tier entry of id=${entity.id} starts with byte=${first}`);
-    }
+    if (header >= 8) readStep(reader, header, entity);
+    else if (header === 2) readState(reader, entity);
+    else throw new ProtocolError(`first-tier entry of id=${entity.id} has header=${header}`);
     entity.version++;
     this.reportEntity(entity, "update", events, this.readAcknowledgement(reader, entity));
   }
 
-  private readSecondTierEntry(reader: Reader, entity: Entity): void {
-    const first = reader.readByte();
-    if (first === 0) return;
-    if (first === 4) {
+  private readSecondTierEntry(reader: FrameReader, entity: Entity): void {
+    const gap = reader.readBits(1) ? 8 : reader.readBits(4);
+    if (gap === 0) return;
+    if (gap === 15) {
       readSnapshot(reader, entity);
-    } else if (first >= 0x80) {
-      const position = reader.readByte() | (reader.readByte() << 8) | (reader.readByte() << 16);
-      const hasHeight = first >= 0xc0;
-      entity.version += 1 + ((first - entity.version - 1) & (hasHeight ? 15 : 63));
-      entity.x += extendSign(position - entity.x, 12);
-      entity.y += extendSign((position >> 12) - entity.y, 12);
-      entity.heading = reader.readByte();
-      if (hasHeight) entity.z += extendSign((((first & 0x30) << 4) | reader.readByte()) - entity.z, 10);
     } else {
-      throw new ProtocolError(`second-tier entry of id=${entity.id} starts with byte=${first}`);
+      entity.version += gap;
+      readPose(reader, SAMPLE_WIDTHS, reader.readBits(6), entity);
     }
     this.reportEntity(entity, "update", NO_EVENTS);
   }
 
-  private readCrowd(reader: Reader): void {
+  private readCrowd(reader: FrameReader): void {
     const grid = {
       minX: reader.readInt(),
       minY: reader.readInt(),
@@ -300,8 +359,7 @@ export class ViewDecoder {
     this.listener.onCrowd?.({ ...grid, counts });
   }
 
-  private readList(reader: Reader): Entity[] {
-    const index = reader.readByte();
+  private getList(index: number): Entity[] {
     if (index >= this.lists.length) throw new ProtocolError(`list=${index} does not exist`);
     return this.lists[index];
   }

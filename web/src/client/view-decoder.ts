@@ -1,3 +1,4 @@
+import { BitReader } from "./bit-reader.js";
 import { ByteReader, MalformedMessageError } from "./bytes.js";
 import { boolean, encode, int, listOf, long, recordOf } from "./codec.js";
 import { DepartedVersions } from "./departed-versions.js";
@@ -5,16 +6,17 @@ import type { EntityEvent } from "./game.js";
 import { StalenessTimer } from "./staleness-timer.js";
 import type { EntityView, Tier, ViewListener } from "./view.js";
 import {
-  applySample,
-  applyVersion,
+  EMPTY_SNAPSHOT,
+  EntryReader,
+  HEADER_BITS,
   readCrowdSummary,
-  readSnapshot,
+  RUN,
   type Snapshot,
+  type StepPrediction,
   UNCHANGED,
-  VERSION_BATCH,
 } from "./view-entries.js";
 
-const FORMAT_VERSION = 1;
+const FORMAT_VERSION = 2;
 const LIST_COUNT = 10;
 const Command = {
   START: 1,
@@ -42,6 +44,7 @@ interface Entry {
   shadow: Snapshot | undefined;
   /** The gateway's staleness mark. */
   marked: boolean;
+  prediction: StepPrediction;
 }
 
 /** Applies a gateway's view frames to the client's copy of the world. One instance serves a session. */
@@ -75,7 +78,8 @@ export class ViewDecoder {
     const reader = new ByteReader(frame.subarray(1));
     const ageMs = reader.readByte();
     const sendTimeMs = reader.readVarint();
-    while (reader.getRemainingCount() > 0) this.applyCommand(reader.readByte(), reader, nowMs);
+    const entryReader = new EntryReader(new BitReader(reader));
+    while (reader.getRemainingCount() > 0) this.applyCommand(entryReader, nowMs);
     this.timer.onFrame(sendTimeMs, ageMs, nowMs);
     this.checkStaleness(nowMs);
     this.listener.onFrameEnd();
@@ -104,33 +108,33 @@ export class ViewDecoder {
     this.listener.onViewReset();
   }
 
-  private applyCommand(command: number, reader: ByteReader, nowMs: number): void {
+  private applyCommand(entryReader: EntryReader, nowMs: number): void {
+    const reader = entryReader.bits.alignToByte();
+    const firstByte = reader.readByte();
+    const command = firstByte & 15;
+    const list = this.getList(firstByte >> 4, command === Command.PROMOTE || command === Command.DEMOTE ? 1 : 0);
     switch (command) {
       case Command.START:
         this.timer.onStart(nowMs);
         return this.start(reader.readByte(), boolean.read(reader));
       case Command.ENTER:
-        return this.enter(this.readList(reader), reader, nowMs);
+        return this.enter(list, entryReader, nowMs);
       case Command.LEAVE:
-        return this.leave(this.removeEntry(this.readList(reader), reader).entity);
-      case Command.PROMOTE:
-        return this.attach(
-          this.removeEntry(this.readList(reader, 1), reader).entity,
-          this.firstTier,
-          readSnapshot(reader),
-        );
+        return this.leave(this.removeEntry(list, reader).entity);
+      case Command.PROMOTE: {
+        const { entity, shadow } = this.removeEntry(list, reader);
+        return this.attach(entity, this.firstTier, entryReader.readSnapshot(shadow ?? entity));
+      }
       case Command.DEMOTE:
-        return this.demote(this.readList(reader, 1), this.removeEntry(this.firstTier, reader));
+        return this.demote(list, this.removeEntry(this.firstTier, reader));
       case Command.MARK_STALE:
       case Command.MARK_FRESH: {
         const entry = this.firstTier[reader.readVarint(this.firstTier.length - 1)]!;
         entry.marked = command === Command.MARK_STALE;
         return this.updateStale(entry);
       }
-      case Command.UPDATE: {
-        const list = this.readList(reader);
-        return list === this.firstTier ? this.updateFirstTier(reader) : this.updateSecondTier(list, reader);
-      }
+      case Command.UPDATE:
+        return list === this.firstTier ? this.updateFirstTier(entryReader) : this.updateSecondTier(list, entryReader);
       case Command.CROWD:
         return this.listener.onCrowdSummary(readCrowdSummary(reader));
       case Command.END_RESUME:
@@ -140,8 +144,7 @@ export class ViewDecoder {
     }
   }
 
-  private readList(reader: ByteReader, minIndex = 0): Entry[] {
-    const index = reader.readByte();
+  private getList(index: number, minIndex: number): Entry[] {
     const list = index >= minIndex && this.lists[index];
     if (!list) throw new MalformedMessageError(`list=${index} must be in ${minIndex}..${LIST_COUNT - 1}`);
     return list;
@@ -167,9 +170,9 @@ export class ViewDecoder {
     }
   }
 
-  private enter(list: Entry[], reader: ByteReader, nowMs: number): void {
-    const id = reader.readVarint();
-    const snapshot = readSnapshot(reader);
+  private enter(list: Entry[], reader: EntryReader, nowMs: number): void {
+    const id = reader.bits.readNumber();
+    const snapshot = reader.readSnapshot(EMPTY_SNAPSHOT);
     const own = id === this.ownAvatarId;
     if (own !== (list === this.firstTier && list.length === 0)) {
       throw new MalformedMessageError(
@@ -187,11 +190,11 @@ export class ViewDecoder {
     }
     const tier = list === this.firstTier ? "FIRST" : "SECOND";
     const stale = tier === "FIRST" && this.timerExpired;
-    const entry: Entry = { entity: { id, ...snapshot, tier, stale }, shadow: undefined, marked: false };
+    const entry = createEntry({ id, ...snapshot, tier, stale }, undefined);
     list.push(entry);
     this.hiddenEntities.add(entry.entity);
     this.revealIfCurrent(entry.entity);
-    if (own) this.listener.onAcknowledged(entry.entity, reader.readVarint());
+    if (own) this.listener.onAcknowledged(entry.entity, reader.bits.readNumber());
   }
 
   private revealIfCurrent(entity: Entity): void {
@@ -204,7 +207,7 @@ export class ViewDecoder {
 
   /** Appends a second-tier entity to a list. */
   private attach(entity: Entity, list: Entry[], snapshot: Snapshot): void {
-    const entry: Entry = { entity, shadow: snapshot, marked: false };
+    const entry = createEntry(entity, snapshot);
     list.push(entry);
     const newer = resolveShadow(entry);
     if (list === this.firstTier) this.changeTier(entry, "FIRST");
@@ -240,30 +243,29 @@ export class ViewDecoder {
     if (!this.hiddenEntities.has(entity)) this.listener.onStaleChange(entity);
   }
 
-  private updateFirstTier(reader: ByteReader): void {
+  private updateFirstTier(reader: EntryReader): void {
+    const { bits } = reader;
     for (const entry of this.firstTier) {
-      const header = reader.readByte();
-      if (header === VERSION_BATCH) {
-        for (let count = reader.readLength(); count > 0; count--) this.readVersion(entry, reader, reader.readByte());
+      const header = bits.readBits(HEADER_BITS);
+      if (header === RUN) {
+        for (let count = bits.readNumber(); count > 0; count--)
+          this.readVersion(entry, reader, bits.readBits(HEADER_BITS));
       } else if (header !== UNCHANGED) {
         this.readVersion(entry, reader, header);
       }
     }
   }
 
-  private readVersion(entry: Entry, reader: ByteReader, header: number): void {
-    const events = applyVersion(reader, header, entry.shadow ?? entry.entity);
-    const lastInputSequence = entry === this.firstTier[0] ? reader.readVarint() : undefined;
+  private readVersion(entry: Entry, reader: EntryReader, header: number): void {
+    const events = reader.applyVersion(header, entry.shadow ?? entry.entity, entry.prediction);
+    const lastInputSequence = entry === this.firstTier[0] ? reader.bits.readNumber() : undefined;
     this.reportUpdate(entry, events);
     if (lastInputSequence !== undefined) this.listener.onAcknowledged(entry.entity, lastInputSequence);
   }
 
-  private updateSecondTier(list: Entry[], reader: ByteReader): void {
+  private updateSecondTier(list: Entry[], reader: EntryReader): void {
     for (const entry of list) {
-      const header = reader.readByte();
-      if (header === UNCHANGED) continue;
-      applySample(reader, header, entry.shadow ?? entry.entity);
-      this.reportUpdate(entry, []);
+      if (reader.applySecondTierEntry(entry.shadow ?? entry.entity)) this.reportUpdate(entry, []);
     }
   }
 
@@ -271,6 +273,10 @@ export class ViewDecoder {
     if (this.hiddenEntities.has(entry.entity)) this.revealIfCurrent(entry.entity);
     else if (!entry.shadow || resolveShadow(entry)) this.listener.onUpdate(entry.entity, events);
   }
+}
+
+function createEntry(entity: Entity, shadow: Snapshot | undefined): Entry {
+  return { entity, shadow, marked: false, prediction: { dx: 0, dy: 0, dz: 0, turn: 0 } };
 }
 
 /** Replaces the entity's fields once its shadow has caught up, and returns whether they are newer. */

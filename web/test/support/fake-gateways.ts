@@ -98,24 +98,48 @@ export class FakeSocket implements Socket {
     this.deliverBytes(Uint8Array.of(0, 0, ...header.toBytes(), ...commands));
   }
 
-  /** Attaches the session and starts a view in region 65. Every number of `state` must be below 128. */
+  /** Attaches the session and starts a view in region 65. */
   deliverAttached(state: AvatarState): void {
     const { version, position, lastInputSequence } = state;
     this.deliver({ type: "Attached", sessionEpoch: 1, state });
-    this.deliverFrame(1, 1, 0, 2, 0, 7, version, position.x, position.y, 0, 0, 65, 1, 0, 0, 0, 0, lastInputSequence);
+    const numberOf = (value: number): BitField[] => [
+      [24, 6],
+      [value, 24],
+    ];
+    const enter = packBits(
+      ...numberOf(7),
+      [0, 1],
+      ...numberOf(version),
+      [24, 5],
+      [position.x, 24],
+      [position.y, 24],
+      ...numberOf(0),
+      [0, 8],
+      ...numberOf(65),
+      ...numberOf(1),
+      [0, 2],
+      ...numberOf(lastInputSequence),
+    );
+    this.deliverFrame(1, 2, 0, 2, ...enter);
   }
 
   deliverOwnVersion(dx: number, lastInputSequence: number, ...events: EntityEvent[]): void {
     this.deliverFrame(
       8,
-      0,
       ...events.flatMap((event) => [1, ...encode(entityEventCodec, event)]),
-      0x80 | dx,
-      0,
-      0,
-      lastInputSequence,
+      ...packBits([63, 6], [dx, 8], [0, 22], [24, 6], [lastInputSequence, 24]),
     );
   }
+}
+
+type BitField = [value: number, width: number];
+
+function packBits(...fields: BitField[]): number[] {
+  const bytes: number[] = [];
+  fields
+    .flatMap(([value, width]) => Array.from({ length: width }, (_, index) => (value >> index) & 1))
+    .forEach((bit, index) => (bytes[index >> 3] = (bytes[index >> 3] ?? 0) | (bit << (index & 7))));
+  return bytes;
 }
 
 /** A client under a mock clock, whose sockets are {@link FakeSocket}s. */

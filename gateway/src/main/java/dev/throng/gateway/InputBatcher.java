@@ -5,7 +5,6 @@ import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.mirror.TickPhase;
 import dev.throng.protocol.node.GatewayRequest;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,159 +3,257 @@ package dev.throng.gateway.mirror;
 import dev.throng.gateway.stream.EntityState;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.gateway.stream.Step;
+import dev.throng.protocol.client.Pose;
+import dev.throng.protocol.client.PoseCode;
 import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.game.Ids;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 
 /**
- * The layout of the mirror's rows: four {@code long}s for each handle, with one writer and any number of readers.
+ * The layout of the mirror's rows: one cache line for each handle, with one writer and any number of readers.
  *
  * <pre>
- * HEAD      version (low 32 bits) | the first-tier entry that leads to it, or else the {@link EntityStatus}
- * SAMPLE    version (low 11 bits) | how many versions the sample may skip (5) | the second-tier entry (48)
+ * HEAD      version (low 18 bits) | turn (8) | {@link EntityStatus} (2) | the {@link PoseCode#STEP} that leads to it, or 0 (36)
+ *           It is followed by the heads of the two previous versions.
+ * SAMPLE    version (low 12 bits) | steps in the window (4) | {@link PoseCode#SAMPLE} (48)
+ * STEP      version (low 32 bits) | the {@link Step} that leads to it, or only a heading, with an input count of 0
+ * WINDOW    {@link MotionWindow}
  * POSITION  performer (1) | avatar (1) | {@link PackedPosition}
- * STAMP     last input (low 32 bits) | frame number (low 20) | level steps (5) | write count (6) | write in progress (1)
+ * STAMP     last input (low 32 bits) | frame number (low 20) | attribute age (5) | write count (6) | write in progress (1)
  * </pre>
  *
- * HEAD and SAMPLE are each complete, so a view sends the usual update from one load. STAMP is a sequence lock for the rest.
+ * A field with a version is complete, so a view sends the usual update from one load. STAMP is a sequence lock for the rest.
  */
 @SuppressWarnings("EnumOrdinal") // A status is stored in a row.
 public final class EntityRows {
-    static final int FIELD_COUNT = 4;
+    public static final int HEAD_COUNT = 3;
+
     static final int FRAME_MASK = (1 << 20) - 1;
+    static final int SAMPLE_VERSION_MASK = (1 << 12) - 1;
     static final long AVATAR = 1L << PackedPosition.BIT_COUNT;
     static final long PERFORMER = AVATAR << 1;
 
     private static final int HEAD = 0;
-    private static final int SAMPLE = 1;
-    private static final int POSITION = 2;
-    private static final int STAMP = 3;
-    private static final long WRITE_IN_PROGRESS = 1;
-    static final int SAMPLE_VERSION_MASK = (1 << 11) - 1;
+    private static final int SAMPLE = 3;
+    private static final int STEP = 4;
+    private static final int WINDOW = 5;
+    private static final int POSITION = 6;
+    private static final int STAMP = 7;
+    private static final int FIELD_COUNT = 8;
 
-    /** This many steps move an entity by no more than a sample can express: 2,048 cm horizontally and 512 cm in z. */
-    private static final int MAX_SAMPLE_GAP = 16;
+    /** A large array starts at a page boundary, so this padding and the 16-byte header align the rows to cache lines. */
+    private static final int PADDING_COUNT = 6;
+
+    private static final int STATUS_SHIFT = 36;
+    private static final int TURN_SHIFT = 38;
+    private static final int HEAD_VERSION_SHIFT = 46;
+    private static final int HEAD_VERSION_MASK = (1 << 18) - 1;
+    private static final int STEP_COUNT_SHIFT = 48;
+    private static final int SAMPLE_VERSION_SHIFT = 52;
+    private static final int MAX_ATTRIBUTE_AGE = 31;
+    private static final long WRITE_IN_PROGRESS = 1;
 
     private static final EntityStatus[] STATUSES = EntityStatus.values();
-    private static final int LIVE = EntityStatus.LIVE.ordinal();
+    private static final long LIVE = (long) EntityStatus.LIVE.ordinal() << STATUS_SHIFT;
+    private static final long STATUS_MASK = 3L << STATUS_SHIFT;
     private static final VarHandle FIELDS = MethodHandles.arrayElementVarHandle(long[].class);
 
     private EntityRows() {}
 
+    /** Returns the index of a row's first field, which is also the length of an array for all lower handles. */
+    static int getOffset(int handle) {
+        return PADDING_COUNT + handle * FIELD_COUNT;
+    }
+
     public static long getHead(long[] rows, int handle) {
-        return (long) FIELDS.getOpaque(rows, handle * FIELD_COUNT + HEAD);
+        return getField(rows, handle, HEAD);
+    }
+
+    /** Returns the head of {@code age} versions ago, if that is below {@link #HEAD_COUNT}. The caller checks its version. */
+    public static long getEarlierHead(long[] rows, int handle, int age) {
+        return getField(rows, handle, HEAD + age);
     }
 
     public static long getSample(long[] rows, int handle) {
-        return (long) FIELDS.getOpaque(rows, handle * FIELD_COUNT + SAMPLE);
+        return getField(rows, handle, SAMPLE);
+    }
+
+    /** Returns a field whose low 32 bits are a {@link Step}, if {@link #isStepTo} says so. */
+    public static long getLatestStep(long[] rows, int handle) {
+        return getField(rows, handle, STEP);
     }
 
     static long getPosition(long[] rows, int handle) {
-        return (long) FIELDS.getOpaque(rows, handle * FIELD_COUNT + POSITION);
+        return getField(rows, handle, POSITION);
     }
 
-    public static int getVersionBits(long head) {
-        return (int) (head >> 32);
+    public static boolean isStepTo(long latestStep, int versionBits) {
+        return (int) (latestStep >> 32) == versionBits && Step.getInputCount((int) latestStep) != 0;
     }
 
-    /** Returns whether the low bytes of {@code head} are a first-tier entry. */
-    public static boolean hasEntry(long head) {
-        return (head & (ViewFormat.SHORT_STEP | ViewFormat.LONG_STEP)) != 0;
+    /** Returns how many versions the head is ahead of {@code versionBits}, modulo 2^18, which is over three hours. */
+    public static int getHeadGap(long head, int versionBits) {
+        return ((int) (head >>> HEAD_VERSION_SHIFT) - versionBits) & HEAD_VERSION_MASK;
+    }
+
+    public static boolean hasStep(long head) {
+        return PoseCode.getHeader(head) != 0;
+    }
+
+    public static long getStepCode(long head) {
+        return head & ~(-1L << STATUS_SHIFT);
     }
 
     public static boolean isLive(long head) {
-        return (head & 0xFF) >= LIVE;
+        return (head & STATUS_MASK) == LIVE;
     }
 
     public static EntityStatus getStatus(long head) {
-        return STATUSES[Math.min((int) head & 0xFF, LIVE)];
+        return STATUSES[(int) ((head & STATUS_MASK) >> STATUS_SHIFT)];
     }
 
-    /** Returns how many versions the sample is ahead of {@code versionBits}, modulo 2,048. */
+    /** Returns how many versions the sample is ahead of {@code versionBits}, modulo 4,096. */
     public static int getSampleGap(long sample, int versionBits) {
-        return ((int) (sample >>> 53) - versionBits) & SAMPLE_VERSION_MASK;
+        return ((int) (sample >>> SAMPLE_VERSION_SHIFT) - versionBits) & SAMPLE_VERSION_MASK;
     }
 
     public static int getMaxSampleGap(long sample) {
-        return (int) (sample >>> 48) & 31;
+        return Math.min(getStepCount(sample), ViewFormat.MAX_GAP);
+    }
+
+    public static long getSampleCode(long sample) {
+        return sample & ~(-1L << STEP_COUNT_SHIFT);
     }
 
     /** Applies the next version. Unless it is {@code plain}, views take it from the frame, which has its events. */
     static void applyStep(long[] rows, int handle, int step, long inputCount, long frameNumber, boolean plain) {
-        int offset = handle * FIELD_COUNT;
+        int offset = getOffset(handle);
         long stamp = rows[offset + STAMP];
-        long version = getVersionBits(rows[offset + HEAD]) + 1L;
-        int dz = Step.getDz(step);
-        long position = rows[offset + POSITION] + PackedPosition.pack(Step.getDx(step), Step.getDy(step), dz);
-        int maxGap = Math.min(getMaxSampleGap(rows[offset + SAMPLE]) + 1, MAX_SAMPLE_GAP);
-        // Without a branch, since a jumping crowd makes dz == 0 unpredictable.
-        int levelCount = Math.min(((int) stamp >> 7 & 31) + 1, MAX_SAMPLE_GAP) & ~((dz | -dz) >> 31);
-        long sample = ViewEntries.encodeSample(version, position, Step.getHeading(step), levelCount < maxGap);
+        long previousHead = rows[offset + HEAD];
+        int previousStep = (int) rows[offset + STEP];
+        long version = (rows[offset + STEP] >> 32) + 1;
+        int stepCount = getStepCount(rows[offset + SAMPLE]);
+        int turn = StepCodes.getTurn(step, previousStep);
+        long stepCode = stepCount == 0
+                ? StepCodes.encodeUnpredicted(step)
+                : StepCodes.encodePredicted(step, previousStep, (int) (previousHead >> TURN_SHIFT));
+        long window = MotionWindow.addStep(rows[offset + WINDOW], stepCount, step, turn);
+        long position =
+                rows[offset + POSITION] + PackedPosition.pack(Step.getDx(step), Step.getDy(step), Step.getDz(step));
+        long sample = version << SAMPLE_VERSION_SHIFT
+                | (long) MotionWindow.getNextStepCount(stepCount) << STEP_COUNT_SHIFT
+                | encodeSample(position, Step.getHeading(step), window);
         beginWrite(rows, handle);
+        rows[offset + WINDOW] = window;
         FIELDS.setOpaque(rows, offset + POSITION, position);
-        FIELDS.setOpaque(rows, offset + SAMPLE, version << 53 | (long) maxGap << 48 | sample);
+        FIELDS.setOpaque(rows, offset + STEP, version << 32 | Integer.toUnsignedLong(step | 1));
+        FIELDS.setOpaque(rows, offset + SAMPLE, sample);
+        FIELDS.setOpaque(rows, offset + HEAD + 2, rows[offset + HEAD + 1]);
+        FIELDS.setOpaque(rows, offset + HEAD + 1, previousHead);
         FIELDS.setOpaque(
                 rows,
                 offset + HEAD,
-                version << 32 | Integer.toUnsignedLong(plain ? ViewEntries.encodeStep(step) : LIVE));
-        endWrite(rows, offset, (stamp >> 32) + inputCount, frameNumber, levelCount);
+                version << HEAD_VERSION_SHIFT | (long) turn << TURN_SHIFT | LIVE | (plain ? stepCode : 0));
+        endWrite(rows, offset, (stamp >> 32) + inputCount, frameNumber, getAttributeAge(stamp) + 1);
     }
 
     static void beginWrite(long[] rows, int handle) {
-        int offset = handle * FIELD_COUNT + STAMP;
+        int offset = getOffset(handle) + STAMP;
         FIELDS.setOpaque(rows, offset, rows[offset] | WRITE_IN_PROGRESS);
         VarHandle.storeStoreFence();
     }
 
-    /** Completes a write that {@link #beginWrite} has begun. */
-    static void writeState(long[] rows, int handle, EntityState state, EntityStatus status, long frameNumber) {
-        int offset = handle * FIELD_COUNT;
-        long position = PackedPosition.pack(state.x(), state.y(), state.z());
+    /** Completes a write that {@link #beginWrite} has begun. {@code previous} is the state that {@code state} replaces. */
+    static void writeState(
+            long[] rows, int handle, EntityState previous, EntityState state, EntityStatus status, long frameNumber) {
+        int offset = getOffset(handle);
+        long version = state.version();
+        boolean keepsAttributes = version == extendBits(previous.version(), (int) (rows[offset + STEP] >> 32)) + 1
+                && hasSameAttributes(previous, state);
         long flags = (Ids.isAvatar(state.id()) ? AVATAR : 0) | (state.performer() ? PERFORMER : 0);
-        long sample = ViewEntries.encodeSample(state.version(), position, state.heading(), true);
-        FIELDS.setOpaque(rows, offset + POSITION, flags | position);
-        FIELDS.setOpaque(rows, offset + SAMPLE, state.version() << 53 | sample);
-        FIELDS.setOpaque(rows, offset + HEAD, state.version() << 32 | status.ordinal());
-        endWrite(rows, offset, state.lastInputSequence(), frameNumber, 0);
+        FIELDS.setOpaque(rows, offset + POSITION, flags | PackedPosition.pack(state.x(), state.y(), state.z()));
+        FIELDS.setOpaque(
+                rows, offset + STEP, version << 32 | Integer.toUnsignedLong(Step.encode(0, 0, 0, state.heading())));
+        FIELDS.setOpaque(rows, offset + SAMPLE, version << SAMPLE_VERSION_SHIFT);
+        for (int age = HEAD_COUNT - 1; age >= 0; age--) {
+            FIELDS.setOpaque(rows, offset + HEAD + age, createHead(version, status));
+        }
+        int attributeAge = keepsAttributes ? getAttributeAge(rows[offset + STAMP]) + 1 : 0;
+        rows[offset + WINDOW] = MotionWindow.EMPTY;
+        endWrite(rows, offset, state.lastInputSequence(), frameNumber, attributeAge);
     }
 
     static void markUnknown(long[] rows, int handle) {
-        int offset = handle * FIELD_COUNT + HEAD;
-        FIELDS.setOpaque(rows, offset, rows[offset] >> 32 << 32 | EntityStatus.UNKNOWN.ordinal());
+        int offset = getOffset(handle) + HEAD;
+        FIELDS.setOpaque(rows, offset, createHead(rows[offset] >>> HEAD_VERSION_SHIFT, EntityStatus.UNKNOWN));
     }
 
     /** Copies a row and its state, and returns false if a write interfered. */
     static boolean tryRead(long[] rows, EntityState[] states, int handle, EntitySnapshot snapshot) {
-        int offset = handle * FIELD_COUNT;
-        long stamp = (long) FIELDS.getAcquire(rows, offset + STAMP);
+        long stamp = (long) FIELDS.getAcquire(rows, getOffset(handle) + STAMP);
         long head = getHead(rows, handle);
-        long sample = getSample(rows, handle);
+        long latestStep = getLatestStep(rows, handle);
         long position = getPosition(rows, handle);
         EntityState state = states[handle];
         VarHandle.loadLoadFence();
-        if ((stamp & WRITE_IN_PROGRESS) != 0 || stamp != (long) FIELDS.getOpaque(rows, offset + STAMP)) {
+        if ((stamp & WRITE_IN_PROGRESS) != 0 || stamp != getField(rows, handle, STAMP)) {
             return false;
         }
         snapshot.base = state;
         snapshot.status = getStatus(head);
-        snapshot.version = extendBits(state.version(), getVersionBits(head));
+        snapshot.version = extendBits(state.version(), (int) (latestStep >> 32));
         snapshot.lastInputSequence = extendBits(state.lastInputSequence(), (int) (stamp >> 32));
         snapshot.position = position;
-        snapshot.heading = ViewEntries.getSampleHeading(sample);
+        snapshot.heading = Step.getHeading((int) latestStep);
         snapshot.frameBits = (int) stamp >>> 12;
+        snapshot.attributeAge = getAttributeAge(stamp);
         return true;
+    }
+
+    private static long getField(long[] rows, int handle, int field) {
+        return (long) FIELDS.getOpaque(rows, getOffset(handle) + field);
+    }
+
+    private static long createHead(long version, EntityStatus status) {
+        return version << HEAD_VERSION_SHIFT | (long) status.ordinal() << STATUS_SHIFT;
+    }
+
+    private static int getStepCount(long sample) {
+        return (int) (sample >> STEP_COUNT_SHIFT) & 15;
+    }
+
+    private static int getAttributeAge(long stamp) {
+        return (int) stamp >> 7 & MAX_ATTRIBUTE_AGE;
+    }
+
+    private static long encodeSample(long position, int heading, long window) {
+        long pose = Pose.pack(
+                PackedPosition.getX(position), PackedPosition.getY(position), PackedPosition.getZ(position), heading);
+        return PoseCode.SAMPLE.encodePose(pose, MotionWindow.getRanges(window));
+    }
+
+    private static boolean hasSameAttributes(EntityState first, EntityState second) {
+        return first.id() == second.id()
+                && first.groupId() == second.groupId()
+                && first.performer() == second.performer()
+                && first.itemId() == second.itemId()
+                && Arrays.equals(first.customState(), second.customState());
     }
 
     private static long extendBits(long earlierValue, int lowBits) {
         return earlierValue + Integer.toUnsignedLong(lowBits - (int) earlierValue);
     }
 
-    private static void endWrite(long[] rows, int offset, long lastInputSequence, long frameNumber, long levelCount) {
+    private static void endWrite(long[] rows, int offset, long lastInputSequence, long frameNumber, int attributeAge) {
         long writeCount = (rows[offset + STAMP] + 1) & 0x7E;
         FIELDS.setRelease(
                 rows,
                 offset + STAMP,
-                lastInputSequence << 32 | (frameNumber & FRAME_MASK) << 12 | levelCount << 7 | writeCount);
+                lastInputSequence << 32
+                        | (frameNumber & FRAME_MASK) << 12
+                        | (long) Math.min(attributeAge, MAX_ATTRIBUTE_AGE) << 7
+                        | writeCount);
     }
 }

@@ -20,6 +20,14 @@ public final class EntitySnapshot {
     /** The low bits of the number of a frame as of which this is the entity's version. */
     int frameBits;
 
+    /** At least this many of the latest versions changed no attribute: group, role, item or custom state. */
+    int attributeAge;
+
+    /** Returns true only if the version {@code gap} versions before this one had the same attributes as all since. */
+    public boolean hasSameAttributes(int gap) {
+        return gap >= 0 && gap <= attributeAge;
+    }
+
     public boolean isInWorld() {
         return status == EntityStatus.LIVE || status == EntityStatus.IN_TRANSIT;
     }

@@ -2,6 +2,7 @@ package dev.throng.gateway.mirror;
 
 import dev.throng.gateway.stream.EntityState;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -27,7 +28,7 @@ public final class EntityTable {
 
     private final HandleMap handlesById = new HandleMap();
     private final AtomicInteger versionJumpCount = new AtomicInteger();
-    private volatile Storage storage = new Storage(new long[EntityRows.FIELD_COUNT], new EntityState[] {NO_STATE});
+    private volatile Storage storage = new Storage(new long[EntityRows.getOffset(1)], new EntityState[] {NO_STATE});
 
     /** Returns the {@link EntityRows} of all handles that exist now. Growth replaces the array, so use it for one loop only. */
     public long[] getRows() {
@@ -72,7 +73,7 @@ public final class EntityTable {
         long checksum = 0;
         for (int index = fromIndex; index < toIndex; index++) {
             EntityState state = current.states[handles[index]];
-            checksum += current.rows[handles[index] * EntityRows.FIELD_COUNT] + state.id() + state.targetShardId();
+            checksum += current.rows[EntityRows.getOffset(handles[index])] + state.id() + state.targetShardId();
         }
         scratch.position = checksum;
     }
@@ -93,7 +94,7 @@ public final class EntityTable {
         if (handle >= current.states.length) {
             int capacity = handle + handle / 2 + 64;
             storage = new Storage(
-                    Arrays.copyOf(current.rows, capacity * EntityRows.FIELD_COUNT),
+                    Arrays.copyOf(current.rows, EntityRows.getOffset(capacity)),
                     Arrays.copyOf(current.states, capacity));
         }
         setState(handle, state, status, frameNumber);
@@ -102,9 +103,10 @@ public final class EntityTable {
 
     void setState(int handle, EntityState state, EntityStatus status, long frameNumber) {
         Storage current = storage;
+        EntityState previous = Objects.requireNonNullElse(current.states[handle], NO_STATE);
         EntityRows.beginWrite(current.rows, handle);
         current.states[handle] = state;
-        EntityRows.writeState(current.rows, handle, state, status, frameNumber);
+        EntityRows.writeState(current.rows, handle, previous, state, status, frameNumber);
     }
 
     void removeEntity(int handle) {

@@ -21,7 +21,7 @@ public final class Step {
     }
 
     /** Returns a step without its input count. */
-    static int encode(int dx, int dy, int dz, int heading) {
+    public static int encode(int dx, int dy, int dz, int heading) {
         return (dz & 0x3F) << 2 | (dx & 0xFF) << 8 | (dy & 0xFF) << 16 | heading << 24;
     }
 

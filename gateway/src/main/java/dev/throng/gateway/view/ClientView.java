@@ -324,6 +324,7 @@ public final class ClientView {
                 && context.mirror.isCovered(position);
         SpatialIndex index = context.mirror.getIndex();
         writer.clear();
+        context.states.beginFrame();
         writer.writeByte(ViewFormat.MESSAGE_TYPE);
         int ageOffset = writer.size();
         writer.writeByte(ViewFormat.UNKNOWN_AGE);

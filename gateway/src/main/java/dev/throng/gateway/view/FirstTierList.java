@@ -17,6 +17,9 @@ final class FirstTierList extends EntryList {
     /** In the current frame, the entry has had its last version. */
     static final int ENDED = 8;
 
+    /** This view sent the client's version as a step, so the client can predict the next one. */
+    static final int PREDICTED = 16;
+
     long[] entityIds = new long[handles.length];
 
     /** The region from which each entry's next version comes. */

@@ -6,6 +6,7 @@ import dev.throng.gateway.mirror.EntityStatus;
 import dev.throng.gateway.mirror.EntityTable;
 import dev.throng.gateway.mirror.HistoryReader;
 import dev.throng.protocol.client.ViewFormat;
+import dev.throng.protocol.codec.BitWriter;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.ShardIds;
 
@@ -24,6 +25,7 @@ final class FirstTierSender {
 
     private final ViewContext context;
     private final ByteWriter writer;
+    private final BitWriter bits;
     private final EntitySnapshot entity;
     private final FirstTierList list;
     private final Interests interests;
@@ -44,6 +46,7 @@ final class FirstTierSender {
         this.list = list;
         this.interests = interests;
         writer = context.writer;
+        bits = context.bits;
         entity = context.snapshot;
         missedMs = nowMs;
     }
@@ -73,34 +76,40 @@ final class FirstTierSender {
     }
 
     void writeUpdate(EntitySnapshot own, long nowMs) {
-        writer.writePacked(ViewFormat.UPDATE | ViewFormat.FIRST_TIER_LIST << 8, 2);
+        writer.writeByte(ViewFormat.UPDATE);
         hasUnresolvedEntry = false;
         hasFlaggedEntry = false;
         truncated = false;
         if (!tryWriteOwnStep(own)) {
             writeEntry(0, nowMs);
         }
-        for (int index = 0;
-                (index = EntryEncoding.writeSteps(writer, context.table.getRows(), list, index + 1)) < list.size; ) {
-            writeEntry(index, nowMs);
+        long[] rows = context.table.getRows();
+        for (int index = 1; index < list.size; index++) {
+            if (!EntryEncoding.tryWriteSteps(bits, rows, list, index)) {
+                writeEntry(index, nowMs);
+            }
         }
+        bits.alignToByte();
     }
 
     /** The own avatar's versions have an extra field. */
     private boolean tryWriteOwnStep(EntitySnapshot own) {
         long head = EntityRows.getHead(context.table.getRows(), list.handles[0]);
-        int version = EntityRows.getVersionBits(head);
-        if (!EntityRows.hasEntry(head) || version != (int) own.version || version - list.sentVersions[0] != 1) {
+        int version = list.sentVersions[0] + 1;
+        if (!EntityRows.hasStep(head)
+                || EntityRows.getHeadGap(head, version) != 0
+                || version != (int) own.version
+                || !list.hasFlag(0, FirstTierList.PREDICTED)) {
             return false;
         }
         list.sentVersions[0] = version;
-        EntryEncoding.writeEntry(writer, (int) head);
-        writer.writeVarint(own.lastInputSequence);
+        EntryEncoding.writeStep(bits, EntityRows.getStepCode(head));
+        bits.writeNumber(own.lastInputSequence);
         return true;
     }
 
     private void writeEntry(int index, long nowMs) {
-        int startSize = writer.size();
+        int sentVersion = list.sentVersions[index];
         int handle = context.table.readEntity(list.entityIds[index], list.handles[index], entity);
         if (entity.status == EntityStatus.UNKNOWN) {
             awaitEntity(index, nowMs);
@@ -109,8 +118,8 @@ final class FirstTierSender {
             continueEntry(index, handle, nowMs);
         }
         hasUnresolvedEntry |= list.handles[index] == EntityTable.NO_HANDLE;
-        if (writer.size() == startSize) {
-            writer.writeByte(ViewFormat.UNCHANGED);
+        if (list.sentVersions[index] == sentVersion) {
+            EntryEncoding.writeHeader(bits, ViewFormat.UNCHANGED);
         }
     }
 
@@ -169,13 +178,9 @@ final class FirstTierSender {
                 : truncated ? 0 : VersionWriter.countFitting(context.history, gap, MAX_FRAME_BYTES - writer.size());
         int count =
                 index == 0 ? fittingCount : VersionWriter.countVisible(context.history, gap, fittingCount, interests);
-        if (count > 1) {
-            writer.writeByte(ViewFormat.RUN);
-            writer.writeVarint(count);
-        }
-        for (int sentCount = 0; sentCount < count; sentCount++) {
-            int age = gap - 1 - sentCount;
-            VersionWriter.writeVersion(writer, context.history, age, entity.version - age, interests, index == 0);
+        if (count > 0) {
+            boolean endsWithStep = VersionWriter.writeVersions(context, gap, count, interests, index == 0);
+            list.setFlag(index, FirstTierList.PREDICTED, endsWithStep);
         }
         list.sentVersions[index] += count;
         if (count < fittingCount) {

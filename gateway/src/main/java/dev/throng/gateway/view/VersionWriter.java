@@ -1,13 +1,14 @@
 package dev.throng.gateway.view;
 
+import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.mirror.HistoryReader;
-import dev.throng.gateway.mirror.ViewEntries;
+import dev.throng.gateway.mirror.StepCodes;
 import dev.throng.gateway.stream.EntityState;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.gateway.stream.VersionRecord;
 import dev.throng.protocol.client.ViewFormat;
+import dev.throng.protocol.codec.BitWriter;
 import dev.throng.protocol.codec.ByteReader;
-import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
 import org.agrona.collections.LongArrayList;
@@ -43,25 +44,48 @@ final class VersionWriter {
         return maxCount;
     }
 
-    /** Writes a version with the events that the client may see. The own avatar's events also update {@code interests}. */
-    static void writeVersion(
-            ByteWriter writer, HistoryReader history, int age, long version, Interests interests, boolean own) {
-        VersionRecord record = history.findRecord(age);
-        if (record != null) {
-            writeEvents(writer, record.reader, version, interests, own);
+    /**
+     * Writes the oldest {@code count} found versions of the context's snapshot, with the events that the client may see. The own
+     * avatar's events also update {@code interests}.
+     *
+     * @return whether the last of them is a step
+     */
+    static boolean writeVersions(ViewContext context, int versionCount, int count, Interests interests, boolean own) {
+        BitWriter bits = context.bits;
+        HistoryReader history = context.history;
+        EntitySnapshot latest = context.snapshot;
+        if (count > 1) {
+            EntryEncoding.writeRunHeader(bits, count);
         }
-        EntityState state = record == null ? null : record.state;
-        if (state == null) {
-            EntryEncoding.writeEntry(
-                    writer, ViewEntries.encodeStep(record == null ? history.getStep(age) : record.step));
-        } else {
-            writer.writeByte(ViewFormat.STATE);
-            EntryEncoding.writeState(
-                    writer, state, PackedPosition.pack(state.x(), state.y(), state.z()), state.heading());
+        // A prediction needs the previous turn, and so two consecutive steps.
+        int stepCount = 0;
+        int previousStep = 0;
+        int previousTurn = 0;
+        for (int age = versionCount - 1; age >= versionCount - count; age--) {
+            VersionRecord record = history.findRecord(age);
+            if (record != null) {
+                writeEvents(bits, record.reader, latest.version - age, interests, own);
+            }
+            EntityState state = record == null ? null : record.state;
+            if (state == null) {
+                int step = record == null ? history.getStep(age) : record.step;
+                long code = stepCount++ < 2
+                        ? StepCodes.encodeUnpredicted(step)
+                        : StepCodes.encodePredicted(step, previousStep, previousTurn);
+                EntryEncoding.writeStep(bits, code);
+                previousTurn = StepCodes.getTurn(step, previousStep);
+                previousStep = step;
+            } else {
+                EntryEncoding.writeHeader(bits, ViewFormat.STATE);
+                long position = PackedPosition.pack(state.x(), state.y(), state.z());
+                context.states.writeState(state, position, state.heading(), own || !latest.hasSameAttributes(age + 1));
+                stepCount = 0;
+            }
+            if (own) {
+                bits.writeNumber(history.getLastInputSequence(age));
+            }
         }
-        if (own) {
-            writer.writeVarint(history.getLastInputSequence(age));
-        }
+        return stepCount > 0;
     }
 
     /** Returns {@code position}, and where the entity would be without each of the teleports in the found versions. */
@@ -84,16 +108,15 @@ final class VersionWriter {
         return positions.toLongArray();
     }
 
-    private static void writeEvents(
-            ByteWriter writer, ByteReader events, long version, Interests interests, boolean own) {
+    private static void writeEvents(BitWriter bits, ByteReader events, long version, Interests interests, boolean own) {
         for (int remaining = events.readLength(); remaining > 0; remaining--) {
             long audience = events.readSigned();
             int length = events.readLength();
             if (own
                     || audience == VersionRecord.AUDIENCE_ALL
                     || audience == interests.getRoster().groupId()) {
-                writer.writeByte(ViewFormat.EVENT);
-                writer.writeRaw(events.array(), events.position(), length);
+                EntryEncoding.writeHeader(bits, ViewFormat.EVENT);
+                bits.alignToByte().writeRaw(events.array(), events.position(), length);
             }
             if (own && audience == VersionRecord.AUDIENCE_OWN_CLIENT) {
                 interests.onOwnEvent(

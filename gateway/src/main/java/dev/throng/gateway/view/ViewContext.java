@@ -6,13 +6,14 @@ import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.mirror.EntityTable;
 import dev.throng.gateway.mirror.HistoryReader;
 import dev.throng.gateway.mirror.Mirror;
+import dev.throng.protocol.codec.BitWriter;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.RunningClock;
 import dev.throng.protocol.telemetry.EventSampler;
 import dev.throng.protocol.telemetry.StageRecorder;
 import java.util.random.RandomGenerator;
 
-/** What the views of one session thread share. The writer and the snapshot are scratch memory. */
+/** What the views of one session thread share. The writers and the snapshot are scratch memory. */
 final class ViewContext {
     final Mirror mirror;
     final EntityTable table;
@@ -29,6 +30,8 @@ final class ViewContext {
     final EntryPacer pacer = new EntryPacer();
     final CrowdSummaries summaries = new CrowdSummaries();
     final ByteWriter writer = new ByteWriter();
+    final BitWriter bits = new BitWriter(writer);
+    final StateEncoder states = new StateEncoder(bits);
     final EntitySnapshot snapshot = new EntitySnapshot();
 
     ViewContext(

@@ -5,6 +5,7 @@ import dev.throng.gateway.mirror.SpatialIndex;
 import dev.throng.gateway.stream.EntityState;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.protocol.client.ViewFormat;
+import dev.throng.protocol.codec.BitWriter;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Position;
@@ -23,6 +24,7 @@ final class ViewLists {
     private final ViewContext context;
     private final Interests interests;
     private final ByteWriter writer;
+    private final BitWriter bits;
     private final EntitySnapshot entity;
 
     /** Whether a first-tier entry has no handle, so that only its identifier shows that a selected entity is already listed. */
@@ -41,6 +43,7 @@ final class ViewLists {
         this.context = context;
         this.interests = interests;
         writer = context.writer;
+        bits = context.bits;
         entity = context.snapshot;
         Arrays.setAll(lists, listIndex -> listIndex == FIRST ? first : new EntryList());
         for (EntryList list : lists) {
@@ -80,9 +83,9 @@ final class ViewLists {
         entity.version = state.version();
         entity.position = PackedPosition.pack(position.x(), position.y(), position.z());
         entity.heading = state.heading();
+        entity.lastInputSequence = state.lastInputSequence();
         addFirstTierEntry(handle);
         writeEnter(FIRST);
-        writer.writeVarint(state.lastInputSequence());
     }
 
     /** Removes the first-tier entries that have ended. */
@@ -157,15 +160,16 @@ final class ViewLists {
         if (list.size == 0) {
             return;
         }
-        writer.writePacked(ViewFormat.UPDATE | listIndex << 8, 2);
+        writeCommand(ViewFormat.UPDATE, listIndex);
         for (int index = 0; index < list.size; index++) {
             if (samplesValid) {
-                index = EntryEncoding.writeSamples(writer, context.table.getRows(), list, index);
+                index = EntryEncoding.writeSamples(bits, context.table.getRows(), list, index);
             }
             if (index < list.size) {
                 writeSecondTierSnapshot(list, index);
             }
         }
+        bits.alignToByte();
     }
 
     void close() {
@@ -175,11 +179,11 @@ final class ViewLists {
     private void writeSecondTierSnapshot(EntryList list, int index) {
         context.table.readEntity(list.handles[index], entity);
         if ((int) entity.version - list.sentVersions[index] > 0 && interests.isVisible(entity.base, entity.position)) {
+            EntryEncoding.writeGap(bits, ViewFormat.SNAPSHOT);
+            context.states.writeNextSnapshot(entity, list.sentVersions[index]);
             list.sentVersions[index] = (int) entity.version;
-            writer.writeByte(ViewFormat.SNAPSHOT);
-            EntryEncoding.writeSnapshot(writer, entity);
         } else {
-            writer.writeByte(ViewFormat.UNCHANGED);
+            EntryEncoding.writeGap(bits, 0);
         }
     }
 
@@ -200,9 +204,10 @@ final class ViewLists {
                 leaveList(listIndex, index);
             } else if (context.regions.isFresh(entity, nowMs)) {
                 addFirstTierEntry(handle);
-                removeEntry(listIndex, index);
                 writeCommand(ViewFormat.PROMOTE, listIndex, index);
-                EntryEncoding.writeSnapshot(writer, entity);
+                context.states.writeNextSnapshot(entity, list.sentVersions[index]);
+                bits.alignToByte();
+                removeEntry(listIndex, index);
             } else {
                 hasStaleCandidate = true;
             }
@@ -269,12 +274,22 @@ final class ViewLists {
     }
 
     private void writeEnter(int listIndex) {
-        writeCommand(ViewFormat.ENTER, listIndex, entity.base.id());
-        EntryEncoding.writeSnapshot(writer, entity);
+        writeCommand(ViewFormat.ENTER, listIndex);
+        bits.writeNumber(entity.base.id());
+        context.states.writeFirstSnapshot(entity);
+        boolean own = listIndex == FIRST && first.size == 1;
+        if (own) {
+            bits.writeNumber(entity.lastInputSequence);
+        }
+        bits.alignToByte();
     }
 
-    private void writeCommand(int command, int listIndex, long operand) {
-        writer.writePacked(command | listIndex << 8, 2);
-        writer.writeVarint(operand);
+    private void writeCommand(int command, int listIndex) {
+        writer.writeByte(command | listIndex << ViewFormat.COMMAND_BITS);
+    }
+
+    private void writeCommand(int command, int listIndex, int index) {
+        writeCommand(command, listIndex);
+        writer.writeVarint(index);
     }
 }

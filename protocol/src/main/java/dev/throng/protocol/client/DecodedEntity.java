@@ -1,9 +1,5 @@
 package dev.throng.protocol.client;
 
-import dev.throng.protocol.codec.ByteReader;
-import dev.throng.protocol.codec.MalformedMessageException;
-import dev.throng.protocol.game.Ids;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The object that stands for an entity from its entry on. It follows its row, and has the fields that rarely change. */
@@ -34,23 +30,16 @@ final class DecodedEntity extends EntityRow {
         return shadowed == null ? this : shadowed;
     }
 
-    /** Reads what follows the version in a snapshot. */
-    void readSnapshot(long version, ByteReader reader) {
-        if (version < 1 || version > Ids.MAX_ID) {
-            throw new MalformedMessageException("version=%d must be in 1..%d".formatted(version, Ids.MAX_ID));
-        }
-        setVersion(version);
-        readState(reader);
-        itemId = reader.readVarint();
-        int length = reader.readLength();
-        customState = length == 0
-                ? NO_CUSTOM_STATE
-                : Arrays.copyOfRange(reader.array(), reader.position(), reader.position() + length);
-        reader.skip(length);
+    /** Gives the fields that a snapshot may omit the values that an {@code ENTER} assumes. */
+    void clearAttributes() {
+        setGroupAndRole(0, false);
+        itemId = 0;
+        customState = NO_CUSTOM_STATE;
     }
 
-    void copyVersionFrom(DecodedEntity shadow) {
-        copyFieldsFrom(shadow);
-        customState = shadow.customState;
+    void copyVersionFrom(DecodedEntity source) {
+        copyFieldsFrom(source);
+        itemId = source.itemId;
+        customState = source.customState;
     }
 }

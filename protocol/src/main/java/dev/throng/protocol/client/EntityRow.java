@@ -7,9 +7,7 @@ import static dev.throng.protocol.client.EntityRows.POSITION;
 import static dev.throng.protocol.client.EntityRows.STATUS;
 import static dev.throng.protocol.client.EntityRows.VERSION;
 
-import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.game.Ids;
-import dev.throng.protocol.game.Limits;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes one row of {@link EntityRows}. By itself it is the cursor that an update moves over a list. */
@@ -34,7 +32,6 @@ sealed class EntityRow implements EntityView permits DecodedEntity, UpdatedRows 
 
     private static final long DECODER_FLAGS = FIRST_TIER | MARKED_STALE | STALE | DETACHED | HIDDEN | SHADOW;
     private static final int COORDINATE_MASK = 0xFFFFFF;
-    private static final int MAX_NODE_ID = 0xFFFF;
 
     EntityRows rows;
     int index;
@@ -61,18 +58,19 @@ sealed class EntityRow implements EntityView permits DecodedEntity, UpdatedRows 
         setField(VERSION, version);
     }
 
-    final void readState(ByteReader reader) {
+    final void setState(long position, int heading, int regionId, int ownerNodeId) {
+        setField(POSITION, position);
         setField(
-                POSITION,
-                EntityRows.packPosition(
-                        reader.readBounded(Limits.WORLD_SIZE),
-                        reader.readBounded(Limits.WORLD_SIZE),
-                        reader.readBounded(Limits.WORLD_HEIGHT)));
-        long status = getField(STATUS) & DECODER_FLAGS | reader.readUnsignedByte();
-        status |= (long) reader.readBounded(Integer.MAX_VALUE) << 32;
-        status |= (long) reader.readBounded(MAX_NODE_ID) << 16;
-        setField(GROUP_ID, reader.readVarint());
-        setField(STATUS, status | (long) reader.readBounded(1) * PERFORMER);
+                STATUS,
+                getField(STATUS) & (DECODER_FLAGS | PERFORMER)
+                        | heading
+                        | (long) ownerNodeId << 16
+                        | (long) regionId << 32);
+    }
+
+    final void setGroupAndRole(long groupId, boolean performer) {
+        setField(GROUP_ID, groupId);
+        setFlag(PERFORMER, performer);
     }
 
     /** Takes the fields of another version of the entity. */

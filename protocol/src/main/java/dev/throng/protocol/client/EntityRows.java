@@ -26,8 +26,12 @@ final class EntityRows {
     static final int FIELD_COUNT = 5;
 
     private static final int CROWD_CAPACITY = 128;
+    private static final long[] NO_MOTIONS = {};
 
     long[] fields;
+
+    /** Each row's latest step, with the change of the heading, as a {@link Pose}. Only the first tier allocates it. */
+    private long[] motions = NO_MOTIONS;
 
     @Nullable
     Object[] attachments;
@@ -49,10 +53,22 @@ final class EntityRows {
         return x + (y << 24) + (z << 48);
     }
 
+    static long getPose(long[] fields, int offset) {
+        long position = fields[offset + POSITION];
+        return Pose.pack((int) position, (int) (position >> 24), (int) (position >> 48), (int) fields[offset + STATUS]);
+    }
+
     static void applyChange(long[] fields, int offset, long versionCount, long displacement, int heading) {
         fields[offset + VERSION] += versionCount;
         fields[offset + POSITION] += displacement;
         fields[offset + STATUS] = fields[offset + STATUS] & ~0xFFL | heading;
+    }
+
+    long[] getMotions() {
+        if (motions.length < size) {
+            motions = Arrays.copyOf(motions, entities.length);
+        }
+        return motions;
     }
 
     int size() {
@@ -147,6 +163,9 @@ final class EntityRows {
     void removeRow(int index) {
         if (index != --size) {
             setEntity(index, getEntity(size));
+        }
+        if (size < motions.length) {
+            motions[index] = motions[size];
         }
         entities[size] = null;
         attachments[size] = null;

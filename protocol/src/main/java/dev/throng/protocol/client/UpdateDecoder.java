@@ -1,6 +1,6 @@
 package dev.throng.protocol.client;
 
-import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.BitReader;
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.EntityEvent;
 import java.util.ArrayList;
@@ -14,7 +14,8 @@ import java.util.function.Consumer;
 final class UpdateDecoder {
     private static final int UNREPORTED_FLAGS = EntityRow.HIDDEN | EntityRow.SHADOW;
 
-    private final ByteReader reader;
+    private final BitReader bits;
+    private final StateDecoder states;
     private final ViewListener listener;
     private final Consumer<DecodedEntity> hiddenUpdateHandler;
     private final EntityRow cursor = new EntityRow(new EntityRows(0), EntityRow.NO_INDEX);
@@ -23,8 +24,10 @@ final class UpdateDecoder {
     /** Bit {@code n} says that the latest block changed its entry {@code n}. */
     private long changedMask;
 
-    UpdateDecoder(ByteReader reader, ViewListener listener, Consumer<DecodedEntity> hiddenUpdateHandler) {
-        this.reader = reader;
+    UpdateDecoder(
+            BitReader bits, StateDecoder states, ViewListener listener, Consumer<DecodedEntity> hiddenUpdateHandler) {
+        this.bits = bits;
+        this.states = states;
         this.listener = listener;
         this.hiddenUpdateHandler = hiddenUpdateHandler;
     }
@@ -34,44 +37,64 @@ final class UpdateDecoder {
         cursor.rows = list;
         batch.rows = list;
         for (int index = 0; index < list.size(); ) {
-            // The own avatar's versions have an extra field.
-            int endIndex = isFirstTier && index == 0 ? 0 : applyBlock(list, index, isFirstTier);
+            int endIndex = isFirstTier ? applySteps(list, index) : applySamples(list, index);
             if (endIndex > index) {
                 reportBlock(index);
                 index = endIndex;
+                continue;
+            }
+            cursor.index = index++;
+            if (isFirstTier) {
+                decodeFirstTierEntry();
             } else {
-                cursor.index = index++;
-                decodeEntry(reader.readUnsignedByte(), isFirstTier);
+                decodeSecondTierEntry();
             }
         }
         cursor.index = EntityRow.NO_INDEX;
     }
 
-    /** Returns the index of the first entry that it has not applied. */
-    private int applyBlock(EntityRows list, int fromIndex, boolean isFirstTier) {
+    /** Applies a block of first-tier entries, and returns the index of the first one that it has not applied. */
+    private int applySteps(EntityRows list, int fromIndex) {
         long[] fields = list.fields;
-        byte[] bytes = reader.array();
-        int position = reader.position();
-        int maxPosition = position + reader.remaining() - Long.BYTES;
-        int endIndex = Math.min(list.size(), fromIndex + UpdateBatch.MAX_SIZE);
-        int minHeader = isFirstTier ? ViewFormat.LONG_STEP : ViewFormat.SAMPLE;
+        long[] motions = list.getMotions();
+        // The own avatar's versions have an extra field.
+        int endIndex = fromIndex == 0 ? 0 : Math.min(list.size(), fromIndex + UpdateBatch.MAX_SIZE);
         long mask = 0;
         int index = fromIndex;
-        for (; index < endIndex && position <= maxPosition; index++) {
-            long bits = ByteReader.getLong(bytes, position);
-            int header = (int) bits & 0xFF;
-            int offset = index * EntityRows.FIELD_COUNT;
-            if (header >= minHeader && (fields[offset + EntityRows.STATUS] & UNREPORTED_FLAGS) == 0) {
-                position += getEntryLength(header, isFirstTier);
-                applyEntry(fields, offset, bits, isFirstTier);
+        for (; index < endIndex; index++) {
+            long code = bits.peekBits();
+            int header = PoseCode.getHeader(code);
+            if (header >= ViewFormat.MIN_STEP_HEADER && isReported(fields, index)) {
+                applyStep(fields, motions, index, code);
                 mask |= 1L << (index - fromIndex);
             } else if (header == ViewFormat.UNCHANGED) {
-                position++;
+                bits.skipBits(PoseCode.HEADER_BITS);
             } else {
                 break;
             }
         }
-        reader.skip(position - reader.position());
+        changedMask = mask;
+        return index;
+    }
+
+    /** As {@link #applySteps}, for the second tier. */
+    private int applySamples(EntityRows list, int fromIndex) {
+        long[] fields = list.fields;
+        int endIndex = Math.min(list.size(), fromIndex + UpdateBatch.MAX_SIZE);
+        long mask = 0;
+        int index = fromIndex;
+        for (; index < endIndex; index++) {
+            long entry = bits.peekBits();
+            int gap = getGap(entry);
+            if (gap == 0) {
+                bits.skipBits(ViewFormat.getGapLength(entry));
+            } else if (gap != ViewFormat.SNAPSHOT && isReported(fields, index)) {
+                applySample(fields, index, entry);
+                mask |= 1L << (index - fromIndex);
+            } else {
+                break;
+            }
+        }
         changedMask = mask;
         return index;
     }
@@ -84,95 +107,98 @@ final class UpdateDecoder {
         }
     }
 
-    private static int getEntryLength(int header, boolean isFirstTier) {
-        return isFirstTier ? 4 - (header >> 7) : 5 + (header >> 6 & 1);
+    private static boolean isReported(long[] fields, int index) {
+        return (fields[index * EntityRows.FIELD_COUNT + EntityRows.STATUS] & UNREPORTED_FLAGS) == 0;
     }
 
-    private static void applyEntry(long[] fields, int offset, long bits, boolean isFirstTier) {
-        if (isFirstTier) {
-            applyStep(fields, offset, (int) bits);
-        } else {
-            applySample(fields, offset, bits);
-        }
+    private static int getGap(long entry) {
+        return (entry & 1) == 1 ? ViewFormat.DEFAULT_GAP : (int) entry >> 1 & ((1 << ViewFormat.GAP_BITS) - 1);
     }
 
-    private static void applyStep(long[] fields, int offset, int bits) {
-        boolean isShort = (bits & ViewFormat.SHORT_STEP) != 0;
-        // Shifted like this, both kinds have dx, dy and the heading in the same bytes.
-        int aligned = isShort ? bits << 8 : bits;
-        int dx = isShort ? bits << 25 >> 25 : (byte) (bits >> 8);
-        int dz = isShort ? 0 : bits << 26 >> 26;
-        EntityRows.applyChange(
-                fields, offset, 1, EntityRows.packPosition(dx, (byte) (aligned >> 16), dz), aligned >>> 24);
+    /** Consumes and applies the step with which {@code code}, the reader's next bits, starts. */
+    private void applyStep(long[] fields, long[] motions, int index, long code) {
+        bits.skipBits(PoseCode.STEP.getLength(code));
+        int offset = index * EntityRows.FIELD_COUNT;
+        long heading = Pose.pack(0, 0, 0, (int) fields[offset + EntityRows.STATUS]);
+        long error = PoseCode.STEP.decodeDifference(code, motions[index] + heading);
+        long motion = (motions[index] + (error & PoseCode.STEP_MASK)) & PoseCode.STEP_MASK;
+        motions[index] = motion;
+        long displacement = EntityRows.packPosition(
+                (byte) Pose.getX(motion), (byte) Pose.getY(motion), (byte) (Pose.getZ(motion) << 2) >> 2);
+        EntityRows.applyChange(fields, offset, 1, displacement, Pose.getHeading(motion + heading));
     }
 
-    private static void applySample(long[] fields, int offset, long bits) {
-        long position = fields[offset + EntityRows.POSITION];
-        int dx = ViewFormat.extendSign((int) (bits >> 8) - (int) position, ViewFormat.SAMPLE_POSITION_BITS);
-        int dy = ViewFormat.extendSign((int) (bits >> 20) - (int) (position >> 24), ViewFormat.SAMPLE_POSITION_BITS);
-        int zBits = ((int) bits & 0x30) << 4 | (int) (bits >> 40) & 0xFF;
-        boolean hasZ = (bits & ViewFormat.SAMPLE_WITH_Z) == ViewFormat.SAMPLE_WITH_Z;
-        int dz = hasZ ? ViewFormat.extendSign(zBits - (int) (position >> 48), ViewFormat.SAMPLE_Z_BITS) : 0;
-        int versionMask = (1 << (hasZ ? ViewFormat.Z_SAMPLE_VERSION_BITS : ViewFormat.SAMPLE_VERSION_BITS)) - 1;
-        long versionCount = 1 + ((bits - fields[offset + EntityRows.VERSION] - 1) & versionMask);
-        EntityRows.applyChange(
-                fields, offset, versionCount, EntityRows.packPosition(dx, dy, dz), (int) (bits >> 32) & 0xFF);
+    /** As {@link #applyStep}, for a gap and its sample. */
+    private void applySample(long[] fields, int index, long entry) {
+        int gapLength = ViewFormat.getGapLength(entry);
+        long code = entry >>> gapLength;
+        bits.skipBits(gapLength + PoseCode.SAMPLE.getLength(code));
+        int offset = index * EntityRows.FIELD_COUNT;
+        long pose = EntityRows.getPose(fields, offset);
+        long change = PoseCode.SAMPLE.decodeDifference(code, pose);
+        long displacement = EntityRows.packPosition(Pose.getX(change), Pose.getY(change), Pose.getZ(change));
+        int heading = (Pose.getHeading(pose) + Pose.getHeading(change)) & 0xFF;
+        EntityRows.applyChange(fields, offset, getGap(entry), displacement, heading);
     }
 
-    /** Decodes any entry, at the cursor. */
-    private void decodeEntry(int header, boolean isFirstTier) {
-        if (header == ViewFormat.UNCHANGED) {
-            return;
-        }
-        if (!isFirstTier) {
-            decodeSecondTierEntry(header);
-        } else if (header != ViewFormat.RUN) {
-            decodeVersion(header);
-        } else {
-            for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-                decodeVersion(reader.readUnsignedByte());
+    private void decodeFirstTierEntry() {
+        if (skipHeader(ViewFormat.RUN)) {
+            for (long remaining = bits.readNumber(); remaining > 0; remaining--) {
+                decodeVersion();
             }
+        } else if (!skipHeader(ViewFormat.UNCHANGED)) {
+            decodeVersion();
         }
     }
 
-    private void decodeSecondTierEntry(int header) {
-        if (header >= ViewFormat.SAMPLE) {
-            readEntry(header, false);
-        } else if (header == ViewFormat.SNAPSHOT) {
-            cursor.getEntity().readSnapshot(reader.readVarint(), reader);
+    /** Decodes a snapshot, or a sample of an entity that is not reported. */
+    private void decodeSecondTierEntry() {
+        long entry = bits.peekBits();
+        if (getGap(entry) == ViewFormat.SNAPSHOT) {
+            bits.skipBits(ViewFormat.getGapLength(entry));
+            states.readSnapshot(cursor, states.readVersion(cursor.version()));
         } else {
-            throw new MalformedMessageException("unknown second-tier header=%d".formatted(header));
+            applySample(cursor.rows.fields, cursor.index, entry);
         }
         reportUpdate(List.of());
     }
 
-    private void decodeVersion(int firstHeader) {
-        List<EntityEvent> events = firstHeader == ViewFormat.EVENT ? new ArrayList<>(2) : List.of();
-        int header = firstHeader;
-        for (; header == ViewFormat.EVENT; header = reader.readUnsignedByte()) {
-            EntityEvent event = EntityEvent.CODEC.read(reader);
+    private void decodeVersion() {
+        List<EntityEvent> events = skipHeader(ViewFormat.EVENT) ? readEvents() : List.of();
+        long code = bits.peekBits();
+        if (PoseCode.getHeader(code) >= ViewFormat.MIN_STEP_HEADER) {
+            applyStep(cursor.rows.fields, cursor.rows.getMotions(), cursor.index, code);
+        } else if (skipHeader(ViewFormat.STATE)) {
+            states.readState(cursor);
+            cursor.setVersion(cursor.version() + 1);
+        } else {
+            throw new MalformedMessageException("unknown first-tier header=%d".formatted(PoseCode.getHeader(code)));
+        }
+        reportUpdate(events);
+        if (cursor.index == 0) {
+            listener.onAcknowledged(cursor, bits.readNumber());
+        }
+    }
+
+    private List<EntityEvent> readEvents() {
+        List<EntityEvent> events = new ArrayList<>(2);
+        do {
+            EntityEvent event = EntityEvent.CODEC.read(bits.alignToByte());
             if (event instanceof EntityEvent.CustomStateChanged changed) {
                 cursor.getEntity().customState = changed.state();
             }
             events.add(event);
-        }
-        if (header >= ViewFormat.LONG_STEP) {
-            readEntry(header, true);
-        } else if (header == ViewFormat.STATE) {
-            cursor.readState(reader);
-            cursor.setVersion(cursor.version() + 1);
-        } else {
-            throw new MalformedMessageException("unknown first-tier header=%d".formatted(header));
-        }
-        reportUpdate(events);
-        if (cursor.index == 0) {
-            listener.onAcknowledged(cursor, reader.readVarint());
-        }
+        } while (skipHeader(ViewFormat.EVENT));
+        return events;
     }
 
-    private void readEntry(int header, boolean isFirstTier) {
-        long bits = header | reader.readPacked(getEntryLength(header, isFirstTier) - 1) << 8;
-        applyEntry(cursor.rows.fields, cursor.index * EntityRows.FIELD_COUNT, bits, isFirstTier);
+    /** Consumes the next header if it is {@code header}, and returns whether it was. */
+    private boolean skipHeader(int header) {
+        boolean matches = PoseCode.getHeader(bits.peekBits()) == header;
+        if (matches) {
+            bits.skipBits(PoseCode.HEADER_BITS);
+        }
+        return matches;
     }
 
     private void reportUpdate(List<EntityEvent> events) {

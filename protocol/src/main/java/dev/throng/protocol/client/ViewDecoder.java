@@ -1,5 +1,6 @@
 package dev.throng.protocol.client;
 
+import dev.throng.protocol.codec.BitReader;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.Ids;
@@ -28,6 +29,8 @@ public final class ViewDecoder {
     private final long ownAvatarId;
     private final ViewListener listener;
     private final ByteReader reader = new ByteReader(NO_BYTES);
+    private final BitReader bits = new BitReader(reader);
+    private final StateDecoder states = new StateDecoder(bits);
     private final Long2ObjectHashMap<DecodedEntity> entities = new Long2ObjectHashMap<>(8, 0.65f, false);
     private final EntityRows[] lists = new EntityRows[1 + ViewFormat.SECOND_TIER_LIST_COUNT];
     /** The previous gateways' second-tier lists, which hold the rows of the detached entities. */
@@ -49,7 +52,7 @@ public final class ViewDecoder {
     public ViewDecoder(long ownAvatarId, ViewListener listener) {
         this.ownAvatarId = ownAvatarId;
         this.listener = listener;
-        updates = new UpdateDecoder(reader, listener, this::revealIfCurrent);
+        updates = new UpdateDecoder(bits, states, listener, this::revealIfCurrent);
         clearLists(ViewFormat.FIRST_TIER_LIST);
         firstTier = lists[ViewFormat.FIRST_TIER_LIST];
     }
@@ -57,12 +60,14 @@ public final class ViewDecoder {
     /** Applies one WebSocket message, including its leading byte 0. Throws {@link MalformedMessageException}. */
     public void decodeFrame(byte[] bytes, int offset, int length, long nowNs) {
         checkStaleness(nowNs);
-        reader.wrap(bytes, offset, length);
+        bits.wrap(bytes, offset, length);
+        states.beginFrame();
         reader.readBounded(ViewFormat.MESSAGE_TYPE);
         int ageMs = reader.readUnsignedByte();
         long sendTimeMs = reader.readVarint();
         while (reader.hasRemaining()) {
             decodeCommand(reader.readUnsignedByte(), nowNs);
+            bits.alignToByte();
         }
         long sendTimeNs = gatewayClock.convertToLocalNs(sendTimeMs, nowNs);
         if (ageMs != ViewFormat.UNKNOWN_AGE && gatewayClock.isSettled(nowNs)) {
@@ -126,15 +131,20 @@ public final class ViewDecoder {
         detachedLists.forEach(list -> list.forEachVisibleRow(EntityRow.DETACHED, visitor));
     }
 
-    private void decodeCommand(int command, long nowNs) {
+    private void decodeCommand(int firstByte, long nowNs) {
+        int command = firstByte & ((1 << ViewFormat.COMMAND_BITS) - 1);
+        int listIndex = firstByte >> ViewFormat.COMMAND_BITS;
+        if (listIndex >= lists.length) {
+            throw new MalformedMessageException("list=%d must be in 0..%d".formatted(listIndex, lists.length - 1));
+        }
         switch (command) {
             case ViewFormat.START -> decodeStart(nowNs);
-            case ViewFormat.ENTER -> decodeEnter(nowNs);
-            case ViewFormat.LEAVE -> decodeLeave();
-            case ViewFormat.PROMOTE -> decodePromote();
-            case ViewFormat.DEMOTE -> decodeDemote();
+            case ViewFormat.ENTER -> decodeEnter(listIndex, nowNs);
+            case ViewFormat.LEAVE -> decodeLeave(lists[listIndex]);
+            case ViewFormat.PROMOTE -> decodePromote(getSecondTierList(listIndex));
+            case ViewFormat.DEMOTE -> decodeDemote(getSecondTierList(listIndex));
             case ViewFormat.MARK_STALE, ViewFormat.MARK_FRESH -> decodeMark(command == ViewFormat.MARK_STALE);
-            case ViewFormat.UPDATE -> decodeUpdate(readListIndex());
+            case ViewFormat.UPDATE -> updates.decodeList(lists[listIndex], listIndex == ViewFormat.FIRST_TIER_LIST);
             case ViewFormat.CROWD -> decodeCrowd();
             case ViewFormat.END_RESUME -> dropDetachedEntities();
             default -> throw new MalformedMessageException("unknown view command=%d".formatted(command));
@@ -185,11 +195,11 @@ public final class ViewDecoder {
         }
     }
 
-    private void decodeEnter(long nowNs) {
-        int listIndex = readListIndex();
+    private void decodeEnter(int listIndex, long nowNs) {
         boolean isFirstTier = listIndex == ViewFormat.FIRST_TIER_LIST;
         EntityRows list = lists[listIndex];
-        long entityId = reader.readVarint();
+        long entityId = bits.readNumber();
+        long version = states.readVersion(0);
         DecodedEntity known = entities.get(entityId);
         boolean own = entityId == ownAvatarId;
         if (entityId < 1
@@ -202,7 +212,9 @@ public final class ViewDecoder {
         if (known != null) {
             known.setFlag(EntityRow.DETACHED, false);
             long previousVersion = known.version();
-            appendSnapshotOf(known, list);
+            DecodedEntity entry = appendEntry(known, version, list);
+            entry.clearAttributes();
+            states.readSnapshot(entry, version);
             if (isFirstTier) {
                 changeTier(known, true);
             } else if (known.version() > previousVersion) {
@@ -215,13 +227,14 @@ public final class ViewDecoder {
             timedOut = nowNs - freshNs >= STALENESS_TIMEOUT_NS;
         }
         DecodedEntity entity = list.createEntity(entityId);
-        entity.readSnapshot(reader.readVarint(), reader);
+        entity.clearAttributes();
+        states.readSnapshot(entity, version);
         entity.setFlag(EntityRow.FIRST_TIER, isFirstTier);
         entity.setFlag(EntityRow.STALE, isFirstTier && timedOut);
         entity.setFlag(EntityRow.HIDDEN, true);
         revealIfCurrent(entity);
         if (own) {
-            listener.onAcknowledged(entity, reader.readVarint());
+            listener.onAcknowledged(entity, bits.readNumber());
         }
     }
 
@@ -235,39 +248,38 @@ public final class ViewDecoder {
         }
     }
 
-    /** Appends {@code visible} with a snapshot applied, or its shadow if the snapshot is older. */
-    private void appendSnapshotOf(DecodedEntity visible, EntityRows list) {
-        long version = reader.readVarint();
-        DecodedEntity entry = visible;
-        if (version < visible.version() && !visible.hasAnyFlag(EntityRow.HIDDEN)) {
-            entry = list.createEntity(visible.id());
-            entry.shadowed = visible;
-            entry.setFlag(EntityRow.SHADOW, true);
-        } else {
+    /** Appends {@code visible}, or a shadow of it if {@code version} is older, and returns the appended entry. */
+    private static DecodedEntity appendEntry(DecodedEntity visible, long version, EntityRows list) {
+        if (version >= visible.version() || visible.hasAnyFlag(EntityRow.HIDDEN)) {
             list.appendEntity(visible);
+            return visible;
         }
-        entry.readSnapshot(version, reader);
+        DecodedEntity shadow = list.createEntity(visible.id());
+        shadow.shadowed = visible;
+        shadow.setFlag(EntityRow.SHADOW, true);
+        return shadow;
     }
 
-    private void decodeLeave() {
-        EntityRows list = lists[readListIndex()];
+    private void decodeLeave(EntityRows list) {
         int index = readRemovedIndex(list);
         DecodedEntity visible = list.getEntity(index).getVisible();
         removeRow(list, index);
         dropEntity(visible);
     }
 
-    private void decodePromote() {
-        EntityRows list = readSecondTierList();
+    private void decodePromote(EntityRows list) {
         int index = readRemovedIndex(list);
-        DecodedEntity visible = list.getEntity(index).getVisible();
-        appendSnapshotOf(visible, firstTier);
+        DecodedEntity base = list.getEntity(index);
+        DecodedEntity visible = base.getVisible();
+        long version = states.readVersion(base.version());
+        DecodedEntity entry = appendEntry(visible, version, firstTier);
+        entry.copyVersionFrom(base);
+        states.readSnapshot(entry, version);
         removeRow(list, index);
         changeTier(visible, true);
     }
 
-    private void decodeDemote() {
-        EntityRows target = readSecondTierList();
+    private void decodeDemote(EntityRows target) {
         int index = readRemovedIndex(firstTier);
         DecodedEntity entry = firstTier.getEntity(index);
         target.appendEntity(entry);
@@ -279,10 +291,6 @@ public final class ViewDecoder {
         DecodedEntity visible = firstTier.getEntity(readIndex(firstTier)).getVisible();
         visible.setFlag(EntityRow.MARKED_STALE, stale);
         updateStale(visible);
-    }
-
-    private void decodeUpdate(int listIndex) {
-        updates.decodeList(lists[listIndex], listIndex == ViewFormat.FIRST_TIER_LIST);
     }
 
     private void decodeCrowd() {
@@ -299,12 +307,7 @@ public final class ViewDecoder {
         listener.onCrowdSummary(new CrowdSummary(minX, minY, cellSize, columnCount, counts));
     }
 
-    private int readListIndex() {
-        return reader.readBounded(ViewFormat.SECOND_TIER_LIST_COUNT);
-    }
-
-    private EntityRows readSecondTierList() {
-        int listIndex = readListIndex();
+    private EntityRows getSecondTierList(int listIndex) {
         if (listIndex == ViewFormat.FIRST_TIER_LIST || firstTier.isEmpty()) {
             throw new MalformedMessageException("a tier change needs the own avatar and a second-tier list");
         }

@@ -2,7 +2,7 @@ package dev.throng.protocol.client;
 
 /** The constants of the view frame format, which {@code docs/view-protocol.md} specifies. */
 public final class ViewFormat {
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
     /** The first byte of a view frame. */
     public static final int MESSAGE_TYPE = 0;
     /** The age of a frame that says nothing about the freshness of the first tier. */
@@ -12,6 +12,9 @@ public final class ViewFormat {
     public static final int FIRST_TIER_LIST = 0;
 
     public static final int SECOND_TIER_LIST_COUNT = 9;
+
+    /** A command's first byte has the command in this many low bits, and a list above them. */
+    public static final int COMMAND_BITS = 4;
 
     // Commands.
     public static final int START = 1;
@@ -25,35 +28,28 @@ public final class ViewFormat {
     public static final int CROWD = 9;
     public static final int END_RESUME = 10;
 
-    // The first byte of an entry of an UPDATE command, in both tiers.
-    public static final int UNCHANGED = 0x00;
+    // The headers of a first-tier entry, other than those of a step.
+    public static final int UNCHANGED = 0;
+    public static final int EVENT = 1;
+    public static final int STATE = 2;
+    public static final int RUN = 3;
+    public static final int MIN_STEP_HEADER = 8;
 
-    // The first byte of an entry in the first tier.
-    public static final int EVENT = 0x01;
-    public static final int STATE = 0x02;
-    public static final int RUN = 0x03;
-    public static final int LONG_STEP = 0x40;
-    public static final int SHORT_STEP = 0x80;
+    /** A second-tier entry starts with a gap in versions: a set bit for this one, or a clear bit and {@link #GAP_BITS} bits. */
+    public static final int DEFAULT_GAP = 8;
 
-    // The first byte of an entry in the second tier.
-    public static final int SNAPSHOT = 0x04;
-    public static final int SAMPLE = 0x80;
-    public static final int SAMPLE_WITH_Z = 0xC0;
+    public static final int GAP_BITS = 4;
+    public static final int MAX_GAP = 14;
 
-    /** A sample carries this many low bits of the version, and of x and y. */
-    public static final int SAMPLE_VERSION_BITS = 6;
+    /** In the field of a gap, announces a snapshot. */
+    public static final int SNAPSHOT = 15;
 
-    public static final int SAMPLE_POSITION_BITS = 12;
-
-    /** A sample with z carries this many low bits of the version and of z. */
-    public static final int Z_SAMPLE_VERSION_BITS = 4;
-
-    public static final int SAMPLE_Z_BITS = 10;
+    public static final int POSITION_WIDTH_BITS = 5;
 
     private ViewFormat() {}
 
-    /** Returns the low {@code bitCount} bits of {@code value} as a two's complement number. */
-    public static int extendSign(int value, int bitCount) {
-        return value << (Integer.SIZE - bitCount) >> (Integer.SIZE - bitCount);
+    /** Returns the number of bits of the gap that starts at the lowest bit of {@code bits}. */
+    public static int getGapLength(long bits) {
+        return 1 + (~(int) bits & 1) * GAP_BITS;
     }
 }

@@ -76,6 +76,19 @@ public final class ByteReader {
         return bits & ~(-1L << byteCount * Byte.SIZE);
     }
 
+    /** Returns the next 8 bytes without reading them, with zeros beyond the end of the message. */
+    long peekLong() {
+        return limit - position >= Long.BYTES ? getLong(bytes, position) : peekLongAtEnd();
+    }
+
+    private long peekLongAtEnd() {
+        long bits = 0;
+        for (int index = limit - 1; index >= position; index--) {
+            bits = bits << Byte.SIZE | (bytes[index] & 0xFF);
+        }
+        return bits;
+    }
+
     private long readPackedAtEnd(int byteCount) {
         long bits = 0;
         for (int index = 0; index < byteCount; index++) {
@@ -138,7 +151,7 @@ public final class ByteReader {
         }
     }
 
-    private void require(int byteCount) {
+    void require(int byteCount) {
         if (byteCount < 0 || byteCount > limit - position) {
             throw new MalformedMessageException(
                     "message is truncated: requiredBytes=%d, remainingBytes=%d".formatted(byteCount, remaining()));

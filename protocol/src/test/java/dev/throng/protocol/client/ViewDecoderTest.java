@@ -133,7 +133,7 @@ class ViewDecoderTest {
         });
         runStep(decoder, vectors.at("/cases/0/steps/0"));
         runStep(decoder, vectors.at("/cases/0/steps/1"));
-        byte[] leaveFrame = HEX.parseHex("000064030001");
+        byte[] leaveFrame = HEX.parseHex("0000640301");
         decoder.decodeFrame(leaveFrame, 0, leaveFrame.length, 0);
         decoder.reset();
         assertThat(entered).extracting(EntityView::attachment).containsExactly(7L, 8L, 9L);
