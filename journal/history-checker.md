@@ -82,3 +82,19 @@ That is 650 to 750 MB, against a goal of a few hundred. The rest would need weak
 | 460,000 avatars, 30 s | 91 s | 3.4 GB | 5.4 GB | 21 minutes; 8 GB once two minutes of actions are held |
 
 The generated histories have no handoffs, trades, crowd summaries or faults, so real ones will take somewhat longer.
+
+## Checking in parallel
+
+The first real run of 70,005 avatars, 130 s long, took 102 s to check on one core of eight. A profile of 40 generated seconds had no single cause: views 37%,
+decoding 10%, and 8% each for learning, load totals and groups.
+
+| Option | Outcome |
+| --- | --- |
+| Divide the run by time | Rejected: items, sessions and faults carry state through the whole run |
+| One copy of the run's facts per thread | Rejected: exact, but memory and learning multiply by the threads |
+| Learn 50 ms of records, then run all checks on a batch concurrently; views, summaries, groups and items are parallel inside their checks | Chosen |
+
+The lookahead is now 5 to 5.05 s instead of 5 s. Findings arrive in any order, so their sample is a function of their set.
+With a radix selection instead of a sort for neighbour ranks, fewer streams and the parallel collector, the main thread has 305 profile samples instead of 1,473.
+Elapsed time fell from 42 to 16 s, in single runs on a machine with two to three runnable threads per core, so only the samples are comparable.
+Learning is still sequential, and is bound by cache misses on each avatar's logins.

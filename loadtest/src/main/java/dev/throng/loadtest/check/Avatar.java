@@ -112,8 +112,12 @@ final class Avatar {
 
     /** Returns whether one session was open from {@code startUs} to {@code endUs}, and had not asked to log out. */
     boolean wasPlaying(long startUs, long endUs) {
-        return logins.stream()
-                .anyMatch(login -> login.loggedInUs <= startUs && Math.min(login.logoutSentUs, login.endedUs) >= endUs);
+        for (Login login : logins) {
+            if (login.loggedInUs <= startUs && Math.min(login.logoutSentUs, login.endedUs) >= endUs) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether the client got every version of its avatar that was committed in the interval. */

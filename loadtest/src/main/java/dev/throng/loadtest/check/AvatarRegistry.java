@@ -165,11 +165,15 @@ final class AvatarRegistry {
             int lastSlot = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(activity.currentSlotMask());
             long currentUs = entry.toRunTimeUs(activity.second() * Run.SECOND_US + lastSlot * Activity.SLOT_US);
             // A fenced session that has not learnt of it yet is open too, but only the newest one can be up to date.
-            get(activity.avatarId()).logins.stream()
-                    .filter(login -> login.loggedInUs != Avatar.NEVER)
-                    .max(Comparator.comparingLong(login -> login.firstVersion))
-                    .filter(login -> login.loggedInUs <= currentUs && login.endedUs >= currentUs)
-                    .ifPresent(login -> login.currentUs = currentUs);
+            Login newest = null;
+            for (Login login : get(activity.avatarId()).logins) {
+                if (login.loggedInUs != Avatar.NEVER && (newest == null || login.firstVersion > newest.firstVersion)) {
+                    newest = login;
+                }
+            }
+            if (newest != null && newest.loggedInUs <= currentUs && newest.endedUs >= currentUs) {
+                newest.currentUs = currentUs;
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package dev.throng.loadtest.check;
 import dev.throng.loadtest.history.HistorySource;
 import dev.throng.loadtest.history.RunPlan;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,6 +12,9 @@ import java.util.TreeMap;
 public final class Checker {
     /** Records are judged this long after they are read, so that a check knows what happened shortly afterwards. */
     private static final long LOOKAHEAD_US = 5_000_000;
+
+    /** The batches of a smaller run cost less than their distribution over threads. */
+    private static final int MIN_PARALLEL_AVATAR_COUNT = 2_000;
 
     private final Run run;
     private final LatencyCheck latency;
@@ -24,8 +28,8 @@ public final class Checker {
     private final ArrayDeque<Entry> unjudgedEntries = new ArrayDeque<>();
     private long nextSlot;
 
-    private Checker(List<RunPlan> plans) {
-        run = new Run(plans.getFirst());
+    private Checker(List<RunPlan> plans, boolean parallel) {
+        run = new Run(plans.getFirst(), parallel);
         latency = new LatencyCheck(run);
         load = new LoadCheck(run, plans);
         admission = new AdmissionCheck(run);
@@ -60,12 +64,19 @@ public final class Checker {
      * @throws HistoryException if there is none, or one is unreadable or from another run
      */
     public static Report check(List<? extends HistorySource> sources) {
+        return check(sources, MIN_PARALLEL_AVATAR_COUNT);
+    }
+
+    static Report check(List<? extends HistorySource> sources, int minParallelAvatarCount) {
         try (var history = new MergedHistory(sources)) {
-            var checker = new Checker(history.getPlans());
-            for (Entry entry; (entry = history.readEntry()) != null; ) {
-                checker.run.learn(entry);
-                checker.unjudgedEntries.add(entry);
-                checker.judgeUntil(entry.timeUs() - LOOKAHEAD_US);
+            boolean parallel = history.getPlans().getFirst().avatarCount() >= minParallelAvatarCount;
+            var checker = new Checker(history.getPlans(), parallel);
+            try (var batches = new BatchReader(history, parallel)) {
+                for (List<Entry> batch; (batch = batches.readBatch()) != null; ) {
+                    batch.forEach(checker.run::learn);
+                    checker.unjudgedEntries.addAll(batch);
+                    checker.judgeUntil(batch.getLast().timeUs() - LOOKAHEAD_US);
+                }
             }
             checker.judgeUntil(Long.MAX_VALUE);
             checker.checks.forEach(Check::finish);
@@ -74,16 +85,22 @@ public final class Checker {
     }
 
     private void judgeUntil(long timeUs) {
+        var batch = new ArrayList<Entry>();
         while (!unjudgedEntries.isEmpty() && unjudgedEntries.element().timeUs() <= timeUs) {
             Entry entry = unjudgedEntries.remove();
             for (; Snapshot.toTimeUs(nextSlot) <= entry.timeUs(); nextSlot++) {
-                Snapshot snapshot = run.positions.getSnapshot(nextSlot);
+                flushBatch(batch);
+                Snapshot snapshot = run.positions.advanceTo(nextSlot);
                 checks.forEach(check -> check.onSlot(snapshot));
             }
-            for (Check check : checks) {
-                check.onEntry(entry);
-            }
+            batch.add(entry);
         }
+        flushBatch(batch);
+    }
+
+    private void flushBatch(List<Entry> batch) {
+        run.forEachConcurrently(checks, check -> check.onEntries(batch));
+        batch.clear();
     }
 
     private Report createReport() {
@@ -100,6 +117,7 @@ public final class Checker {
                 findings.getCounts(),
                 Coverage.findUnchecked(run, load, items, latency),
                 findings.getMessages(),
+                findings.listKinds(),
                 latency.getGoalMs(),
                 findings.isLatencyGoalMet(),
                 verdict == Verdict.PASS && run.plan.timingChecked() && refusedGroups == 0 && latency.hasSamples(),

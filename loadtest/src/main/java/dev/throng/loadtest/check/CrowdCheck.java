@@ -25,6 +25,16 @@ final class CrowdCheck implements Check {
     }
 
     @Override
+    public void onEntries(List<Entry> entries) {
+        run.forEachConcurrently(
+                entries.stream()
+                        .filter(entry -> entry.record() instanceof ViewSample sample
+                                && !sample.crowd().isEmpty())
+                        .toList(),
+                this::onEntry);
+    }
+
+    @Override
     public void onEntry(Entry entry) {
         if (entry.record() instanceof ViewSample sample) {
             sample.crowd().forEach(cells -> checkSummary(sample, cells, entry.toRunTimeUs(cells.receivedUs())));

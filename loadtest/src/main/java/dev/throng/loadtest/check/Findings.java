@@ -2,23 +2,28 @@ package dev.throng.loadtest.check;
 
 import dev.throng.loadtest.history.Promise;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
-/** Counts violations, keeps the first few of each promise, and derives the verdict. */
+/** Counts violations, keeps a sample of each kind, and derives the verdict. Concurrent checks may report violations. */
 @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency.
 final class Findings {
-    private static final int MAX_MESSAGES_PER_KIND = 3;
-    private static final int MAX_MESSAGES_PER_PROMISE = 12;
+    private static final Pattern NUMBERS = Pattern.compile("-?\\d+(?:[.,] ?-?\\d+)*+");
+
+    /** Messages that differ only in numbers are of one kind, so that a frequent kind hides no other. */
+    private record Kind(Promise promise, boolean safety, String pattern) {}
 
     private final TimeSeries series;
     private final Map<Promise, Long> counts = new EnumMap<>(Promise.class);
-    private final Map<Promise, List<String>> timingMessages = new EnumMap<>(Promise.class);
-    private final Map<Promise, List<String>> safetyMessages = new EnumMap<>(Promise.class);
-    private final Map<String, Integer> countsByKind = new HashMap<>();
+    private final Map<Kind, FindingSample> samples = new TreeMap<>(Comparator.comparing((Kind kind) -> !kind.safety)
+            .thenComparing(Kind::promise)
+            .thenComparing(Kind::pattern));
     private final List<String> runMessages = new ArrayList<>();
 
     private boolean latencyGoalMet = true;
@@ -37,12 +42,12 @@ final class Findings {
     }
 
     void reportSafety(Promise promise, long count, long timeUs, String message) {
-        add(safetyMessages, promise, count, timeUs, message);
+        addFinding(true, promise, count, timeUs, message);
     }
 
     /** Reports a missed deadline, which bots that fell behind could have caused. */
     void reportTiming(Promise promise, long timeUs, String format, Object... arguments) {
-        add(timingMessages, promise, 1, timeUs, String.format(Locale.ROOT, format, arguments));
+        addFinding(false, promise, 1, timeUs, String.format(Locale.ROOT, format, arguments));
     }
 
     void reportLatencyGoalMissed(String format, Object... arguments) {
@@ -50,19 +55,19 @@ final class Findings {
         runMessages.add("latency: " + String.format(Locale.ROOT, format, arguments));
     }
 
-    void reportLoadMissed(String format, Object... arguments) {
+    synchronized void reportLoadMissed(String format, Object... arguments) {
         loadMissed = true;
         runMessages.add("load: " + String.format(Locale.ROOT, format, arguments));
     }
 
     Verdict getVerdict() {
-        if (!safetyMessages.isEmpty()) {
+        if (samples.keySet().stream().anyMatch(Kind::safety)) {
             return Verdict.FAIL;
         }
         if (loadMissed) {
             return Verdict.VOID;
         }
-        return latencyGoalMet && timingMessages.isEmpty() ? Verdict.PASS : Verdict.FAIL;
+        return latencyGoalMet && samples.isEmpty() ? Verdict.PASS : Verdict.FAIL;
     }
 
     boolean isLatencyGoalMet() {
@@ -75,27 +80,35 @@ final class Findings {
 
     /** Lists the violations of safety first, so that the missed deadlines of an overloaded run cannot hide one. */
     List<String> getMessages() {
-        var all = new ArrayList<String>();
-        safetyMessages.values().forEach(all::addAll);
-        all.addAll(runMessages);
-        timingMessages.values().forEach(all::addAll);
-        return all;
+        return Stream.of(listMessages(true), runMessages, listMessages(false))
+                .flatMap(List::stream)
+                .toList();
     }
 
-    private void add(Map<Promise, List<String>> messages, Promise promise, long count, long timeUs, String message) {
-        counts.merge(promise, count, Long::sum);
-        series.add(Metric.VIOLATIONS, timeUs, count);
-        List<String> kept = messages.computeIfAbsent(promise, _ -> new ArrayList<>());
-        if (kept.size() < MAX_MESSAGES_PER_PROMISE
-                && countsByKind.merge(promise + removeNumbers(message), 1, Integer::sum) <= MAX_MESSAGES_PER_KIND) {
-            kept.add(String.format(Locale.ROOT, "%s at %.3f s: %s", promise, timeUs / 1e6, message));
+    List<Report.FindingKind> listKinds() {
+        var kinds = new ArrayList<Report.FindingKind>();
+        samples.forEach((kind, sample) -> kinds.add(sample.toReport(kind.promise, kind.safety, kind.pattern)));
+        return kinds;
+    }
+
+    private List<String> listMessages(boolean safety) {
+        return Stream.of(Promise.values())
+                .flatMap(promise -> samples.entrySet().stream()
+                        .filter(entry -> entry.getKey().safety == safety && entry.getKey().promise == promise)
+                        .flatMap(entry -> entry.getValue().streamSample())
+                        .sorted()
+                        .map(finding -> String.format(
+                                Locale.ROOT, "%s at %.3f s: %s", promise, finding.timeUs() / 1e6, finding.message())))
+                .toList();
+    }
+
+    private void addFinding(boolean safety, Promise promise, long count, long timeUs, String message) {
+        var kind = new Kind(promise, safety, NUMBERS.matcher(message).replaceAll("#"));
+        synchronized (this) {
+            counts.merge(promise, count, Long::sum);
+            series.add(Metric.VIOLATIONS, timeUs, count);
+            samples.computeIfAbsent(kind, _ -> new FindingSample())
+                    .addFinding(new FindingSample.Finding(timeUs, message), count);
         }
-    }
-
-    /** Messages that differ only in numbers are of one kind, so that a frequent kind hides no other. */
-    private static String removeNumbers(String message) {
-        var text = new StringBuilder();
-        message.chars().filter(Character::isLetter).forEach(text::appendCodePoint);
-        return text.toString();
     }
 }

@@ -3,8 +3,8 @@ package dev.throng.loadtest.check;
 import dev.throng.loadtest.check.AvatarRegistry.Group;
 import dev.throng.loadtest.history.Promise;
 import dev.throng.protocol.game.Limits;
+import java.util.ArrayList;
 import java.util.List;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that members who have stood together for 2 s have one owner (P6). */
@@ -24,7 +24,9 @@ final class GroupCheck implements Check {
     }
 
     private final Run run;
-    private final Int2ObjectHashMap<Member> members = new Int2ObjectHashMap<>();
+
+    /** By {@link Avatar#index}. */
+    private final List<Member> members = new ArrayList<>();
 
     GroupCheck(Run run) {
         this.run = run;
@@ -65,20 +67,24 @@ final class GroupCheck implements Check {
 
     @Override
     public void onSlot(Snapshot snapshot) {
-        for (Group group : run.avatars.getGroups()) {
-            Avatar anchor = findAnchor(group, snapshot);
-            for (Avatar avatar : group.members) {
-                Member member = members.computeIfAbsent(avatar.index, (int _) -> new Member());
-                boolean together = anchor != null
-                        && group.changedUs < snapshot.getTimeUs()
-                        && isTogether(snapshot, anchor, avatar);
-                if (anchor != null && together && member.anchorId == anchor.id) {
-                    compareOwners(snapshot.getTimeUs(), anchor, avatar, member);
-                } else {
-                    member.anchorId = anchor != null && together ? anchor.id : 0;
-                    member.togetherSinceUs = snapshot.getTimeUs();
-                    member.mismatchSlotCount = 0;
-                }
+        while (members.size() < run.avatars.getAll().size()) {
+            members.add(new Member());
+        }
+        run.forEachConcurrently(List.copyOf(run.avatars.getGroups()), group -> checkGroup(group, snapshot));
+    }
+
+    private void checkGroup(Group group, Snapshot snapshot) {
+        Avatar anchor = findAnchor(group, snapshot);
+        for (Avatar avatar : group.members) {
+            Member member = members.get(avatar.index);
+            boolean together =
+                    anchor != null && group.changedUs < snapshot.getTimeUs() && isTogether(snapshot, anchor, avatar);
+            if (anchor != null && together && member.anchorId == anchor.id) {
+                compareOwners(snapshot.getTimeUs(), anchor, avatar, member);
+            } else {
+                member.anchorId = anchor != null && together ? anchor.id : 0;
+                member.togetherSinceUs = snapshot.getTimeUs();
+                member.mismatchSlotCount = 0;
             }
         }
     }

@@ -100,9 +100,9 @@ final class ItemCheck implements Check {
         itemIds.addAll(holderIds.keySet());
         objectCounts.forEach((itemId, _) -> itemIds.add(itemId));
         itemIds.removeAll(uncertainItemIds);
-        itemIds.stream()
-                .sorted()
-                .forEach(itemId -> checkItem(
+        run.forEachConcurrently(
+                List.copyOf(itemIds),
+                itemId -> checkItem(
                         itemId, holderIds.getOrDefault(itemId.longValue(), List.of()), objectCounts.get(itemId)));
     }
 

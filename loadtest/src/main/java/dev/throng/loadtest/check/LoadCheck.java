@@ -25,6 +25,7 @@ final class LoadCheck implements Check {
         long markedCount;
         long expectedInputCount;
         long inputCount;
+        long lateInputCount;
 
         void add(Activity activity) {
             clientSecondCount++;
@@ -89,6 +90,8 @@ final class LoadCheck implements Check {
     @Override
     public void finish() {
         seconds.forEachInt((second, totals) -> {
+            run.series.set(Metric.INPUTS, second, (double) totals.inputCount);
+            run.series.set(Metric.LATE_INPUTS, second, (double) totals.lateInputCount);
             run.series.set(Metric.BYTES_PER_CLIENT, second, totals.getBytesPerClientPerSecond());
             run.series.set(Metric.STALE_FRACTION, second, totals.getStaleFraction());
         });
@@ -106,9 +109,10 @@ final class LoadCheck implements Check {
     private void onActivity(Activity activity, long startUs) {
         Avatar avatar = run.avatars.get(activity.avatarId());
         long middleUs = startUs + Run.SECOND_US / 2;
-        seconds.computeIfAbsent(Run.toSecond(middleUs), (int _) -> new Totals()).add(activity);
-        run.series.add(Metric.INPUTS, middleUs, activity.inputCount());
-        run.series.add(Metric.LATE_INPUTS, middleUs, activity.lateInputCount());
+        Totals second = seconds.computeIfAbsent(Run.toSecond(middleUs), (int _) -> new Totals());
+        second.add(activity);
+        second.inputCount += activity.inputCount();
+        second.lateInputCount += activity.lateInputCount();
         if (!run.isJudgedSecond(Run.toSecond(middleUs))) {
             return;
         }

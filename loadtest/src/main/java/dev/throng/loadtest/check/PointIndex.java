@@ -11,6 +11,7 @@ import org.agrona.collections.IntIntConsumer;
 /** An immutable spatial index: points sorted by row and then by x, so that a query scans one range per row. */
 final class PointIndex {
     private static final int ROW_HEIGHT = 800;
+    private static final int BUCKET_BITS = 8;
     private static final int X_SHIFT = 24;
     private static final int ROW_SHIFT = 48;
     private static final int FIELD_MASK = (1 << 24) - 1;
@@ -63,8 +64,29 @@ final class PointIndex {
         for (int index = 0; index < squares.length; index++) {
             squares[index] = getSquaredDistance(offsets[index], x, y);
         }
-        Arrays.sort(squares);
-        return Math.sqrt((double) squares[rank]);
+        return Math.sqrt((double) selectRank(squares, rank, Math.round(radius * radius)));
+    }
+
+    /** Returns the value with {@code rank} by radix selection, which sorts only one bucket. It overwrites {@code values}. */
+    private static long selectRank(long[] values, int rank, long maxValue) {
+        int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(maxValue) - BUCKET_BITS);
+        var counts = new int[1 << BUCKET_BITS];
+        for (long value : values) {
+            counts[(int) (value >> shift)]++;
+        }
+        int bucket = 0;
+        int remainingRank = rank;
+        for (; remainingRank >= counts[bucket]; bucket++) {
+            remainingRank -= counts[bucket];
+        }
+        int count = 0;
+        for (long value : values) {
+            if (value >> shift == bucket) {
+                values[count++] = value;
+            }
+        }
+        Arrays.sort(values, 0, count);
+        return values[remainingRank];
     }
 
     /** Passes x and y of each point inside {@code bounds}. */

@@ -2,16 +2,17 @@ package dev.throng.loadtest.check;
 
 import dev.throng.loadtest.history.HistoryRecord.Activity;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /** The recent {@link Snapshot}s of the bots' own positions. */
 final class PositionHistory {
     private static final int RETAINED_SLOTS = 64;
 
     private final AvatarRegistry avatars;
-    private final Long2ObjectHashMap<Snapshot> snapshots = new Long2ObjectHashMap<>();
-    private long sealedSlot = -1;
+    private final Map<Long, Snapshot> snapshots = new ConcurrentHashMap<>();
+    private volatile long sealedSlot = -1;
 
     PositionHistory(AvatarRegistry avatars) {
         this.avatars = avatars;
@@ -34,10 +35,16 @@ final class PositionHistory {
         }
     }
 
+    /** Returns the snapshot of the next slot to judge, and evicts the oldest. Unlike the getters, it is not thread-safe. */
+    Snapshot advanceTo(long slot) {
+        snapshots.remove(slot - RETAINED_SLOTS);
+        return getSnapshot(slot);
+    }
+
     /** Returns a slot's complete snapshot. It is empty before the start and for a slot that is no longer retained. */
     Snapshot getSnapshot(long slot) {
-        while (sealedSlot < slot) {
-            seal(++sealedSlot);
+        if (sealedSlot < slot) {
+            sealThrough(slot);
         }
         Snapshot snapshot = snapshots.get(slot);
         return snapshot != null ? snapshot : new Snapshot(slot, 0);
@@ -48,6 +55,13 @@ final class PositionHistory {
         return LongStream.rangeClosed(Snapshot.toSlot(startUs), Snapshot.toSlot(endUs + Activity.SLOT_US - 1))
                 .mapToObj(this::getSnapshot)
                 .toList();
+    }
+
+    private synchronized void sealThrough(long lastSlot) {
+        for (long slot = sealedSlot + 1; slot <= lastSlot; slot++) {
+            seal(slot);
+            sealedSlot = slot;
+        }
     }
 
     /** An avatar whose bot wrote nothing stays where it was, as part of the crowd but at an uncertain position. */
@@ -63,11 +77,14 @@ final class PositionHistory {
                 }
             }
         }
-        snapshots.remove(slot - RETAINED_SLOTS);
     }
 
     private Snapshot getOrCreate(long slot) {
-        return snapshots.computeIfAbsent(
-                slot, (long _) -> new Snapshot(slot, avatars.getAll().size()));
+        Snapshot snapshot = snapshots.get(slot);
+        if (snapshot == null) {
+            snapshot = new Snapshot(slot, avatars.getAll().size());
+            snapshots.put(slot, snapshot);
+        }
+        return snapshot;
     }
 }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.stream.Collectors;
 
 /** The result of a check. docs/report.md describes each field. */
@@ -22,6 +23,7 @@ public record Report(
         Map<Promise, Long> violations,
         Map<String, String> unchecked,
         List<String> findings,
+        List<FindingKind> findingKinds,
         double latencyGoalMs,
         boolean latencyGoalMet,
         boolean quotable,
@@ -59,6 +61,27 @@ public record Report(
     public static final String LATENCY = "latency";
 
     static final int FORMAT_VERSION = 1;
+
+    /** The violations whose messages equal {@code pattern}, in which {@code #} replaces each number. */
+    public record FindingKind(
+            Promise promise,
+            boolean safety,
+            String pattern,
+            long count,
+            int peakSecond,
+            NavigableMap<Integer, Long> countsBySecond) {
+        String formatLine() {
+            return "kind        %s: %d in seconds %d to %d, %d of them in second %d: %s"
+                    .formatted(
+                            promise,
+                            count,
+                            countsBySecond.firstKey(),
+                            countsBySecond.lastKey(),
+                            countsBySecond.get(peakSecond),
+                            peakSecond,
+                            pattern);
+        }
+    }
 
     /** Input-to-visible latency in milliseconds. */
     public record Latency(
@@ -177,6 +200,7 @@ public record Report(
                 .collect(Collectors.groupingBy(
                         name -> unchecked.getOrDefault(name, ""), LinkedHashMap::new, Collectors.joining(", ")))
                 .forEach((reason, names) -> lines.add("unchecked   %s: %s".formatted(names, reason)));
+        findingKinds.stream().filter(kind -> kind.count > 1).forEach(kind -> lines.add(kind.formatLine()));
         findings.forEach(finding -> lines.add("  " + finding));
         lines.addAll(StageTables.formatLines(stages));
         return String.join("\n", lines);

@@ -1,8 +1,12 @@
 package dev.throng.loadtest.check;
 
 import dev.throng.loadtest.history.RunPlan;
+import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
 /** What the checks share: facts about the run, learnt ahead of the records being judged, and their results. */
 final class Run {
@@ -21,9 +25,11 @@ final class Run {
     final int firstJudgedSecond;
 
     final int endSecond;
-    private final Map<String, long[]> evidenceCounts = new TreeMap<>();
+    private final Map<String, LongAdder> evidenceCounts = new ConcurrentHashMap<>();
+    private final boolean parallel;
 
-    Run(RunPlan plan) {
+    Run(RunPlan plan, boolean parallel) {
+        this.parallel = parallel;
         this.plan = plan;
         firstJudgedSecond = (int) Math.ceilDiv(plan.warmupMs(), 1000);
         endSecond = (int) Math.ceilDiv(plan.durationMs(), 1000);
@@ -42,6 +48,15 @@ final class Run {
         faults.learn(entry);
     }
 
+    /** Passes each element, in any order and on any thread. The report must not depend on that order. */
+    <T> void forEachConcurrently(Collection<T> elements, Consumer<T> consumer) {
+        if (parallel) {
+            elements.parallelStream().forEach(consumer);
+        } else {
+            elements.forEach(consumer);
+        }
+    }
+
     boolean isJudgedSecond(int second) {
         return second >= firstJudgedSecond && second < endSecond;
     }
@@ -57,12 +72,12 @@ final class Run {
 
     /** Counts what a check looked at, so that the report shows a check that had nothing to judge. */
     void countEvidence(String name, long count) {
-        evidenceCounts.computeIfAbsent(name, _ -> new long[1])[0] += count;
+        evidenceCounts.computeIfAbsent(name, _ -> new LongAdder()).add(count);
     }
 
     Map<String, Long> getEvidenceCounts() {
         var counts = new TreeMap<String, Long>();
-        evidenceCounts.forEach((name, count) -> counts.put(name, count[0]));
+        evidenceCounts.forEach((name, count) -> counts.put(name, count.sum()));
         return counts;
     }
 }

@@ -18,7 +18,7 @@ final class Snapshot {
     private byte[] states;
 
     /** Built on first use, when the snapshot is complete. */
-    private @Nullable PointIndex points;
+    private volatile @Nullable PointIndex points;
 
     Snapshot(long slot, int capacity) {
         this.slot = slot;
@@ -110,6 +110,11 @@ final class Snapshot {
     }
 
     private PointIndex getPoints() {
+        PointIndex built = points;
+        return built != null ? built : buildPoints();
+    }
+
+    private synchronized PointIndex buildPoints() {
         if (points == null) {
             points = new PointIndex(xs, ys, index -> states[index] != 0);
         }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** One row of values per second of the run. */
+/** One row of values per second of the run. Concurrent checks may update it. */
 @SuppressWarnings("EnumOrdinal") // The ordinal is the index in a row.
 final class TimeSeries {
     private static final Metric[] METRICS = Metric.values();
@@ -25,33 +25,33 @@ final class TimeSeries {
         add(metric, timeUs, (double) count);
     }
 
-    void add(Metric metric, long timeUs, double value) {
+    synchronized void add(Metric metric, long timeUs, double value) {
         getRow(Run.toSecond(timeUs))[metric.ordinal()] += value;
     }
 
-    void raise(Metric metric, long timeUs, double value) {
+    synchronized void raise(Metric metric, long timeUs, double value) {
         double[] row = getRow(Run.toSecond(timeUs));
         row[metric.ordinal()] = Math.max(row[metric.ordinal()], value);
     }
 
-    void set(Metric metric, int second, double value) {
+    synchronized void set(Metric metric, int second, double value) {
         getRow(second)[metric.ordinal()] = value;
     }
 
     /** Sets a value in a column whose name depends on the scenario. */
-    void set(String column, int second, double value) {
+    synchronized void set(String column, int second, double value) {
         getRow(second);
         namedColumns.computeIfAbsent(column, _ -> new HashMap<>()).put(second, value);
     }
 
     /** Returns the sum over the seconds from {@code startSecond} up to but excluding {@code endSecond}. */
-    double sum(Metric metric, int startSecond, int endSecond) {
+    synchronized double sum(Metric metric, int startSecond, int endSecond) {
         return getRows(startSecond, endSecond).stream()
                 .mapToDouble(row -> row[metric.ordinal()])
                 .sum();
     }
 
-    double findMax(Metric metric, int startSecond, int endSecond) {
+    synchronized double findMax(Metric metric, int startSecond, int endSecond) {
         return getRows(startSecond, endSecond).stream()
                 .mapToDouble(row -> row[metric.ordinal()])
                 .max()

@@ -4,6 +4,7 @@ import dev.throng.loadtest.history.HistoryRecord;
 import dev.throng.loadtest.history.HistoryRecord.ViewSample;
 import dev.throng.loadtest.history.Promise;
 import dev.throng.protocol.game.Ids;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
@@ -38,20 +39,35 @@ final class ViewCheck implements Check {
     private final Run run;
     private final LatencyCheck latency;
 
+    /** A copy of the registry's flag, which another check may set during a batch. */
+    private boolean foreignAvatarSeen;
+
     ViewCheck(Run run, LatencyCheck latency) {
         this.run = run;
         this.latency = latency;
     }
 
     @Override
-    public void onEntry(Entry entry) {
-        if (!(entry.record() instanceof ViewSample sample)) {
-            return;
+    public void onSlot(Snapshot snapshot) {
+        foreignAvatarSeen = run.avatars.hasForeignAvatar();
+    }
+
+    @Override
+    public void onEntries(List<Entry> entries) {
+        var views = new ArrayList<SampledView>();
+        for (Entry entry : entries) {
+            if (entry.record() instanceof ViewSample sample) {
+                views.add(new SampledView(sample, entry.timeUs()));
+                if (sample.firstTierIds().stream().anyMatch(id -> Ids.isAvatar(id) && run.avatars.find(id) == null)) {
+                    run.avatars.noteForeignAvatar();
+                    foreignAvatarSeen = true;
+                }
+            }
         }
-        if (sample.firstTierIds().stream().anyMatch(id -> Ids.isAvatar(id) && run.avatars.find(id) == null)) {
-            run.avatars.noteForeignAvatar();
-        }
-        var view = new SampledView(sample, entry.timeUs());
+        run.forEachConcurrently(views, this::checkView);
+    }
+
+    private void checkView(SampledView view) {
         if (run.excuses.isTimed(view.interval) && view.isKnown(view.observer)) {
             run.countEvidence(SAMPLE_EVIDENCE, 1);
             view.checkFirstTier();
@@ -160,7 +176,7 @@ final class ViewCheck implements Check {
         }
 
         private void checkObjects(IntToDoubleFunction radii) {
-            if (run.avatars.hasForeignAvatar()) {
+            if (foreignAvatarSeen) {
                 return;
             }
             Snapshot last = snapshots.getLast();

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.throng.loadtest.history.FaultKind;
 import dev.throng.loadtest.history.Promise;
+import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
@@ -151,6 +152,39 @@ class ReportTest extends SyntheticRunTestBase {
     @Test
     void producesSameReportEachTime() {
         assertThat(run.check()).isEqualTo(new SyntheticRun().check());
+    }
+
+    @Test
+    void producesSameReportInParallel() {
+        run.avatarCount = 24;
+        run.shardCount = 2;
+        run.injectFault(FaultKind.KILL, 5_000, 8_000, 1);
+        run.stall(delivery -> delivery.observerId() > 12, 10_000, 11_000, false);
+        run.tier = delivery -> delivery.subjectId() == 5 && delivery.observerId() != 5 ? null : Tier.FIRST;
+        run.ownerByAvatarAndTick = (avatarId, _) -> 1 + avatarId % 2;
+        run.crowdTotalByTick = _ -> 500;
+        Report sequential = run.check();
+
+        assertThat(sequential.findingKinds()).hasSizeGreaterThan(4);
+        assertThat(Checker.check(run.histories, 0)).isEqualTo(sequential);
+    }
+
+    @Test
+    void samplesEachKindOverTimeInAnyOrderOfArrival() {
+        var findings = new Findings(new TimeSeries());
+        for (int second : List.of(90, 3, 70, 1, 2, 70, 4, 5)) {
+            findings.reportTiming(Promise.P5, second * Run.SECOND_US, "late by %.1f ms", second * 1.5);
+        }
+        findings.reportTiming(Promise.P5, 80 * Run.SECOND_US, "no answer");
+
+        assertThat(findings.getMessages())
+                .containsExactly(
+                        "P5 at 1.000 s: late by 1.5 ms",
+                        "P5 at 70.000 s: late by 105.0 ms",
+                        "P5 at 80.000 s: no answer",
+                        "P5 at 90.000 s: late by 135.0 ms");
+        assertThat(findings.listKinds().getFirst().formatLine())
+                .endsWith("P5: 8 in seconds 1 to 90, 2 of them in second 70: late by # ms");
     }
 
     private void delayBots() {
