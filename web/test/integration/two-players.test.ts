@@ -114,6 +114,7 @@ test("two players form a group, cross a border during a split, trade, and surviv
     first.clickButton("Join as a new player"),
   ]);
   guestPage.setDefaultTimeout(HANG_TIMEOUT_MS);
+  await guestPage.waitForLoadState();
   await guestPage.getByRole("button", { name: "Join the crowd" }).click();
   await guestPage.locator("#status").getByText("Owner").waitFor();
   assert.deepEqual(await guestPage.evaluate(() => Object.keys(sessionStorage)), ["throng.login"]);
