@@ -25,6 +25,9 @@ handshake. In 48 runs of the recovery workload the p99 was 204 to 319 ms, with a
 When all gateways stall together, the first to wake answers the pings that wait for it, and would take everyone's sessions. So a thread that has
 just been late delays its answers. Heartbeats from a late thread were rejected: each costs as much as a frame.
 
+A wrong guess: that a listed gateway is a safe target for a redirect. A draining gateway sent clients to one that had just been partitioned; they failed
+back and were redirected again, 40 times a second, until the rate limit ended their sessions. `Ready` now needs a confirmed connection too.
+
 ## Slow links
 
 A longer timeout after a fragment or a long gap did not suffice: small frames arrive promptly, and then one full packet takes 350 ms at 4 kB/s, while a

@@ -20,6 +20,7 @@ final class MigrationPacer {
 
     private static final int BURST_REDIRECTS = 50;
     private static final int ARRIVALS_PER_SECOND = 800;
+    private static final long ARRIVAL_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** Two whole groups can arrive without delay. */
     private static final int BURST_ARRIVALS = 2 * Limits.MAX_GROUP_SIZE;
@@ -78,15 +79,21 @@ final class MigrationPacer {
         return !plannedTargets.isEmpty() && tryTakeRedirect() ? plannedTargets.poll() : null;
     }
 
-    /** Answers {@code Ready} in turn. The client stays on its old gateway meanwhile, so waiting delays no input. */
+    /** Answers {@code Ready} in turn, if connected. The client stays on its old gateway meanwhile, so waiting delays no input. */
     void admitMigration(ClientChannel channel) {
         waitingArrivals.add(channel);
     }
 
-    long poll(long nowNs) {
+    long poll(long nowNs, ClusterHealth health) {
+        if (health.isDisconnected(nowNs)) {
+            waitingArrivals.clear();
+        } else if (!waitingArrivals.isEmpty() && !health.isConfirmed(nowNs)) {
+            health.requestCheck();
+            return nowNs + ARRIVAL_POLL_INTERVAL_NS;
+        }
         while (!waitingArrivals.isEmpty()) {
             if (!waitingArrivals.getFirst().isClosed() && !arrivalBudget.tryTake(1, nowNs)) {
-                return nowNs + TimeUnit.MILLISECONDS.toNanos(5);
+                return nowNs + ARRIVAL_POLL_INTERVAL_NS;
             }
             ClientChannel channel = waitingArrivals.removeFirst();
             if (!draining) {
