@@ -51,6 +51,19 @@ class SessionMigrationTest {
     }
 
     @Test
+    void drainingMovesNoSessionToAPartitionedGateway() {
+        List<Player> players = Player.loginMany(cluster, 30, WEST_X);
+        IntStream.of(5, 6).forEach(nodeId -> cluster.getNode(nodeId).setHealth(FakeCluster.Health.PARTITIONED));
+        cluster.getNode(1).execute(() -> cluster.getNode(1).gateway.setDraining(true));
+        cluster.runFor(3000);
+
+        assertThat(cluster.sumCounter("redirects")).isGreaterThan(30);
+        assertThat(cluster.sumCounter("pings")).isZero();
+        assertThat(players).allMatch(player -> player.maxInputDelayMs < 120);
+        Player.assertConverged(cluster, players);
+    }
+
+    @Test
     void massTeleportMovesNoSession() {
         List<Player> players = Player.loginMany(cluster, 200, WEST_X);
         players.forEach(player -> player.queuedActions.add(new Action.Teleport(FAR_EAST, false)));
