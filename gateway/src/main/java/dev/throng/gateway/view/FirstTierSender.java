@@ -137,6 +137,11 @@ final class FirstTierSender {
     private void continueEntry(int index, int handle, long nowMs) {
         // A client that comes from another gateway can be ahead of this mirror.
         int gap = (int) entity.version - list.sentVersions[index];
+        if (truncated && gap > 1 && gap <= HistoryReader.MAX_VERSION_COUNT) {
+            // Searching for versions that do not fit would make a catch-up quadratic in its length.
+            flagEntry(index, FirstTierList.BEHIND);
+            return;
+        }
         switch (gap <= 0 ? HistoryReader.Result.COMPLETE : context.history.findVersions(entity, gap)) {
             case COMPLETE -> {
                 if (!list.hasFlag(index, FirstTierList.UNVERIFIED) || verifyEntry(index, gap, nowMs)) {
@@ -175,7 +180,7 @@ final class FirstTierSender {
     private void writeVersions(int index, int gap) {
         int fittingCount = gap <= 1
                 ? Math.max(0, gap)
-                : truncated ? 0 : VersionWriter.countFitting(context.history, gap, MAX_FRAME_BYTES - writer.size());
+                : VersionWriter.countFitting(context.history, gap, MAX_FRAME_BYTES - writer.size());
         int count =
                 index == 0 ? fittingCount : VersionWriter.countVisible(context.history, gap, fittingCount, interests);
         if (count > 0) {

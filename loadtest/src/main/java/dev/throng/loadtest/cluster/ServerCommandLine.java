@@ -70,10 +70,10 @@ final class ServerCommandLine {
         return arguments;
     }
 
-    /** The gateways' session threads get half of the servers' CPUs. */
+    /** The gateways' session threads get three quarters of the servers' CPUs, which is their share of the work. */
     private static List<String> listGatewayArguments(
             ClusterOptions options, ClusterManifest manifest, NodeProcess process) throws IOException {
-        int cpuCount = options.getCpuCount() / 2 / manifest.gatewayCount();
+        int cpuCount = options.getCpuCount() * 3 / 4 / manifest.gatewayCount();
         List<String> arguments = readJvmOptions(
                 "gateway", cpuCount > 0 ? List.of() : List.of(C1_ONLY, "-Xms256m", "-XX:SoftMaxHeapSize=256m"));
         arguments.addAll(List.of(
