@@ -164,9 +164,9 @@ final class LinkSelector implements GatewayLink.Owner {
     }
 
     private void onFragment(GatewayLink link, byte[] bytes, int offset, int length) {
-        byte[] message = link.getFragments().addFragment(bytes, offset, length);
+        var message = link.getFragments().addFragment(bytes, offset, length);
         if (message != null) {
-            decodeMessage(link, message, 0, message.length);
+            decodeMessage(link, message.array(), 0, message.size());
         }
     }
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
-import org.agrona.collections.IntArrayList;
 
 /**
  * Samples input-to-visible latency between this bot and first-tier avatars whose bots share its clock. A probe starts
@@ -77,15 +76,15 @@ final class LatencySampler {
      * shardCount; the weight undoes that, so that every pair of the run counts equally.
      */
     private void startProbe(long nowUs) {
-        IntArrayList indexes = table.listLocalAvatars();
-        if (indexes.isEmpty()) {
+        int localCount = table.countLocalAvatars();
+        if (localCount == 0) {
             return;
         }
-        Observation observation = table.get(indexes.getInt(random.nextInt(indexes.size())));
+        Observation observation = table.getLocalAvatar(random.nextInt(localCount));
         Session subject = observation.entity.session;
         if (subject != null && subject.online && !subject.slowReader) {
             boolean member = subject == session || session.roster.memberIds().contains(subject.avatarId);
-            int weight = indexes.size() * (member ? 1 : session.history.plan.shardCount());
+            int weight = localCount * (member ? 1 : session.history.plan.shardCount());
             var probe = new LatencyProbe(observation, subject, nowUs, weight, relations.isRelated(subject.avatarId));
             observation.addProbes(1);
             probes.add(probe);

@@ -84,16 +84,25 @@ final class ObservationTable {
         }
     }
 
-    /** Returns the indexes of the first-tier avatars whose bots run in this process. */
-    IntArrayList listLocalAvatars() {
-        var indexes = new IntArrayList(endIndex, IntArrayList.DEFAULT_NULL_VALUE);
+    /** Returns the number of first-tier avatars whose bots run in this process. */
+    int countLocalAvatars() {
+        int count = 0;
         for (int index = 0; index < endIndex; index++) {
             if (hasFlag(index, FIRST_TIER_AVATAR) && (hasFlag(index, LOCAL) || get(index).entity.session != null)) {
                 setFlag(index, LOCAL, true);
-                indexes.addInt(index);
+                count++;
             }
         }
-        return indexes;
+        return count;
+    }
+
+    /** Returns one of the avatars that {@link #countLocalAvatars} has just counted, by its zero-based {@code rank}. */
+    Observation getLocalAvatar(int rank) {
+        int index = -1;
+        for (int count = 0; count <= rank; count += hasFlag(index, LOCAL) ? 1 : 0) {
+            index++;
+        }
+        return get(index);
     }
 
     /** Reads each cache line of the fields in a short loop, so that the misses overlap. */

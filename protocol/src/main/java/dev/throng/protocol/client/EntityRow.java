@@ -81,15 +81,17 @@ sealed class EntityRow implements EntityView permits DecodedEntity, UpdatedRows 
         setField(GROUP_ID, source.groupId());
     }
 
-    long getField(int field) {
-        return rows.fields[getIndex() * FIELD_COUNT + field];
+    /** It is not virtual, since the compiler does not inline a call that has three receiver classes. */
+    private long getField(int field) {
+        int offset = getIndex() * FIELD_COUNT;
+        return this instanceof UpdatedRows batch ? batch.getCopiedField(field) : rows.fields[offset + field];
     }
 
     private void setField(int field, long value) {
         rows.fields[index * FIELD_COUNT + field] = value;
     }
 
-    final int getIndex() {
+    private int getIndex() {
         if (index == NO_INDEX) {
             throw new IllegalStateException(
                     "the entity passed to onUpdate, onAcknowledged or forEachEntity is valid only during that call; keep the one from onEnter or findEntity");

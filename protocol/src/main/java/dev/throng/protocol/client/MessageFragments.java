@@ -17,7 +17,11 @@ public final class MessageFragments {
     public static final byte FRAGMENT_TAG = 32;
     private static final byte LAST_FRAGMENT_TAG = 33;
 
-    private @Nullable ByteWriter incompleteMessage;
+    /** A buffer that has held a larger message is not reused. */
+    private static final int MAX_RETAINED_BYTES = 8 << 10;
+
+    private ByteWriter message = new ByteWriter();
+    private boolean complete;
 
     public static boolean isFragmentTag(byte tag) {
         return tag == FRAGMENT_TAG || tag == LAST_FRAGMENT_TAG;
@@ -31,15 +35,20 @@ public final class MessageFragments {
         return fragment;
     }
 
-    /** Returns the message that the fragment completes, or null if more fragments follow. */
-    public byte @Nullable [] addFragment(byte[] bytes, int offset, int length) {
-        ByteWriter message = incompleteMessage == null ? new ByteWriter(2 * MAX_FRAGMENT_BYTES) : incompleteMessage;
+    /** Returns the message that the fragment completes, or null if more follow. It is valid until the next call. */
+    public @Nullable ByteWriter addFragment(byte[] bytes, int offset, int length) {
+        if (complete) {
+            message.clear();
+        }
         if (message.size() + length - 1 > SessionLimits.MAX_GATEWAY_MESSAGE_BYTES) {
             throw new MalformedMessageException("fragments exceed maxBytes=" + SessionLimits.MAX_GATEWAY_MESSAGE_BYTES);
         }
         message.writeRaw(bytes, offset + 1, length - 1);
-        boolean last = bytes[offset] == LAST_FRAGMENT_TAG;
-        incompleteMessage = last ? null : message;
-        return last ? message.toByteArray() : null;
+        complete = bytes[offset] == LAST_FRAGMENT_TAG;
+        ByteWriter result = complete ? message : null;
+        if (complete && message.size() > MAX_RETAINED_BYTES) {
+            message = new ByteWriter();
+        }
+        return result;
     }
 }

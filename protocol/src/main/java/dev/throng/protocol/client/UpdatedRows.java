@@ -52,9 +52,7 @@ final class UpdatedRows extends EntityRow implements UpdateBatch {
         remainingMask = mask;
     }
 
-    @Override
-    long getField(int field) {
-        var _ = getIndex();
+    long getCopiedField(int field) {
         return switch (field) {
             case EntityRows.ID -> id;
             case EntityRows.VERSION -> version;
