@@ -15,10 +15,17 @@ export interface NodeDescriptor {
   capacity: number;
 }
 
+export interface LeafStatus {
+  bounds: Rectangle;
+  epoch: number;
+  lastRegionId: number;
+  avatarCount: number;
+}
+
 export interface ShardStatus {
   shardId: number;
   home: boolean;
-  parentId: number;
+  leaves: LeafStatus[];
   area: Rectangle[];
   occupied: Rectangle[];
   avatarCount: number;
@@ -67,7 +74,7 @@ export interface NodeStatus {
 }
 
 /** A shard that cannot commit. `lastLeaderNodeId` is 0 if no running node has heard from a leader. */
-export interface UnavailableShard extends Omit<ShardStatus, "occupied" | "objectCount" | "healthyNodeIds"> {
+export interface UnavailableShard extends Omit<ShardStatus, "leaves" | "occupied" | "objectCount" | "healthyNodeIds"> {
   lastLeaderNodeId: number;
 }
 

@@ -23,6 +23,7 @@ export function listShards(report: ClusterReport): Shard[] {
       ...shard,
       leaderNodeId: lastLeaderNodeId,
       unavailable: true,
+      leaves: [],
       occupied: [],
       objectCount: 0,
       healthyNodeIds: [],

@@ -39,12 +39,11 @@ function selectShard(shardId: number | undefined): void {
 }
 
 function createDetails(shard: Shard): HTMLElement[] {
-  const childIds = model.shards.filter((child) => child.parentId === shard.shardId).map((child) => child.shardId);
+  const avatarCounts = shard.leaves.map((leaf) => leaf.avatarCount).sort((left, right) => right - left);
   const fields: [string, string | HTMLElement][] = [
-    [shard.home ? "Home shard" : shard.area.length > 0 ? "Region" : "Spare region", String(shard.shardId)],
+    [shard.home ? "Home shard" : shard.area.length > 0 ? "Region" : "Idle region", String(shard.shardId)],
     ["Leader", shard.unavailable ? "none that can commit" : `node ${shard.leaderNodeId}`],
-    ["Parent", String(shard.parentId || "none")],
-    ["Children", childIds.join(", ") || "none"],
+    ["Avatars by leaf", avatarCounts.map((count) => formatCount(count)).join(" · ") || "no leaf"],
     ["Avatars", `${formatCount(shard.avatarCount)} (${shard.density.toPrecision(2)} per m²)`],
     ["Objects", shard.unavailable ? "unknown" : formatCount(shard.objectCount)],
     ["Replicas", createElement("span", "", createReplicaDots(shard), ` ${shard.memberNodeIds.join(", ")}`)],

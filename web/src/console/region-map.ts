@@ -100,7 +100,10 @@ export class RegionMap {
       }
     }
     this.shards.forEach((shard) => this.drawBorders(context, shard));
-    this.shards.forEach((shard) => this.drawLabel(context, shard));
+    for (const shard of this.shards) {
+      // An unavailable region reports no counts for its leaves.
+      shard.area.forEach((bounds, index) => this.drawLabel(context, shard, bounds, shard.leaves[index]?.avatarCount));
+    }
     this.drawLegend(context);
   }
 
@@ -118,11 +121,11 @@ export class RegionMap {
     }
   }
 
-  private drawLabel(context: CanvasRenderingContext2D, shard: Shard): void {
-    const largest = this.listVisible(shard.area).sort((left, right) => right[2] * right[3] - left[2] * left[3])[0];
-    if (!largest || largest[2] < 110 || largest[3] < 52) return;
-    const x = largest[0] + largest[2] / 2;
-    const y = largest[1] + largest[3] / 2;
+  private drawLabel(context: CanvasRenderingContext2D, shard: Shard, bounds: Rectangle, avatarCount?: number): void {
+    const pixels = this.viewport.toPixels(bounds);
+    if (!pixels || pixels[2] < 110 || pixels[3] < 52) return;
+    const x = pixels[0] + pixels[2] / 2;
+    const y = pixels[1] + pixels[3] / 2;
     context.fillStyle = "#0a0c14c4";
     context.beginPath();
     context.roundRect(x - 51, y - 20, 102, 40, 6);
@@ -130,7 +133,7 @@ export class RegionMap {
     context.textAlign = "center";
     context.fillStyle = "#e6e9f5";
     context.font = "600 12px system-ui, sans-serif";
-    context.fillText(`${formatCount(shard.avatarCount)} avatars`, x, y - 3, 94);
+    context.fillText(`${avatarCount === undefined ? "?" : formatCount(avatarCount)} avatars`, x, y - 3, 94);
     context.fillStyle = "#b4bbd6";
     context.font = "10px system-ui, sans-serif";
     context.fillText(

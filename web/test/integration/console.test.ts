@@ -85,7 +85,6 @@ test("the console asks for a token, navigates a report of 1,000 nodes, and shows
   unavailableShards.push({
     shardId: 64_001,
     home: false,
-    parentId: 65,
     area: [{ minX: 0, minY: 0, maxX: 100_000, maxY: 100_000 }],
     avatarCount: 160,
     lastLeaderNodeId: 1_000,

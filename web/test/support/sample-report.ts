@@ -29,7 +29,7 @@ export function createRegionStatus(
   const shard = {
     shardId: nodeId * 64 + 1,
     home: false,
-    parentId: 0,
+    leaves: [{ bounds: area, epoch: 0, lastRegionId: 0, avatarCount }],
     area: [area],
     occupied: [occupied],
     avatarCount,

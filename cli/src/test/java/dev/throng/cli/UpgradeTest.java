@@ -49,7 +49,12 @@ class UpgradeTest {
         AvatarState collector;
         try (LocalCluster cluster = LocalCluster.start(options);
                 var clients = new TestPlayers(cluster)) {
-            waitUntil("the regions of the split", () -> listRegions(cluster).containsAll(expected.regions));
+            waitUntil(
+                    "the regions of the split",
+                    () -> listShardIds(cluster)
+                            .containsAll(expected.regions.stream()
+                                    .map(Region::shardId)
+                                    .toList()));
             for (long granteeId : List.of(4L, 8L)) {
                 // A forgotten grant would duplicate its item.
                 cluster.getAdminClient()
@@ -126,10 +131,10 @@ class UpgradeTest {
         return player.getState();
     }
 
-    private static List<Region> listRegions(LocalCluster cluster) {
+    private static List<Integer> listShardIds(LocalCluster cluster) {
         return cluster.fetchStatuses().stream()
                 .flatMap(status -> status.world().shards().stream())
-                .map(shard -> new Region(shard.shardId(), shard.parentId()))
+                .map(WorldStatus.ShardStatus::shardId)
                 .toList();
     }
 

@@ -324,10 +324,9 @@ final class FakeWorld {
                 }
             }
         }
-        var west = new Leaf(new Rectangle(0, 0, BORDER_X, Limits.WORLD_SIZE + 1), WEST_ID);
-        var east = new Leaf(new Rectangle(BORDER_X, 0, Limits.WORLD_SIZE + 1, Limits.WORLD_SIZE + 1), EAST_ID);
-        Map<Integer, List<Leaf>> leaves =
-                Map.of(homeId, List.of(), WEST_ID, List.of(west, east), EAST_ID, List.of(east));
+        var west = new Leaf(new Rectangle(0, 0, BORDER_X, Limits.WORLD_SIZE + 1), 0);
+        var east = new Leaf(new Rectangle(BORDER_X, 0, Limits.WORLD_SIZE + 1, Limits.WORLD_SIZE + 1), 0);
+        Map<Integer, List<Leaf>> leaves = Map.of(homeId, List.of(), WEST_ID, List.of(west), EAST_ID, List.of(east));
         for (Shard shard : shards.values()) {
             List<Rectangle> coverage = shard.avatars.values().stream()
                     .map(avatar -> new Rectangle(avatar.x, avatar.y, avatar.x + 1, avatar.y + 1).expand(1000))
@@ -339,12 +338,10 @@ final class FakeWorld {
                     shard.term,
                     tickCount,
                     shard.leaderId,
-                    shard.shardId == EAST_ID ? WEST_ID : 0,
                     leaves.get(shard.shardId),
                     coverage,
                     List.of(),
-                    shard.avatars.size(),
-                    0));
+                    shard.avatars.size()));
         }
         return advertisements;
     }

@@ -16,8 +16,8 @@ public interface Replica {
 
     /**
      * Asks this leader to move leadership to {@code nodeId} once that node is a healthy voter, first swapping it into
-     * the membership if necessary. 0 withdraws the request. A leader on a draining node moves without being asked.
-     * The request ends with the term.
+     * the membership if necessary. 0 withdraws the request. A leader on a draining node moves without being asked,
+     * unless it names itself. The request ends with the term.
      */
     void setPreferredLeader(int nodeId);
 

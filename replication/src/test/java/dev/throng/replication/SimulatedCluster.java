@@ -247,16 +247,7 @@ final class SimulatedCluster {
                     sender.machines.forEach((shardId, machine) -> {
                         if (machine.leaderTerm != 0) {
                             receiver.directory.update(new Advertisement.Shard(
-                                    shardId,
-                                    machine.leaderTerm,
-                                    0,
-                                    sender.nodeId,
-                                    0,
-                                    List.of(),
-                                    List.of(),
-                                    List.of(),
-                                    0,
-                                    0));
+                                    shardId, machine.leaderTerm, 0, sender.nodeId, List.of(), List.of(), List.of(), 0));
                         }
                     });
                 }

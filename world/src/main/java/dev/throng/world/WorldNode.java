@@ -86,7 +86,7 @@ public final class WorldNode implements Component {
         this.clock = new LogicalClock(environment.clock());
         this.gossip = new Gossip(context, clock);
         this.advertiser = new Advertiser(context, gossip, nodeLoad);
-        this.partitioner = new Partitioner(context, nodeLoad);
+        this.partitioner = new Partitioner(context, nodeLoad, advertiser);
         this.itemGrants = new ItemGrants(context);
         this.backgroundWindow = new BackgroundWindow(context.nanoTime());
         this.lastTickNs = context.nanoTime() - Limits.TICK_NS;
@@ -272,7 +272,7 @@ public final class WorldNode implements Component {
     }
 
     private void runPlanners() {
-        partitioner.onTick(leaderships.values(), advertiser.isDraining());
+        partitioner.onTick(leaderships.values());
         lifecycle.updateState();
         advertiser.onTick(leaderships.values());
         itemGrants.onTick();
@@ -287,11 +287,8 @@ public final class WorldNode implements Component {
                 }
             }
             case WorldMessage.ForGossip forGossip -> gossip.onMessage(senderNodeId, forGossip);
-            case WorldMessage.ClaimRequest request -> {
-                partitioner.onClaimRequest(senderNodeId, request, advertiser.isDraining());
-                advertiser.advertiseNode();
-            }
-            case WorldMessage.ClaimReply reply -> partitioner.onClaimReply(senderNodeId, reply);
+            case WorldMessage.TransferOffer offer -> partitioner.onOffer(senderNodeId, offer);
+            case WorldMessage.TransferReply reply -> partitioner.onReply(senderNodeId, reply);
             case WorldMessage.CreateShard create -> host.createShard(create.definition());
             case WorldMessage.GrantReply reply -> itemGrants.onReply(reply);
         }
@@ -305,7 +302,7 @@ public final class WorldNode implements Component {
             return new ShardReplica(
                     context, replica, outbox, home, rules, () -> new HomeLeader(context, home), listener);
         }
-        var region = new RegionState(layout.getArea(replica.getShardId()), outbox, streams, rules);
+        var region = new RegionState(layout, outbox, streams, rules);
         return new ShardReplica(
                 context, replica, outbox, region, rules, () -> new RegionLeader(context, nodeLoad, region), listener);
     }

@@ -27,7 +27,7 @@ final class FakeStatus {
     WorldStatus toWorldStatus() {
         var node = new NodeDescriptor(nodeId, 1, "domain", "peer", "client", "admin", capacity);
         var region = new WorldStatus.ShardStatus(
-                ShardIds.of(nodeId, 1), false, 0, area, List.of(), 0, 0, List.of(), List.of());
+                ShardIds.of(nodeId, 1), false, List.of(), area, List.of(), 0, 0, List.of(), List.of());
         return new WorldStatus(
                 node, true, draining, 0, List.of(region), counters, 2_000, skewMicros, changes, List.of());
     }

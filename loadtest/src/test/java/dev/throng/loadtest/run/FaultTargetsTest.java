@@ -90,9 +90,17 @@ class FaultTargetsTest {
     private static NodeStatus createStatus(int nodeId, int avatarCount) {
         List<Integer> replicas = List.of(nodeId, 8, 2);
         var home = new WorldStatus.ShardStatus(
-                ShardIds.of(nodeId, 0), true, 0, List.of(), List.of(), 10_000 / nodeId, 0, List.of(1), List.of(1));
+                ShardIds.of(nodeId, 0),
+                true,
+                List.of(),
+                List.of(),
+                List.of(),
+                10_000 / nodeId,
+                0,
+                List.of(1),
+                List.of(1));
         var region = new WorldStatus.ShardStatus(
-                ShardIds.of(nodeId, 1), false, 0, List.of(), List.of(), avatarCount, 0, replicas, replicas);
+                ShardIds.of(nodeId, 1), false, List.of(), List.of(), List.of(), avatarCount, 0, replicas, replicas);
         var node = new NodeDescriptor(nodeId, 1, "domain", "peer", "client", "admin", 1000);
         var world = new WorldStatus(node, true, false, 0, List.of(home, region), Map.of(), 0, 0, List.of(), List.of());
         return new NodeStatus(world, 100 - nodeId, false, false, 0, 0, 0, nodeId == 4, Map.of(), Telemetry.EMPTY);

@@ -1,6 +1,7 @@
 package dev.throng.protocol.node;
 
 import dev.throng.protocol.codec.Tag;
+import java.util.Collections;
 import java.util.List;
 
 /** Soft state that nodes gossip. A stale advertisement can cost a hop, never correctness. */
@@ -12,10 +13,13 @@ public sealed interface Advertisement {
      * A node's address and load.
      *
      * @param sequence grows with each advertisement, also across restarts
-     * @param load the avatars of the regions that the node leads, with reserved and promised seats
-     * @param spareCount the idle regions that the node leads, which a split can claim
-     * @param avatarCount the part of {@code load} that has arrived
-     * @param peakLoad the greatest recent {@code load}, which a swaying crowd will bring back
+     * @param load the demand in the node's leaves, and in those that it has agreed to take
+     * @param regionId the region in which the node takes leaves, or 0
+     * @param avatarCount the avatars that the node owns
+     * @param peakLoad the greatest recent {@code load}, which an oscillating crowd will bring back
+     * @param forecastLoad the {@code load} to expect if logins and teleports go on
+     * @param usableCapacity the load that the node can tick in time, at most the capacity of its descriptor
+     * @param avoided whether the node is slow whatever its load, and gives its leaves away
      */
     @Tag(1)
     record Node(
@@ -23,13 +27,44 @@ public sealed interface Advertisement {
             long sequence,
             NodeState state,
             int load,
-            int spareCount,
+            int regionId,
             int avatarCount,
-            int peakLoad)
+            int peakLoad,
+            int forecastLoad,
+            int usableCapacity,
+            boolean avoided)
             implements Advertisement {
         /** Creates the advertisement of a node without reservations or history. */
-        public Node(NodeDescriptor descriptor, long sequence, boolean draining, int load, int spareCount) {
-            this(descriptor, sequence, draining ? NodeState.DRAINING : NodeState.ACTIVE, load, spareCount, load, load);
+        public Node(NodeDescriptor descriptor, long sequence, boolean draining, int load, int regionId) {
+            this(
+                    descriptor,
+                    sequence,
+                    draining ? NodeState.DRAINING : NodeState.ACTIVE,
+                    load,
+                    regionId,
+                    load,
+                    load,
+                    load,
+                    descriptor.capacity(),
+                    false);
+        }
+
+        public int getNodeId() {
+            return descriptor.nodeId();
+        }
+
+        public Node withSequence(long newSequence) {
+            return new Node(
+                    descriptor,
+                    newSequence,
+                    state,
+                    load,
+                    regionId,
+                    avatarCount,
+                    peakLoad,
+                    forecastLoad,
+                    usableCapacity,
+                    avoided);
         }
 
         /** Returns whether the node refuses leaderships, sessions and new replicas. */
@@ -45,13 +80,13 @@ public sealed interface Advertisement {
     /**
      * A home shard or region, as its leader sees it. A greater ({@code term}, {@code sequence}) is newer.
      *
-     * @param parentId the region that assigned this one its area, or 0
-     * @param leaves the partition of the assigned area; empty for a home shard and a region without an area
+     * @param leaves the leaves that the region owns
      * @param coverage rectangles that contain every entity that the region owns, at most 300 ms out of date, and the
-     *     areas whose arrivals it takes
-     * @param avatarCount the avatars in the region's area, whichever region of its node owns them
-     * @param peakLoad the greatest demand within the merge window
-     * @param formerCrowd where a crowd has stood, for the region's next leader; empty unless the area is cut from a crowd
+     *     leaves
+     * @param avatarCount the avatars that the region owns
+     * @param histories the history of each leaf, for merges and for the region's next leader
+     * @param addedTargetIds the regions outside the initial layout that have had leaves from this one, so that a node misses them
+     *     if they have no leader
      */
     @Tag(2)
     record Shard(
@@ -59,67 +94,36 @@ public sealed interface Advertisement {
             long term,
             long sequence,
             int leaderNodeId,
-            int parentId,
             List<Leaf> leaves,
             List<Rectangle> coverage,
             List<Performer> performers,
             int avatarCount,
-            int peakLoad,
-            Rectangle formerCrowd,
+            List<LeafHistory> histories,
+            List<Integer> addedTargetIds,
             Replication replication)
             implements Advertisement {
-        /** Creates the advertisement of a committing shard whose members are not known. */
+        /** Creates the advertisement of a committing shard without history, whose members are not known. */
         public Shard(
                 int shardId,
                 long term,
                 long sequence,
                 int leaderNodeId,
-                int parentId,
                 List<Leaf> leaves,
                 List<Rectangle> coverage,
                 List<Performer> performers,
-                int avatarCount,
-                int peakLoad,
-                Rectangle formerCrowd) {
+                int avatarCount) {
             this(
                     shardId,
                     term,
                     sequence,
                     leaderNodeId,
-                    parentId,
                     leaves,
                     coverage,
                     performers,
                     avatarCount,
-                    peakLoad,
-                    formerCrowd,
-                    new Replication(List.of(), true));
-        }
-
-        /** Creates the advertisement of a shard in whose area no crowd has stood. */
-        public Shard(
-                int shardId,
-                long term,
-                long sequence,
-                int leaderNodeId,
-                int parentId,
-                List<Leaf> leaves,
-                List<Rectangle> coverage,
-                List<Performer> performers,
-                int avatarCount,
-                int peakLoad) {
-            this(
-                    shardId,
-                    term,
-                    sequence,
-                    leaderNodeId,
-                    parentId,
-                    leaves,
-                    coverage,
-                    performers,
-                    avatarCount,
-                    peakLoad,
-                    Rectangle.EMPTY);
+                    Collections.nCopies(leaves.size(), LeafHistory.NONE),
+                    List.of(),
+                    Replication.UNKNOWN);
         }
 
         public Shard withReplication(long newSequence, Replication newReplication) {
@@ -128,13 +132,12 @@ public sealed interface Advertisement {
                     term,
                     newSequence,
                     leaderNodeId,
-                    parentId,
                     leaves,
                     coverage,
                     performers,
                     avatarCount,
-                    peakLoad,
-                    formerCrowd,
+                    histories,
+                    addedTargetIds,
                     newReplication);
         }
     }
@@ -144,7 +147,9 @@ public sealed interface Advertisement {
      *
      * @param committing false if the advertised leader cannot commit its entry, or has resigned and has no successor
      */
-    record Replication(List<Integer> memberNodeIds, boolean committing) {}
+    record Replication(List<Integer> memberNodeIds, boolean committing) {
+        public static final Replication UNKNOWN = new Replication(List.of(), true);
+    }
 
     /**
      * A gateway, dedicated or embedded. Its identifier lies in the range of node identifiers; an embedded one has its node's.

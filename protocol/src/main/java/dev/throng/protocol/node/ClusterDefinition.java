@@ -29,7 +29,10 @@ public record ClusterDefinition(long clusterId, List<NodeDescriptor> founders) {
         return getHomeShardId((int) ((id * 0x9E3779B97F4A7C15L) >>> 33) % getHomeCount());
     }
 
-    public int getRootRegionId() {
-        return ShardIds.of(founders.getFirst().nodeId(), 1);
+    /** Returns the region of each founder. */
+    public List<Integer> listInitialRegionIds() {
+        return founders.stream()
+                .map(founder -> ShardIds.of(founder.nodeId(), ShardIds.INITIAL_REGION_SLOT))
+                .toList();
     }
 }

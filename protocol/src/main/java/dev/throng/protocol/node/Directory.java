@@ -31,6 +31,8 @@ public final class Directory {
     private final Map<Integer, Advertisement.Shard> shards = new LinkedHashMap<>();
     private final Map<Integer, GatewayEntry> gateways = new LinkedHashMap<>();
 
+    private final LeafIndex leafIndex = new LeafIndex(shards.values());
+
     public Directory(ClusterDefinition cluster, Clock clock) {
         this.cluster = cluster;
         this.clock = clock;
@@ -67,6 +69,9 @@ public final class Directory {
                     return false;
                 }
                 shards.put(shard.shardId(), shard);
+                if (known == null || !known.leaves().equals(shard.leaves())) {
+                    leafIndex.onLeavesChanged();
+                }
             }
             case Advertisement.Gateway gateway -> {
                 Advertisement.Gateway known = findGateway(gateway.getGatewayId());
@@ -206,26 +211,13 @@ public final class Directory {
         return Collections.unmodifiableCollection(shards.values());
     }
 
-    /** Returns the region whose area contains the point, by descent from the root. */
+    /** Returns the region with the newest leaf that contains the point, or 0 while that leaf is between two regions. */
     public int findRegionId(int x, int y) {
-        int regionId = cluster.getRootRegionId();
-        int parentId = 0;
-        while (true) {
-            Advertisement.Shard shard = shards.get(regionId);
-            int nextId = regionId;
-            // A region with another parent has an advertisement from another assignment.
-            if (shard != null && shard.parentId() == parentId) {
-                for (Leaf leaf : shard.leaves()) {
-                    if (leaf.bounds().contains(x, y)) {
-                        nextId = leaf.regionId();
-                    }
-                }
-            }
-            if (nextId == regionId) {
-                return regionId;
-            }
-            parentId = regionId;
-            regionId = nextId;
-        }
+        return leafIndex.findOwner(x, y).regionId();
+    }
+
+    /** Returns the epoch of the newest leaf that contains the point, or -1. */
+    public long findLeafEpoch(int x, int y) {
+        return leafIndex.findOwner(x, y).leaf().epoch();
     }
 }

@@ -1,4 +1,4 @@
 package dev.throng.protocol.node;
 
-/** A leaf of one region's cuts: {@code regionId} is that region itself or one of its children. */
-public record Leaf(Rectangle bounds, int regionId) {}
+/** A leaf of the split tree. Each transfer raises {@code epoch}, so of two leaves that contain a point, the greater is newer. */
+public record Leaf(Rectangle bounds, long epoch) {}

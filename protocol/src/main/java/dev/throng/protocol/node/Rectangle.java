@@ -48,4 +48,12 @@ public record Rectangle(int minX, int minY, int maxX, int maxY) {
                 Math.max(maxX, other.maxX),
                 Math.max(maxY, other.maxY));
     }
+
+    /** Returns the size of the intersection, in square centimetres. */
+    public long measureOverlap(Rectangle other) {
+        return intersects(other)
+                ? (long) (Math.min(maxX, other.maxX) - Math.max(minX, other.minX))
+                        * (Math.min(maxY, other.maxY) - Math.max(minY, other.minY))
+                : 0;
+    }
 }

@@ -4,6 +4,11 @@ package dev.throng.protocol.node;
 public final class ShardIds {
     public static final int MAX_NODE_ID = 4095;
     public static final int HOME_SLOT = 0;
+    public static final int INITIAL_REGION_SLOT = 1;
+
+    /** The founders of a world of format 2 have regions in the slots below this. */
+    public static final int FIRST_ADDED_SLOT = 4;
+
     public static final int SLOT_COUNT = 64;
 
     private ShardIds() {}
@@ -12,12 +17,16 @@ public final class ShardIds {
         return nodeId * SLOT_COUNT + slot;
     }
 
-    /** Returns the node that leads the shard while it is available and has capacity. */
+    /** Returns the node that the shard was created for. */
     public static int getPreferredNodeId(int shardId) {
         return shardId / SLOT_COUNT;
     }
 
     public static boolean isHome(int shardId) {
         return shardId % SLOT_COUNT == HOME_SLOT;
+    }
+
+    public static boolean isInitialRegion(int shardId) {
+        return shardId % SLOT_COUNT == INITIAL_REGION_SLOT;
     }
 }

@@ -10,7 +10,7 @@ import java.util.List;
 public record UnavailableShard(
         int shardId,
         boolean home,
-        int parentId,
+
         List<Rectangle> area,
         int avatarCount,
         int lastLeaderNodeId,

@@ -65,7 +65,7 @@ public record WorldStatus(
                 null);
     }
 
-    /** Returns the regions that the node leads, spares included. */
+    /** Returns the regions that the node leads. */
     public List<ShardStatus> listRegions() {
         return shards.stream().filter(shard -> !shard.home()).toList();
     }
@@ -103,20 +103,23 @@ public record WorldStatus(
     /**
      * A shard that the node leads.
      *
-     * @param area the leaves that the region itself owns; empty for a home shard and a spare region
+     * @param area the bounds of {@code leaves}
      * @param occupied rectangles around the region's entities
      * @param healthyNodeIds the voters that are caught up and count toward commit
      */
     public record ShardStatus(
             int shardId,
             boolean home,
-            int parentId,
+            List<LeafStatus> leaves,
             List<Rectangle> area,
             List<Rectangle> occupied,
             int avatarCount,
             int objectCount,
             List<Integer> memberNodeIds,
             List<Integer> healthyNodeIds) {}
+
+    /** A leaf of the split tree. {@code lastRegionId} served it before its present region, or is 0. */
+    public record LeafStatus(Rectangle bounds, long epoch, int lastRegionId, int avatarCount) {}
 
     /** A split ({@code merge} false) or merge of {@code bounds}. {@code index} counts from 0 in each process. */
     public record TreeChange(

@@ -25,6 +25,7 @@ final class Leader {
     private final LeadershipTransfer transfer;
     private long durableIndex;
     private int preferredNodeId;
+    private boolean pinned;
     private boolean planRequested;
 
     Leader(RaftReplica replica) {
@@ -70,8 +71,14 @@ final class Leader {
         return preferredNodeId;
     }
 
+    /** Returns whether the state machine keeps the leadership here although the node is draining. */
+    boolean isPinned() {
+        return pinned;
+    }
+
     void setPreferredNodeId(int nodeId) {
-        int otherNodeId = nodeId == context.nodeId ? 0 : nodeId;
+        pinned = nodeId == context.nodeId;
+        int otherNodeId = pinned ? 0 : nodeId;
         planRequested |= otherNodeId != preferredNodeId;
         preferredNodeId = otherNodeId;
     }

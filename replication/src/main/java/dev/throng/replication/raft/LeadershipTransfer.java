@@ -72,7 +72,9 @@ final class LeadershipTransfer {
         }
         boolean replaced =
                 membership.replacedNodeId() == context.nodeId && membership.countVoters() > Membership.VOTER_COUNT;
-        if (!replaced && membership.isVoter(context.nodeId) && !context.isDraining(context.nodeId)) {
+        if (!replaced
+                && membership.isVoter(context.nodeId)
+                && (leader.isPinned() || !context.isDraining(context.nodeId))) {
             return 0;
         }
         List<Integer> nodeIds = Election.rankSuccessors(membership, replica.getShardId(), context.nodeId).stream()

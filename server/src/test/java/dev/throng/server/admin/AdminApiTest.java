@@ -201,7 +201,7 @@ class AdminApiTest {
 
     @Test
     void unavailableShardIsReportedWithoutRemovingNodeFromLoadBalancer() throws Exception {
-        var shard = new UnavailableShard(129, false, 65, List.of(), 160, 2, List.of(2, 3, 4, 5, 6));
+        var shard = new UnavailableShard(129, false, List.of(), 160, 2, List.of(2, 3, 4, 5, 6));
         control.view = new NodeControl.GossipView(List.of(shard), List.of(), List.of());
 
         assertThat(send("GET /ready", "", "").statusCode()).isEqualTo(200);

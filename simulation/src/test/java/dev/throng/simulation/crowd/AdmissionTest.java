@@ -54,7 +54,7 @@ class AdmissionTest {
                 "{\"name\": \"trio\", \"count\": 3, \"spawn\": %s, \"groupSizes\": [{\"size\": 3, \"weight\": 1}]}";
         var run = new CrowdRun(createScenario(1, 10, trio.formatted(FIELD)), NODE_COUNT, CAPACITY);
         run.runUntil(2);
-        int anchorRegionId = ShardIds.of(7, 2);
+        int anchorRegionId = ShardIds.of(7, ShardIds.INITIAL_REGION_SLOT);
 
         run.cluster.getNode(1).sendRequest(new GatewayRequest.Gather(run.crowd.getRegionId(3), 3, anchorRegionId));
         run.loop.runFor(TimeUnit.MILLISECONDS.toNanos(220));

@@ -57,6 +57,13 @@ final class CrowdRun {
             return (double) countPopulatedRegions() / Math.max(1, countBusyNodes());
         }
 
+        long countLeaves() {
+            return statuses.stream()
+                    .flatMap(status -> status.shards().stream())
+                    .mapToLong(shard -> shard.area().size())
+                    .sum();
+        }
+
         long getCounter(String name) {
             return counters.getOrDefault(name, 0L);
         }
@@ -191,12 +198,13 @@ final class CrowdRun {
     private String formatProgress(Sample sample, int intervalSeconds) {
         List<WorldCluster.Node> nodes = cluster.listRunningNodes();
         double nodeSeconds = (double) nodes.size() * intervalSeconds;
-        return "%3d s: avatars=%d misplaced=%d regions=%d populated=%d nodes=%d max=%d handoffs=%d moves=%d splits=%d merges=%d refused=%d venueNodes=%s | per node: messages/s=%.0f kB/s=%.1f peers=%.0f maxPeers=%d ms/s=%.1f maxTickMs=%.1f"
+        return "%3d s: avatars=%d misplaced=%d leaves=%d viewRegions=%.2f populated=%d nodes=%d max=%d handoffs=%d moves=%d splits=%d merges=%d refused=%d venueNodes=%s | per node: messages/s=%.0f kB/s=%.1f peers=%.0f maxPeers=%d ms/s=%.1f maxTickMs=%.1f"
                 .formatted(
                         sample.second,
                         sample.getAvatarCount(),
                         sample.misplacedCount,
-                        sample.regionCount,
+                        sample.countLeaves(),
+                        crowd.measureRegionsPerView(),
                         sample.countPopulatedRegions(),
                         sample.countBusyNodes(),
                         sample.getMaxAvatarCount(),
@@ -227,7 +235,7 @@ final class CrowdRun {
     private String formatSummary() {
         Sample last = samples.getLast();
         return ("summary: handoffs=%d moves=%d splits=%d merges=%d meanNodes=%.1f maxOnNode=%d maxMisplaced=%d refused=%d partlyRefused=%d"
-                        + " loginMs=%.0f/%d teleportMs=%.0f/%d secondHops=%d/%d maxInputDelayMs=%d regions=%d regionsPerNode=%.1f/%.1f movedFractions=%s releaseSeconds=%s%n%s%n%s")
+                        + " loginMs=%.0f/%d teleportMs=%.0f/%d/%d secondHops=%d/%d maxInputDelayMs=%d leaves=%d regionsPerNode=%.1f/%.1f movedFractions=%s releaseSeconds=%s%n%s%n%s")
                 .formatted(
                         crowd.handoffCount,
                         last.getCounter(WorldStatus.REPARTITION_MOVES),
@@ -244,11 +252,12 @@ final class CrowdRun {
                         crowd.loginNs.getAverage() / 1e6,
                         crowd.loginNs.getMax() / 1_000_000,
                         crowd.teleportNs.getAverage() / 1e6,
+                        crowd.findTeleportP99Ns() / 1_000_000,
                         Math.max(0, crowd.teleportNs.getMax()) / 1_000_000,
                         crowd.secondHopCount,
                         crowd.teleportedAvatarCount,
                         crowd.maxInputDelayNs / 1_000_000,
-                        last.regionCount,
+                        last.countLeaves(),
                         samples.stream()
                                 .mapToDouble(Sample::getRegionsPerBusyNode)
                                 .max()

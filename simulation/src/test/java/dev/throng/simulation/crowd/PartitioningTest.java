@@ -52,7 +52,7 @@ class PartitioningTest {
     }
 
     @Test
-    void swayingCrowdSettles() {
+    void oscillatingCrowdSettles() {
         var run = new CrowdRun(
                 createScenario(2, 135, population("swaying", 1_000, FIELD, 0, 5, oscillate(10, 25, 5, 30))),
                 12,
@@ -65,7 +65,7 @@ class PartitioningTest {
     }
 
     @Test
-    void slowlySwayingCrowdSettlesWithinTwoPeriods() {
+    void slowlyOscillatingCrowdSettlesWithinTwoPeriods() {
         var run = new CrowdRun(
                 createScenario(14, 560, population("swaying", 800, FIELD, 0, 5, oscillate(10, 50, 10, 170))),
                 10,
@@ -74,7 +74,7 @@ class PartitioningTest {
 
         CrowdRun.Sample last = run.runToEnd();
 
-        assertThat(last.getCounter("parkedRegionReturns")).isPositive();
+        assertThat(last.getCounter("transfersToReturn")).isPositive();
         assertThat(run.listMovedFractions()).singleElement().matches(fraction -> fraction < 0.05);
     }
 
@@ -106,31 +106,31 @@ class PartitioningTest {
         CrowdRun.Sample last = run.runToEnd();
 
         assertThat(run.crowd.countInside(FIELD_BOUNDS.expand(500))).isEqualTo(5_000);
-        assertThat(run.crowd.teleportNs.getMax()).isLessThan(TimeUnit.SECONDS.toNanos(4));
+        assertThat(run.crowd.teleportNs.getMax()).isLessThan(TimeUnit.MILLISECONDS.toNanos(700));
         assertThat(run.crowd.secondHopCount).isLessThan(1_000);
         assertThat(last.misplacedCount()).isZero();
     }
 
     @Test
-    void flashMobIsPlannedAgainstTheLoadThatStaysBehind() {
+    void flashMobLandsQuicklyInClusterWithoutIdleNodes() {
         var run = new CrowdRun(
                 createScenario(3, 20, population("mob", 6_500, TOWNS, 0, 8, DANCE, teleport(14, 2, FIELD))), 12, 800);
 
         CrowdRun.Sample last = run.runToEnd();
 
         assertThat(run.crowd.countInside(FIELD_BOUNDS.expand(500))).isEqualTo(6_500);
-        assertThat(run.crowd.teleportNs.getMax()).isLessThan(TimeUnit.SECONDS.toNanos(3));
-        assertThat(run.crowd.secondHopCount).isLessThan(1_300);
+        assertThat(run.crowd.teleportNs.getMax()).isLessThan(TimeUnit.SECONDS.toNanos(1));
+        assertThat(run.crowd.secondHopCount).isLessThan(6_500 / 3);
         assertThat(last.getRegionsPerBusyNode()).isLessThan(1.5);
     }
 
     @Test
-    void nodesOfFullClusterLeadSeveralAreasInOnePopulatedRegion() {
+    void nodesOfFullClusterOwnSeveralLeavesInOnePopulatedRegion() {
         var run = new CrowdRun(createScenario(16, 30, population("crowd", 2_900, FIELD, 0, 25, DANCE)), 12, CAPACITY);
 
         CrowdRun.Sample last = run.runToEnd();
 
-        assertThat(last.regionCount()).isGreaterThan(2 * 12);
+        assertThat(last.countLeaves()).isGreaterThan(2 * 12);
         assertThat(run.samples).allMatch(sample -> sample.getRegionsPerBusyNode() < 1.5);
         assertThat(last.misplacedCount()).isZero();
     }

@@ -25,6 +25,7 @@ import dev.throng.protocol.node.UnretainedStreams;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.simulation.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -126,6 +127,7 @@ final class SyntheticCrowd {
     private final List<Member> members = new ArrayList<>();
     private final Int2ObjectHashMap<Frame> latestFrameByRegionId = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<ByteWriter> inputsByRegionId = new Int2ObjectHashMap<>();
+    private final List<Long> teleportDurationsNs = new ArrayList<>();
     private long startNs;
     private long tick;
 
@@ -155,6 +157,32 @@ final class SyntheticCrowd {
     /** Returns the node that wrote the latest version of each avatar, in the order of their identifiers. */
     List<Integer> listOwnerNodeIds() {
         return members.stream().map(member -> member.ownerNodeId).toList();
+    }
+
+    long findTeleportP99Ns() {
+        return teleportDurationsNs.stream()
+                .sorted()
+                .skip(teleportDurationsNs.size() * 99L / 100)
+                .findFirst()
+                .orElse(0L);
+    }
+
+    /** Returns the mean number of regions that own the nearest 100 avatars within 100 m, for a sample of observers. */
+    double measureRegionsPerView() {
+        List<Member> online =
+                members.stream().filter(member -> member.regionId != 0).toList();
+        return IntStream.iterate(0, index -> index < online.size(), index -> index + Math.ceilDiv(online.size(), 200))
+                .mapToObj(online::get)
+                .mapToLong(observer -> online.stream()
+                        .filter(member -> Position.isWithin(member.x - observer.x, member.y - observer.y, 10_000))
+                        .sorted(Comparator.comparingInt(member -> (member.x - observer.x) * (member.x - observer.x)
+                                + (member.y - observer.y) * (member.y - observer.y)))
+                        .limit(100)
+                        .map(member -> member.regionId)
+                        .distinct()
+                        .count())
+                .average()
+                .orElse(0);
     }
 
     int countInside(Rectangle bounds) {
@@ -267,6 +295,7 @@ final class SyntheticCrowd {
         group.teleportAccepted |= status == ActionStatus.PENDING;
         if (status == ActionStatus.REFUSED || (status == ActionStatus.OK && arrived)) {
             teleportNs.accept(loop.nanoTime() - group.teleportStartNs);
+            teleportDurationsNs.add(loop.nanoTime() - group.teleportStartNs);
             group.destination = null;
             group.teleportAccepted = false;
             refusedGroupCount += arrived ? 0 : 1;
@@ -278,6 +307,7 @@ final class SyntheticCrowd {
 
     private void runTick(WorldCluster cluster) {
         tick++;
+
         for (Group group : groups) {
             if (group.planned.joinNs() <= tick * Limits.TICK_NS && group.refusedCount < group.members.size()) {
                 advanceGroup(cluster, group);

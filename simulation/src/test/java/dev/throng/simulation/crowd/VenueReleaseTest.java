@@ -51,6 +51,7 @@ class VenueReleaseTest {
             killedNodes.forEach(WorldCluster.Node::restart);
         }
         run.runToEnd();
+
         assertThat(run.samples).anyMatch(sample -> sample.countNodes(venue) >= 4);
         assertThat(Stability.findMaxReleaseSeconds(run.samples, venue).orElseThrow())
                 .isLessThan(120);

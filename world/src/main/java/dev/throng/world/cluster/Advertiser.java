@@ -3,9 +3,9 @@ package dev.throng.world.cluster;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.NodeState;
+import dev.throng.world.partition.LeafLoad;
 import dev.throng.world.region.NodeLoad;
 import dev.throng.world.region.RegionLeader;
-import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.Leadership;
 import dev.throng.world.shard.NodeContext;
 import java.util.Collection;
@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Decides when a node advertises itself and the shards that it leads. Every node receives each advertisement, so only
@@ -27,12 +28,10 @@ public final class Advertiser {
     /** With this, the whole cluster sends at most four insignificant advertisements of nodes a second. */
     private static final int REFRESH_TICKS_PER_NODE = 5;
 
-    /** Significant changes: of a node's load as a fraction of its capacity, and of a region's relative to its size. */
+    /** A significant change of a node's load, as a fraction of its capacity. */
     private static final double LOAD_FRACTION = 0.03;
 
-    private static final double RELATIVE_CHANGE = 0.2;
     private static final int PERFORMER_DISTANCE = 1_000;
-    private static final int FORMER_CROWD_DISTANCE = 1_000;
 
     private final NodeContext context;
     private final Gossip gossip;
@@ -63,13 +62,28 @@ public final class Advertiser {
 
     public void advertiseNode() {
         nodeAdvertisedTick = tickCount;
-        gossip.advertiseNode(state, nodeLoad.getLoad(), countSpares(), nodeLoad.countAvatars(), nodeLoad.getPeakLoad());
+        gossip.advertiseNode(describeNode());
+    }
+
+    /** Returns the node's present state, without a sequence number. */
+    public Advertisement.Node describeNode() {
+        return new Advertisement.Node(
+                context.getNode(),
+                0,
+                state,
+                nodeLoad.getLoad(),
+                nodeLoad.findPrimaryRegionId(),
+                nodeLoad.countAvatars(),
+                nodeLoad.getPeakLoad(),
+                nodeLoad.getForecastLoad(),
+                context.getUsableCapacity(),
+                false);
     }
 
     /** Advertises at once the regions whose part of the split tree has changed. */
     public void advertiseTreeChanges(Collection<Leadership> leaderships) {
         for (Leadership leadership : leaderships) {
-            if (leadership.getLeader() instanceof RegionLeader region && region.takeAreaChanged()) {
+            if (leadership.getLeader() instanceof RegionLeader region && region.takeLeavesChanged()) {
                 gossip.advertiseShard(leadership.createAdvertisement());
             }
         }
@@ -108,12 +122,19 @@ public final class Advertiser {
 
     private boolean isNodeDue() {
         Advertisement.Node known = Objects.requireNonNull(context.getDirectory().findNode(context.getNodeId()));
-        int change = Math.max(
-                Math.abs(known.load() - nodeLoad.getLoad()),
-                Math.max(
-                        Math.abs(known.avatarCount() - nodeLoad.countAvatars()),
-                        Math.abs(known.peakLoad() - nodeLoad.getPeakLoad())));
-        return known.spareCount() != countSpares()
+        Advertisement.Node node = describeNode();
+        // A forecast multiplies the noise of its load.
+        int change = IntStream.of(
+                        known.load() - node.load(),
+                        known.avatarCount() - node.avatarCount(),
+                        known.peakLoad() - node.peakLoad(),
+                        (known.forecastLoad() - node.forecastLoad()) / 4,
+                        known.usableCapacity() - node.usableCapacity())
+                .map(Math::abs)
+                .max()
+                .orElseThrow();
+        return known.regionId() != node.regionId()
+                || known.avoided() != node.avoided()
                 || change >= context.getCapacity() * LOAD_FRACTION
                 || (change > 0
                         && tickCount - nodeAdvertisedTick >= (long) REFRESH_TICKS_PER_NODE * gossip.getNodeCount());
@@ -151,20 +172,12 @@ public final class Advertiser {
     }
 
     private boolean changesPlanning(Advertisement.Shard known, Advertisement.Shard shard) {
-        double fragment = context.getCapacity() * Capacity.FRAGMENT;
         return !known.coverage().equals(shard.coverage())
-                || !known.formerCrowd().expand(FORMER_CROWD_DISTANCE).contains(shard.formerCrowd())
                 || (known.avatarCount() > 0 && shard.avatarCount() == 0)
-                || (known.avatarCount() <= fragment) != (shard.avatarCount() <= fragment)
-                || (known.peakLoad() <= fragment) != (shard.peakLoad() <= fragment)
-                || (known.peakLoad() > 0 && shard.peakLoad() == 0)
-                || Math.abs(known.peakLoad() - shard.peakLoad())
-                        > Math.max(
-                                context.getCapacity() * LOAD_FRACTION,
-                                Math.min(known.peakLoad(), shard.peakLoad()) * RELATIVE_CHANGE);
-    }
-
-    private int countSpares() {
-        return nodeLoad.listSpares().size();
+                || IntStream.range(0, shard.leaves().size())
+                        .anyMatch(index -> LeafLoad.differsSignificantly(
+                                known.histories().get(index),
+                                shard.histories().get(index),
+                                context.getUsableCapacity()));
     }
 }

@@ -4,12 +4,10 @@ import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 
 /** Sends the logical clock to the leaders of adjacent regions, and follows every clock that it receives. */
 final class ClockExchange {
@@ -61,14 +59,8 @@ final class ClockExchange {
     }
 
     private void refreshAdjacentNodes() {
-        Collection<Advertisement.Shard> allShards = context.getDirectory().getShards();
-        // A region's avatars may be owned, and so covered, by another region of its node.
-        Set<Integer> busyNodeIds = allShards.stream()
+        List<Advertisement.Shard> shards = context.getDirectory().getShards().stream()
                 .filter(shard -> shard.avatarCount() > 0)
-                .map(Advertisement.Shard::leaderNodeId)
-                .collect(Collectors.toSet());
-        List<Advertisement.Shard> shards = allShards.stream()
-                .filter(shard -> busyNodeIds.contains(shard.leaderNodeId()))
                 .toList();
         List<Rectangle> ownBounds = shards.stream()
                 .filter(shard -> shard.leaderNodeId() == context.getNodeId())

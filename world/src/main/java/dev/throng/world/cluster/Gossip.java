@@ -4,7 +4,6 @@ import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.DirectoryRequest;
 import dev.throng.protocol.node.NodeDescriptor;
-import dev.throng.protocol.node.NodeState;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
@@ -133,9 +132,8 @@ public final class Gossip {
         return overlay.getNodeCount();
     }
 
-    void advertiseNode(NodeState state, int load, int spareCount, int avatarCount, int peakLoad) {
-        accept(new Advertisement.Node(
-                context.getNode(), ++nodeSequence, state, load, spareCount, avatarCount, peakLoad));
+    void advertiseNode(Advertisement.Node node) {
+        accept(node.withSequence(++nodeSequence));
     }
 
     private void onBatch(int senderNodeId, WorldMessage.GossipBatch batch) {
@@ -168,7 +166,7 @@ public final class Gossip {
         if (node.sequence() >= nodeSequence && (earlierRun || advertisement instanceof Advertisement.Suspicion)) {
             nodeSequence = node.sequence() + (earlierRun ? Advertisement.RESTART_SEQUENCE_MARGIN : 0);
             Advertisement.Node own = Objects.requireNonNull(directory.findNode(context.getNodeId()));
-            advertiseNode(own.state(), own.load(), own.spareCount(), own.avatarCount(), own.peakLoad());
+            advertiseNode(own);
             urgent = true;
         }
     }

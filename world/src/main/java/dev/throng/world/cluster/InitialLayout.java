@@ -1,13 +1,13 @@
 package dev.throng.world.cluster;
 
 import dev.throng.protocol.node.ClusterDefinition;
-import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.world.partition.Cut;
-import dev.throng.world.region.Area;
+import dev.throng.world.partition.TreeLeaf;
+import dev.throng.world.region.Format2Area;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,18 +18,23 @@ import java.util.stream.IntStream;
 
 /** The shards of a new cluster, and its uniform pre-split. Every node derives the same from the definition. */
 public final class InitialLayout {
-    public static final int REGIONS_PER_FOUNDER = 3;
-
     private final ClusterDefinition cluster;
-    private final Map<Integer, Area> areaByRegionId = new HashMap<>();
+    private final List<Integer> regionIds;
+    private final Map<Integer, List<TreeLeaf>> leavesByRegionId = new HashMap<>();
+    private final Map<Integer, Format2Area.Stored> format2AreaByRegionId = new HashMap<>();
 
     public InitialLayout(ClusterDefinition cluster) {
         this.cluster = cluster;
-        assignAreas(0, Math.max(1, cluster.founders().size() / 2), 0, Rectangle.WORLD);
+        this.regionIds = cluster.listInitialRegionIds();
+        assignLeaves(0, Math.max(1, regionIds.size() / 2), 0, TreeLeaf.ROOT);
     }
 
-    public Area getArea(int regionId) {
-        return areaByRegionId.getOrDefault(regionId, Area.createSpare(regionId));
+    public List<TreeLeaf> listLeaves(int regionId) {
+        return leavesByRegionId.getOrDefault(regionId, List.of());
+    }
+
+    public Format2Area.Stored getFormat2Area(int regionId) {
+        return format2AreaByRegionId.getOrDefault(regionId, new Format2Area.Stored(regionId, 0, List.of(), 0));
     }
 
     /** Returns the initial shards of which {@code nodeId} is a member. */
@@ -45,7 +50,7 @@ public final class InitialLayout {
                         .formatted(members.size(), ReplicaPlacement.REPLICA_COUNT));
             }
             if (members.stream().anyMatch(member -> member.nodeId() == nodeId)) {
-                IntStream.rangeClosed(ShardIds.HOME_SLOT, REGIONS_PER_FOUNDER)
+                IntStream.rangeClosed(ShardIds.HOME_SLOT, ShardIds.INITIAL_REGION_SLOT)
                         .map(slot -> ShardIds.of(founder.nodeId(), slot))
                         .filter(shardId -> !ShardIds.isHome(shardId) || homeIds.contains(shardId))
                         .forEach(shardId -> definitions.add(new ShardDefinition(shardId, members)));
@@ -54,25 +59,23 @@ public final class InitialLayout {
         return definitions;
     }
 
-    /** Divides {@code bounds} equally among the founders from {@code firstIndex} up to {@code endIndex}. */
-    private void assignAreas(int firstIndex, int endIndex, int parentId, Rectangle bounds) {
-        int regionId = getRegionId(firstIndex);
-        List<Leaf> leaves = new ArrayList<>();
-        Rectangle kept = bounds;
+    /** Divides {@code subtree} equally among the founders from {@code firstIndex} up to {@code endIndex}. */
+    private void assignLeaves(int firstIndex, int endIndex, int parentId, TreeLeaf subtree) {
+        int regionId = regionIds.get(firstIndex);
+        List<Format2Area.Part> parts = new ArrayList<>();
+        TreeLeaf leaf = subtree;
         for (int count = endIndex - firstIndex; count > 1; count /= 2) {
+            Rectangle kept = leaf.getBounds();
             int keptCount = count / 2;
             boolean alongX = kept.maxX() - kept.minX() >= kept.maxY() - kept.minY();
             long length = alongX ? kept.maxX() - kept.minX() : kept.maxY() - kept.minY();
             var cut = new Cut(alongX, (alongX ? kept.minX() : kept.minY()) + (int) (length * keptCount / count));
-            leaves.add(new Leaf(cut.getUpper(kept), getRegionId(firstIndex + keptCount)));
-            assignAreas(firstIndex + keptCount, firstIndex + count, regionId, cut.getUpper(kept));
-            kept = cut.getLower(kept);
+            parts.add(new Format2Area.Part(cut.getUpper(kept), regionIds.get(firstIndex + keptCount)));
+            assignLeaves(firstIndex + keptCount, firstIndex + count, regionId, leaf.getChild(cut.getUpper(kept)));
+            leaf = leaf.getChild(cut.getLower(kept));
         }
-        leaves.add(new Leaf(kept, regionId));
-        areaByRegionId.put(regionId, new Area(regionId, parentId, List.copyOf(leaves), Area.MIN_MERGE_WINDOW_MS));
-    }
-
-    private int getRegionId(int founderIndex) {
-        return ShardIds.of(cluster.founders().get(founderIndex).nodeId(), 1);
+        parts.add(new Format2Area.Part(leaf.getBounds(), regionId));
+        leavesByRegionId.put(regionId, List.of(leaf));
+        format2AreaByRegionId.put(regionId, new Format2Area.Stored(regionId, parentId, parts, 0));
     }
 }

@@ -5,7 +5,6 @@ import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.Leaf;
-import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.UnavailableShard;
 import dev.throng.protocol.node.WorldStatus;
@@ -15,6 +14,8 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Derives from a server's directory which shards of the whole cluster cannot commit. */
 public final class ShardAvailability {
@@ -44,18 +45,22 @@ public final class ShardAvailability {
                         new UnavailableShard(
                                 shard.shardId(),
                                 ShardIds.isHome(shard.shardId()),
-                                shard.parentId(),
-                                listBounds(shard, shard.shardId()),
+                                shard.leaves().stream().map(Leaf::bounds).toList(),
                                 shard.avatarCount(),
                                 shard.leaderNodeId(),
                                 shard.replication().memberNodeIds()));
             }
         }
         ClusterDefinition cluster = directory.getCluster();
-        collectUnadvertisedShards(cluster.getRootRegionId(), 0, List.of(Rectangle.WORLD), shards);
-        for (int index = 0; index < cluster.getHomeCount(); index++) {
-            collectUnadvertisedShards(cluster.getHomeShardId(index), 0, List.of(), shards);
-        }
+        // Every region that can own a leaf is initial, or named by the region that sent it one.
+        Stream.of(
+                        cluster.listInitialRegionIds().stream(),
+                        IntStream.range(0, cluster.getHomeCount()).mapToObj(cluster::getHomeShardId),
+                        directory.getShards().stream().flatMap(shard -> shard.addedTargetIds().stream()))
+                .flatMap(shardIds -> shardIds)
+                .filter(shardId -> directory.findShard(shardId) == null)
+                .forEach(shardId -> shards.put(
+                        shardId, new UnavailableShard(shardId, ShardIds.isHome(shardId), List.of(), 0, 0, List.of())));
         return List.copyOf(shards.values());
     }
 
@@ -86,29 +91,5 @@ public final class ShardAvailability {
                 || directory.listNodes().stream()
                         .mapToInt(node -> node.descriptor().nodeId())
                         .noneMatch(nodeId -> nodeId < ownNodeId && directory.isLive(nodeId));
-    }
-
-    /** Descends the split tree to the regions that a parent names and that no leader has advertised. */
-    private void collectUnadvertisedShards(
-            int shardId, int parentId, List<Rectangle> area, Map<Integer, UnavailableShard> shards) {
-        Advertisement.Shard shard = directory.findShard(shardId);
-        if (shard == null) {
-            shards.put(
-                    shardId, new UnavailableShard(shardId, ShardIds.isHome(shardId), parentId, area, 0, 0, List.of()));
-        } else if (shard.parentId() == parentId) {
-            shard.leaves().stream()
-                    .map(Leaf::regionId)
-                    .filter(childId -> childId != shardId)
-                    .distinct()
-                    .forEach(
-                            childId -> collectUnadvertisedShards(childId, shardId, listBounds(shard, childId), shards));
-        }
-    }
-
-    private static List<Rectangle> listBounds(Advertisement.Shard shard, int regionId) {
-        return shard.leaves().stream()
-                .filter(leaf -> leaf.regionId() == regionId)
-                .map(Leaf::bounds)
-                .toList();
     }
 }

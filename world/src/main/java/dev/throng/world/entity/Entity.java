@@ -35,11 +35,8 @@ public abstract sealed class Entity implements PublishedEntity permits Avatar, G
     int tableIndex;
     boolean changed;
 
-    /** Whether repartitioning, and not its own movement, put the entity outside its node's areas. Not replicated. */
+    /** Whether repartitioning, and not its own movement, put the entity outside its region's leaves. Not replicated. */
     public boolean displaced;
-
-    /** The region in whose area its node last counted the entity. Not replicated. */
-    public int areaRegionId;
 
     /** The region's time when the entity arrived. Not replicated. */
     public long arrivalMs;

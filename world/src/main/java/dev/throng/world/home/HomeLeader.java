@@ -9,7 +9,6 @@ import dev.throng.protocol.node.WorldNotice;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.Replica;
 import dev.throng.replication.ShardDefinition;
-import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.cluster.ReplicaPlacement;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
@@ -66,7 +65,7 @@ public final class HomeLeader implements ShardLeader {
             case WorldMessage.AdmissionRequest request -> onAdmissionRequest(request);
             case WorldMessage.AdmissionReply reply -> logins.onAdmission(reply);
             case WorldMessage.GrantRequest request -> onGrantRequest(senderNodeId, request);
-            case WorldMessage.SpareRequest request -> onSpareRequest(senderNodeId, request.knownShardId());
+            case WorldMessage.RegionRequest request -> onRegionRequest(senderNodeId, request.knownShardId());
             default ->
                 throw new IllegalStateException(
                         "homeShardId=%d received message=%s".formatted(state.getShardId(), message));
@@ -111,7 +110,7 @@ public final class HomeLeader implements ShardLeader {
     @Override
     public Advertisement.Shard createAdvertisement(long term, long sequence) {
         return new Advertisement.Shard(
-                state.getShardId(), term, sequence, context.getNodeId(), 0, List.of(), List.of(), List.of(), 0, 0);
+                state.getShardId(), term, sequence, context.getNodeId(), List.of(), List.of(), List.of(), 0);
     }
 
     @Override
@@ -119,7 +118,7 @@ public final class HomeLeader implements ShardLeader {
         return new WorldStatus.ShardStatus(
                 state.getShardId(),
                 true,
-                0,
+                List.of(),
                 List.of(),
                 List.of(),
                 0,
@@ -165,14 +164,13 @@ public final class HomeLeader implements ShardLeader {
     }
 
     /** Commits a definition before any replica is created, so an identifier never has two memberships. */
-    private void onSpareRequest(int nodeId, int knownShardId) {
+    private void onRegionRequest(int nodeId, int knownShardId) {
         ShardDefinition newest = state.findNewestDefinition(nodeId);
         if (newest != null && newest.shardId() > knownShardId && canBeCreated(newest)) {
             sendNewestDefinition(nodeId);
             return;
         }
-        int shardId =
-                newest == null ? ShardIds.of(nodeId, InitialLayout.REGIONS_PER_FOUNDER + 1) : newest.shardId() + 1;
+        int shardId = newest == null ? ShardIds.of(nodeId, ShardIds.FIRST_ADDED_SLOT) : newest.shardId() + 1;
         List<NodeDescriptor> nodes = context.getDirectory().listAvailableNodes().stream()
                 .map(Advertisement.Node::descriptor)
                 .toList();

@@ -88,9 +88,10 @@ public final class HomeState implements ShardState {
             case ChannelMessage.ToEntity routed -> route(routed);
             case ChannelMessage.ToGroup toGroup -> groups.apply(toGroup.message());
             case ChannelMessage.ObjectRemoved _,
-                    ChannelMessage.AssignArea _,
-                    ChannelMessage.RecallArea _,
-                    ChannelMessage.ReturnArea _ ->
+                    ChannelMessage.InstallLeaves _,
+                    ChannelMessage.Format2Assign _,
+                    ChannelMessage.Format2Recall _,
+                    ChannelMessage.Format2Return _ ->
                 throw new IllegalStateException("homeShardId=%d received message=%s".formatted(getShardId(), message));
         }
     }

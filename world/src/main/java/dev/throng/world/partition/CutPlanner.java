@@ -1,6 +1,5 @@
 package dev.throng.world.partition;
 
-import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.Rectangle;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +25,8 @@ public final class CutPlanner {
 
     public record Share(int regionId, double weight) {}
 
+    public record Part(TreeLeaf leaf, int regionId) {}
+
     /** How much an avatar near a cut counts, for a cut along each axis: the crowd's relative speed across that cut. */
     public record CrossingWeights(double alongX, double alongY) {}
 
@@ -34,27 +35,31 @@ public final class CutPlanner {
     private CutPlanner() {}
 
     /**
-     * Returns a partition of {@code bounds}. A share gets no leaf if the demand cannot be divided that finely.
+     * Returns a partition of {@code leaf}. A share gets no part if the demand cannot be divided that finely.
      *
      * @param tolerance the demand by which a part may miss its share for the sake of a gap
      */
-    public static List<Leaf> partition(
-            Rectangle bounds, List<Point> points, List<Share> shares, double tolerance, CrossingWeights weights) {
+    public static List<Part> partition(
+            TreeLeaf leaf, List<Point> points, List<Share> shares, double tolerance, CrossingWeights weights) {
         List<Share> lowerShares = shares.subList(0, shares.size() / 2);
         List<Share> upperShares = shares.subList(shares.size() / 2, shares.size());
         Cut cut = lowerShares.isEmpty()
                 ? null
                 : chooseCut(points, sumShares(lowerShares) / sumShares(shares), tolerance, weights);
         if (cut == null) {
-            return List.of(new Leaf(bounds, shares.getFirst().regionId));
+            return List.of(new Part(leaf, shares.getFirst().regionId));
         }
-        List<Leaf> leaves = new ArrayList<>();
+        List<Part> parts = new ArrayList<>();
         for (boolean lower : new boolean[] {true, false}) {
-            Rectangle part = lower ? cut.getLower(bounds) : cut.getUpper(bounds);
-            leaves.addAll(
-                    partition(part, listWithin(points, part), lower ? lowerShares : upperShares, tolerance, weights));
+            Rectangle side = lower ? cut.getLower(leaf.getBounds()) : cut.getUpper(leaf.getBounds());
+            parts.addAll(partition(
+                    leaf.getChild(side),
+                    listWithin(points, side),
+                    lower ? lowerShares : upperShares,
+                    tolerance,
+                    weights));
         }
-        return leaves;
+        return parts;
     }
 
     static List<Point> listWithin(List<Point> points, Rectangle bounds) {
@@ -63,11 +68,11 @@ public final class CutPlanner {
                 .toList();
     }
 
-    static double sumWeights(List<Point> points) {
+    public static double sumWeights(List<Point> points) {
         return points.stream().mapToDouble(Point::weight).sum();
     }
 
-    private static double sumShares(List<Share> shares) {
+    static double sumShares(List<Share> shares) {
         return shares.stream().mapToDouble(Share::weight).sum();
     }
 

@@ -1,6 +1,6 @@
 package dev.throng.world.partition;
 
-import dev.throng.protocol.node.Leaf;
+import dev.throng.protocol.node.LeafHistory;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.world.region.CellGrid;
 import java.util.ArrayDeque;
@@ -8,20 +8,24 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
- * Divides a region's leaf between the region and new children. Where cuts must pass through a crowd, the children get only
- * a box around that crowd. They then own no distant town, so they merge as soon as the crowd leaves.
+ * Divides one leaf by shares. Where cuts must pass through a crowd, other regions get only a box around that crowd. They
+ * then own no distant town and no venue next door, so they merge as soon as the crowd leaves.
  */
 final class LeafDivider {
     /** Points in adjacent cells of 164 m belong to one crowd. */
     private static final CellGrid GRID = new CellGrid(14);
 
-    /** The box leaves a crowd room to grow and move: its own extent, or at least this much. */
-    private static final int MIN_MARGIN = 30_000;
+    /** The box leaves a crowd that came on foot room to walk on. No narrower strip is cut off beside a box. */
+    private static final int WALKING_MARGIN = 30_000;
 
-    /** The parent keeps at least this fraction of the demand or the tolerance, or else nothing. */
-    private static final double MIN_KEPT_FRACTION = 0.25;
+    /** The least margin around a crowd that is logging in or teleporting. */
+    private static final int ENTERING_MARGIN = 500;
+
+    /** Bounds the time that planning takes from the tick thread. */
+    private static final int MAX_POINT_COUNT = 2_048;
 
     /** Movement at this speed, in centimetres a second, causes as many crossings as a crowd that stands. */
     private static final double BASE_SPEED = 50;
@@ -29,17 +33,17 @@ final class LeafDivider {
     /** Limits the aspect ratio of the strips into which a marching crowd is cut. */
     private static final double MAX_SPEED_RATIO = 6;
 
-    private final Leaf leaf;
-    private final List<CutPlanner.Share> childShares;
-    private final double grantedDemand;
+    private final TreeLeaf leaf;
+    private final boolean growing;
+    private final List<CutPlanner.Point> points;
     private final double tolerance;
     private final CutPlanner.CrossingWeights weights;
 
-    LeafDivider(Leaf leaf, List<CutPlanner.Share> childShares, double tolerance, double speedX, double speedY) {
-        this.leaf = leaf;
-        this.childShares = childShares;
-        this.grantedDemand =
-                childShares.stream().mapToDouble(CutPlanner.Share::weight).sum();
+    /** {@code tolerance} is the fraction of the leaf's demand by which a part may miss its share for the sake of a gap. */
+    LeafDivider(LeafLoad load, double tolerance, double speedX, double speedY) {
+        this.leaf = load.leaf();
+        this.growing = load.getForecast() > load.getDemand() * (1 + PlacementConstants.NOISE);
+        this.points = samplePoints(load.points());
         this.tolerance = tolerance;
         double ratio = Math.clamp((speedX + BASE_SPEED) / (speedY + BASE_SPEED), 1 / MAX_SPEED_RATIO, MAX_SPEED_RATIO);
         this.weights = new CutPlanner.CrossingWeights(Math.sqrt(ratio), 1 / Math.sqrt(ratio));
@@ -47,63 +51,81 @@ final class LeafDivider {
 
     /** Divides an artificial crowd. Loading this code takes most of a tick, which a node's first split cannot spare. */
     static void loadClasses() {
-        var sample = new DemandSample(1_000, 3);
-        for (int index = 0; index < 1_000; index++) {
-            sample.add(1_000_000 + 100 * (index % 37), 1_000_000 + 100 * (index / 37), 1);
-        }
-        var shares = List.of(new CutPlanner.Share(2, 300), new CutPlanner.Share(3, 300));
-        var _ = new LeafDivider(new Leaf(Rectangle.WORLD, 1), shares, 50, 0, 0)
-                .divide(sample.listWithin(Rectangle.WORLD));
+        List<CutPlanner.Point> points = IntStream.range(0, 1_000)
+                .mapToObj(index ->
+                        new CutPlanner.Point(1_000_000 + 100 * (index % 37), 1_000_000 + 100 * (index / 37), 1))
+                .toList();
+        var _ = new LeafDivider(new LeafLoad(1, TreeLeaf.ROOT, LeafHistory.NONE, points), 0.05, 0, 0)
+                .divideLeaf(List.of(new CutPlanner.Share(2, 0.5), new CutPlanner.Share(3, 0.5)));
     }
 
-    /** Returns a partition of the leaf, for the demand {@code points} within it. */
-    List<Leaf> divide(List<CutPlanner.Point> points) {
-        List<Leaf> parts = cut(leaf.bounds(), points);
+    /** Returns a partition of the leaf. {@code shares} are fractions of its demand. The surroundings of a box are kept. */
+    List<CutPlanner.Part> divideLeaf(List<CutPlanner.Share> shares) {
+        List<CutPlanner.Part> plainParts = CutPlanner.partition(leaf, points, shares, tolerance, weights);
         List<CutPlanner.Point> crowd = listCrowds(points).stream()
-                .filter(members -> isDivided(getBounds(members), parts))
+                .filter(members -> isDivided(getBounds(members), plainParts))
                 .max(Comparator.comparingDouble(CutPlanner::sumWeights))
                 .orElse(List.of());
-        if (CutPlanner.sumWeights(crowd) < grantedDemand / 2) {
-            return parts;
+        double givenWeight = CutPlanner.sumShares(shares.stream()
+                .filter(share -> share.regionId() != LeafAssigner.KEPT)
+                .toList());
+        if (CutPlanner.sumWeights(crowd) <= givenWeight / 2) {
+            return plainParts;
         }
-        Rectangle box = surround(getBounds(crowd));
-        List<Leaf> confined = new ArrayList<>(cut(box, CutPlanner.listWithin(points, box)));
-        Rectangle outer = leaf.bounds();
-        for (Rectangle side : List.of(
-                new Rectangle(outer.minX(), outer.minY(), box.minX(), outer.maxY()),
-                new Rectangle(box.maxX(), outer.minY(), outer.maxX(), outer.maxY()),
-                new Rectangle(box.minX(), outer.minY(), box.maxX(), box.minY()),
-                new Rectangle(box.minX(), box.maxY(), box.maxX(), outer.maxY()))) {
-            if (!side.isEmpty()) {
-                confined.add(new Leaf(side, leaf.regionId()));
+        TreeLeaf box = cutBox(getBounds(crowd));
+        List<CutPlanner.Point> within = CutPlanner.listWithin(points, box.getBounds());
+        double keptWeight = CutPlanner.sumWeights(within) - givenWeight;
+        // The node keeps no sliver of a crowd that the others can take whole.
+        List<CutPlanner.Share> boxShares = shares.stream()
+                .filter(share -> share.regionId() != LeafAssigner.KEPT || keptWeight > tolerance)
+                .map(share -> share.regionId() == LeafAssigner.KEPT
+                        ? new CutPlanner.Share(LeafAssigner.KEPT, keptWeight)
+                        : share)
+                .toList();
+        List<CutPlanner.Part> parts = new ArrayList<>(CutPlanner.partition(box, within, boxShares, tolerance, weights));
+        leaf.subtractLeaf(box).forEach(side -> parts.add(new CutPlanner.Part(side, LeafAssigner.KEPT)));
+        return parts;
+    }
+
+    private TreeLeaf cutBox(Rectangle crowd) {
+        int extent = Math.max(crowd.maxX() - crowd.minX(), crowd.maxY() - crowd.minY());
+        Rectangle bounds =
+                crowd.expand(growing ? Math.max(ENTERING_MARGIN, extent / 10) : Math.max(WALKING_MARGIN, extent));
+        Rectangle outer = leaf.getBounds();
+        TreeLeaf box = leaf;
+        for (boolean alongX : new boolean[] {true, false}) {
+            int min = alongX ? bounds.minX() : bounds.minY();
+            int max = alongX ? bounds.maxX() : bounds.maxY();
+            if (min - (alongX ? outer.minX() : outer.minY()) >= WALKING_MARGIN) {
+                box = box.getChild(new Cut(alongX, min).getUpper(box.getBounds()));
+            }
+            if ((alongX ? outer.maxX() : outer.maxY()) - max >= WALKING_MARGIN) {
+                box = box.getChild(new Cut(alongX, max).getLower(box.getBounds()));
             }
         }
-        return confined;
+        return box;
     }
 
-    private List<Leaf> cut(Rectangle bounds, List<CutPlanner.Point> points) {
-        double demand = CutPlanner.sumWeights(points);
-        List<CutPlanner.Share> shares = new ArrayList<>(childShares);
-        // The parent keeps no sliver of a crowd that the children can take whole.
-        if (demand - grantedDemand > Math.min(tolerance, demand * MIN_KEPT_FRACTION)) {
-            shares.addFirst(new CutPlanner.Share(leaf.regionId(), demand - grantedDemand));
+    /** Returns a systematic sample whose weights are fractions of the whole. */
+    private static List<CutPlanner.Point> samplePoints(List<CutPlanner.Point> points) {
+        double totalWeight = CutPlanner.sumWeights(points);
+        List<CutPlanner.Point> sample = new ArrayList<>();
+        double unsampledWeight = 0;
+        for (CutPlanner.Point point : points) {
+            unsampledWeight += point.weight();
+            if (unsampledWeight * MAX_POINT_COUNT >= totalWeight) {
+                sample.add(new CutPlanner.Point(point.x(), point.y(), (float) (unsampledWeight / totalWeight)));
+                unsampledWeight = 0;
+            }
         }
-        return CutPlanner.partition(bounds, points, shares, tolerance, weights);
+        return sample;
     }
 
-    /** Returns {@code crowd} with a margin, extended to each side of the leaf that is less than another margin away. */
-    private Rectangle surround(Rectangle crowd) {
-        int margin = Math.max(MIN_MARGIN, Math.max(crowd.maxX() - crowd.minX(), crowd.maxY() - crowd.minY()));
-        Rectangle outer = leaf.bounds();
-        return new Rectangle(
-                crowd.minX() - outer.minX() < 2 * margin ? outer.minX() : crowd.minX() - margin,
-                crowd.minY() - outer.minY() < 2 * margin ? outer.minY() : crowd.minY() - margin,
-                outer.maxX() - crowd.maxX() < 2 * margin ? outer.maxX() : crowd.maxX() + margin,
-                outer.maxY() - crowd.maxY() < 2 * margin ? outer.maxY() : crowd.maxY() + margin);
-    }
-
-    private static boolean isDivided(Rectangle crowd, List<Leaf> parts) {
-        return parts.stream().filter(part -> part.bounds().intersects(crowd)).count() > 1;
+    private static boolean isDivided(Rectangle crowd, List<CutPlanner.Part> parts) {
+        return parts.stream()
+                        .filter(part -> part.leaf().getBounds().intersects(crowd))
+                        .count()
+                > 1;
     }
 
     private static Rectangle getBounds(List<CutPlanner.Point> points) {

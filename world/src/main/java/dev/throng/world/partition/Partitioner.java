@@ -1,70 +1,111 @@
 package dev.throng.world.partition;
 
+import static dev.throng.world.partition.PlacementConstants.PEAK_DELAY_MS;
+import static dev.throng.world.partition.PlacementConstants.PEAK_MARGIN;
+import static dev.throng.world.partition.PlacementConstants.ROUTE_RETENTION_MS;
+import static dev.throng.world.partition.PlacementConstants.SUSTAINED_MS;
+import static dev.throng.world.partition.PlacementConstants.VACANT;
+
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.world.cluster.Advertiser;
+import dev.throng.world.region.Flow;
 import dev.throng.world.region.NodeLoad;
+import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.Leadership;
 import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.PeakWindow;
 import dev.throng.world.shard.WorldMessage;
 import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntArrayQueue;
 
-/** Runs a node's placement policy. It uses soft state only, and acts by log commands and leadership transfers. */
+/** Runs a node's placement: it measures the load, calls the {@link Planner}, and starts the transfers. */
 public final class Partitioner {
-    private static final int MERGE_INTERVAL_TICKS = 20;
+    public static final int INTERVAL_MS = 2 * Limits.TICK_MS;
 
-    /** Time for a restarted node to learn which regions it has. */
-    private static final int FIRST_SPARE_REQUEST_TICK = 100;
+    /** Merges are planned in one of this many intervals, at random, since two nodes that offer at once both decline. */
+    private static final int INTERVALS_PER_MERGE = 5;
 
-    private final SparePool spares;
-    private final OverloadDetector detector;
-    private final SplitPlanner splits;
-    private final MergePlanner merges;
+    static {
+        LeafDivider.loadClasses();
+    }
+
+    private final NodeContext context;
+    private final NodeLoad nodeLoad;
+    private final Advertiser advertiser;
+    private final TransferCoordinator transfers;
     private final LeaderBalancer balancer;
-    private final RegionParking parking;
-    private final VacancyTrimmer trimmer;
+    private final IntArrayQueue recentDemands = new IntArrayQueue();
+    private final PeakWindow earlierPeak = new PeakWindow(TimeUnit.SECONDS.toNanos(5));
+    private int highMs;
     private long tickCount;
 
-    public Partitioner(NodeContext context, NodeLoad nodeLoad) {
-        this.spares = new SparePool(context, nodeLoad);
-        this.detector = new OverloadDetector(context, nodeLoad);
-        this.splits = new SplitPlanner(context, nodeLoad);
-        this.merges = new MergePlanner(context, nodeLoad);
-        this.parking = new RegionParking(context, nodeLoad);
-        this.trimmer = new VacancyTrimmer(context, nodeLoad, parking);
-        this.balancer = new LeaderBalancer(context, parking);
+    public Partitioner(NodeContext context, NodeLoad nodeLoad, Advertiser advertiser) {
+        this.context = context;
+        this.nodeLoad = nodeLoad;
+        this.advertiser = advertiser;
+        this.transfers = new TransferCoordinator(context, nodeLoad);
+        this.balancer = new LeaderBalancer(context);
     }
 
-    public void onClaimRequest(int senderNodeId, WorldMessage.ClaimRequest request, boolean draining) {
-        spares.onClaimRequest(senderNodeId, request, draining);
+    public void onOffer(int senderNodeId, WorldMessage.TransferOffer offer) {
+        transfers.onOffer(senderNodeId, offer, advertiser.describeNode());
+        advertiser.advertiseNode();
     }
 
-    public void onClaimReply(int senderNodeId, WorldMessage.ClaimReply reply) {
-        splits.onClaimReply(senderNodeId, reply);
+    public void onReply(int senderNodeId, WorldMessage.TransferReply reply) {
+        transfers.onReply(senderNodeId, reply);
     }
 
-    public void onTick(Collection<Leadership> leaderships, boolean draining) {
-        tickCount++;
-        if (tickCount % OverloadDetector.INTERVAL_TICKS == 0) {
-            Overload overload = detector.measure();
-            boolean relieving = parking.update(leaderships, overload != null);
-            if (!splits.advancePlan() && !relieving) {
-                if (overload != null) {
-                    if (!balancer.relieve(leaderships, overload)) {
-                        splits.relieve(overload);
-                    }
-                } else if (tickCount % MERGE_INTERVAL_TICKS == 0 && !draining) {
-                    trimmer.trimVacantPart();
-                }
-            }
+    public void onTick(Collection<Leadership> leaderships) {
+        if (++tickCount % (INTERVAL_MS / Limits.TICK_MS) != 0) {
+            return;
         }
-        if (tickCount % MERGE_INTERVAL_TICKS == 1) {
-            merges.mergeIdleChildren();
-            if (draining) {
-                balancer.evacuate(leaderships);
-            } else {
-                balancer.returnToPreferredNodes(leaderships);
-            }
-            if (tickCount >= FIRST_SPARE_REQUEST_TICK) {
-                spares.replenishSpares();
-            }
+        List<LeafLoad> leaves = nodeLoad.measureLeaves();
+        Advertisement.Node node = advertiser.describeNode();
+        transfers.advanceTransfers();
+        balancer.balanceLeaders(leaderships, node);
+        double filledFraction = leaves.isEmpty() ? 0 : context.getClusterLoad().getFilledFraction();
+        var snapshot = new LoadSnapshot(
+                node,
+                leaves,
+                measureTrend(leaves, node.usableCapacity(), filledFraction),
+                context.getDirectory(),
+                transfers.listExcludedNodeIds(),
+                filledFraction,
+                context.getRandom().nextLong());
+        if (transfers.hasUndecidedTransfer()) {
+            return;
         }
+        boolean mergeDue = context.getRandom().nextInt(INTERVALS_PER_MERGE) == 0;
+        List<Transfer> plan = mergeDue ? Planner.planTransfers(snapshot) : Planner.planRelief(snapshot);
+        transfers.startTransfers(plan, snapshot);
+        if (mergeDue && plan.isEmpty()) {
+            nodeLoad.getLeaders()
+                    .forEach(region ->
+                            Planner.planCoalescing(region.listLeafLoads()).forEach(region::proposeCoalescing));
+        }
+    }
+
+    private LoadSnapshot.Trend measureTrend(List<LeafLoad> leaves, int capacity, double filledFraction) {
+        long nowNs = context.nanoTime();
+        int demand = leaves.stream().mapToInt(LeafLoad::getDemand).sum();
+        boolean growing = leaves.stream().mapToInt(LeafLoad::getForecast).sum() - demand >= capacity * VACANT;
+        recentDemands.addInt(growing ? 0 : demand);
+        if (recentDemands.size() > PEAK_DELAY_MS / INTERVAL_MS) {
+            earlierPeak.record(nowNs, recentDemands.pollInt());
+        }
+        // Load within the noise around the cluster's mean is no reason to split, however long it lasts.
+        double highFraction = Math.clamp(filledFraction + PEAK_MARGIN, Capacity.HOTSPOT_ENTRY, Capacity.CROSSING);
+        highMs = demand > capacity * highFraction ? Math.min(SUSTAINED_MS, highMs + INTERVAL_MS) : 0;
+        Flow flow = nodeLoad.getFlow();
+        return new LoadSnapshot.Trend(
+                (int) earlierPeak.getPeak(nowNs, TimeUnit.MILLISECONDS.toNanos(ROUTE_RETENTION_MS)),
+                highMs,
+                nodeLoad.getTenureMs(),
+                flow.getSpeedX(),
+                flow.getSpeedY());
     }
 }

@@ -2,6 +2,7 @@ package dev.throng.world.region;
 
 import dev.throng.protocol.game.Limits;
 import dev.throng.world.entity.Avatar;
+import dev.throng.world.entity.Entity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +31,7 @@ public final class Flow {
         return speedY;
     }
 
-    void measure(List<Avatar> avatars, long nowNs) {
+    void measure(List<Entity> entities, long nowNs) {
         if (!samples.isEmpty() && nowNs - sampledNs < INTERVAL_NS) {
             return;
         }
@@ -49,9 +50,10 @@ public final class Flow {
         speedY = distanceY / Math.max(1, count);
         sampledNs = nowNs;
         samples.clear();
-        for (int index = 0; index < avatars.size(); index += Math.ceilDiv(avatars.size(), SAMPLE_SIZE)) {
-            Avatar avatar = avatars.get(index);
-            samples.add(new Sample(avatar, avatar.x(), avatar.y()));
+        for (int index = 0; index < entities.size(); index += Math.ceilDiv(entities.size(), SAMPLE_SIZE)) {
+            if (entities.get(index) instanceof Avatar avatar) {
+                samples.add(new Sample(avatar, avatar.x(), avatar.y()));
+            }
         }
     }
 }

@@ -12,6 +12,7 @@ import dev.throng.world.shard.Seat;
 import dev.throng.world.shard.SeatClient;
 import dev.throng.world.shard.WorldMessage;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
@@ -51,16 +52,21 @@ final class MovePlanner {
         this.seats = new SeatClient(context, state.getRegionId());
     }
 
-    /** Returns whether the unit of {@code anchor} stands near enough to {@code bounds} to stay with their owner. */
-    static boolean isKeptBy(RectangleSet bounds, Entity anchor) {
-        return anchor.displaced
-                ? bounds.contains(anchor.x(), anchor.y())
-                : bounds.isWithin(anchor.x(), anchor.y(), BORDER_MARGIN);
-    }
-
     /** Returns whether a teleport of {@code avatar} waited for seats on another node in the last tick. */
     boolean isLeaving(Avatar avatar) {
         return !leavingIds.isEmpty() && leavingIds.contains(avatar.id());
+    }
+
+    /** Marks the entities that {@code formerBounds} kept and {@code bounds} do not. They leave without a margin. */
+    void markDisplaced(RectangleSet formerBounds, RectangleSet bounds) {
+        for (Entity entity : state.getEntities().getAll()) {
+            int x = entity.x();
+            int y = entity.y();
+            if (!entity.displaced && !bounds.contains(x, y)) {
+                entity.displaced = formerBounds.contains(x, y)
+                        || (formerBounds.isWithin(x, y, BORDER_MARGIN) && !bounds.isWithin(x, y, BORDER_MARGIN));
+            }
+        }
     }
 
     void onSeatReply(WorldMessage.SeatReply reply) {
@@ -97,7 +103,11 @@ final class MovePlanner {
                     && isDueToCross(entity, served)
                     && findAnchor(entity).id() == entity.id()) {
                 int regionId = context.getDirectory().findRegionId(entity.x(), entity.y());
-                planRelease(entity, regionId, Seat.Kind.CROSSING, commands);
+                planRelease(
+                        entity,
+                        regionId,
+                        entity.displaced || served.isEmpty() ? Seat.Kind.DISPLACED : Seat.Kind.CROSSING,
+                        commands);
             }
         }
         seats.flush();
@@ -128,6 +138,7 @@ final class MovePlanner {
         if (target != null) {
             commands.add(new Command.Release(entityIds, target, seat.key()));
             releaseCount += entityIds.size();
+            entityIds.forEach(id -> Objects.requireNonNull(state.getEntities().find(id)).displaced = anchor.displaced);
 
             if (gatherings.remove(anchor.id()) != null) {
                 context.getMetrics().increment("groupGatherings");
@@ -148,7 +159,7 @@ final class MovePlanner {
         }
         List<Avatar> travellers = state.getTeleports().listTravellers(actor, pending.action());
         travellers.forEach(traveller -> leavingIds.add(traveller.id()));
-        // Each target paces only its own grants, and a rush has dozens of targets. The credit lasts several ticks.
+        // Each target paces only its own grants, and a burst has dozens of targets. The credit lasts several ticks.
         if (releaseCount >= MAX_RELEASES_PER_TICK) {
             return;
         }

@@ -1,136 +1,160 @@
 package dev.throng.world.region;
 
-import dev.throng.world.shard.Capacity;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.world.partition.LeafLoad;
+import dev.throng.world.partition.PlacementConstants;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.PeakWindow;
+import dev.throng.world.shard.WorldMessage;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The regions that one node leads, and their load. */
 public final class NodeLoad {
-    private static final long PEAK_WINDOW_NS = TimeUnit.SECONDS.toNanos(120);
+    private static final long OFFER_LIFETIME_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A point is in a hotspot if the node's demand in the 3 by 3 cells of 328 m around it fills this much of the node. */
+    private static final double HOTSPOT_FRACTION = 0.25;
+
+    private static final CellGrid HOTSPOT_GRID = new CellGrid(15);
+
+    private record ExpectedTransfer(WorldMessage.TransferOffer offer, long expiryNs) {}
 
     private final NodeContext context;
     private final Map<Integer, RegionLeader> leaders = new TreeMap<>();
-    private final AreaPool areaPool = new AreaPool(leaders.values());
-    private final HotspotMap hotspots;
+    private final List<ExpectedTransfer> expectedTransfers = new ArrayList<>();
+    private final Map<Integer, Float> demandByCell = new HashMap<>();
+    private final Flow flow = new Flow();
     private final PeakWindow peakLoad = new PeakWindow(TimeUnit.SECONDS.toNanos(1));
-
-    private long entryCount;
-    private long assignmentCount;
-    private long shedCount;
-    private boolean entriesPaused;
+    private long lastAddedNs;
 
     public NodeLoad(NodeContext context) {
         this.context = context;
-        this.hotspots = new HotspotMap(context, leaders.values());
+
+        this.lastAddedNs = context.nanoTime();
     }
 
     public Collection<RegionLeader> getLeaders() {
         return leaders.values();
     }
 
-    public List<RegionLeader> listSpares() {
-        return leaders.values().stream().filter(RegionLeader::isSpare).toList();
-    }
-
     public @Nullable RegionLeader findLeader(int regionId) {
         return leaders.get(regionId);
+    }
+
+    /** Returns the region in which the node collects its leaves, or 0. One that was created for the node comes first. */
+    public int findPrimaryRegionId() {
+        return leaders.keySet().stream()
+                .min(Comparator.comparing(regionId -> ShardIds.getPreferredNodeId(regionId) != context.getNodeId()))
+                .orElse(0);
+    }
+
+    /** Returns the time since the node last began to lead a region. */
+    public long getTenureMs() {
+        return TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - lastAddedNs);
     }
 
     public int countAvatars() {
         return leaders.values().stream().mapToInt(RegionLeader::countAvatars).sum();
     }
 
-    /** Returns the avatars and reserved seats. */
-    public int countSeats() {
-        return leaders.values().stream().mapToInt(RegionLeader::countSeats).sum();
-    }
-
-    /** Returns {@link #countSeats} or the demand if that is greater, with the seats promised to unfinished splits. */
+    /** Returns the demand in the node's leaves, and in those that it has agreed to take. */
     public int getLoad() {
-        return leaders.values().stream().mapToInt(RegionLeader::getLoad).sum();
+        return sumLoad(LeafLoad::getDemand, WorldMessage.TransferOffer::demand);
     }
 
-    /** Returns the greatest load of the last two minutes, or since the node gave an area away. */
+    public int getForecastLoad() {
+        return sumLoad(LeafLoad::getForecast, WorldMessage.TransferOffer::forecast);
+    }
+
+    /** Returns the greatest recent load since the node last shed some. */
     public int getPeakLoad() {
-        return Math.max(getLoad(), (int) peakLoad.getPeak(context.nanoTime(), PEAK_WINDOW_NS));
+        long windowNs = TimeUnit.MILLISECONDS.toNanos(PlacementConstants.PEAK_WINDOW_MS)
+                / context.getTiming().demandTimeSpeedup();
+        // What has left by teleport or logout does not come back on foot.
+        int walkingPeak = sumLoad(leaf -> leaf.history().walkingPeak(), WorldMessage.TransferOffer::demand);
+        return Math.max(getLoad(), Math.min(walkingPeak, (int) peakLoad.getPeak(context.nanoTime(), windowNs)));
     }
 
-    /** Measures the demand of each region, and returns the sum. */
-    public int measureDemand() {
-        areaPool.countResidents();
-        leaders.values().forEach(leader -> leader.getDemand().measure());
-        int demand = leaders.values().stream()
-                .mapToInt(RegionLeader::getDemandOnNode)
-                .sum();
-        peakLoad.record(context.nanoTime(), demand);
-        return demand;
-    }
-
-    /** Returns the total of the seats that logins and teleports have asked for. */
-    public long getEntryCount() {
-        return entryCount;
-    }
-
-    /** Returns how often the node has been assigned an area. */
-    public long getAssignmentCount() {
-        return assignmentCount;
-    }
-
-    /** Returns how often the node has given a populated area away. */
-    public long getShedCount() {
-        return shedCount;
-    }
-
-    /** While paused, logins and teleports wait, and count as demand. */
-    public void setEntriesPaused(boolean paused) {
-        entriesPaused = paused;
-    }
-
-    AreaPool getAreaPool() {
-        return areaPool;
-    }
-
-    boolean areEntriesPaused() {
-        return entriesPaused;
-    }
-
-    void recordEntries(int seatCount) {
-        entryCount += seatCount;
-    }
-
-    void onAreaAssigned() {
-        assignmentCount++;
-    }
-
-    void onAreaShed() {
-        shedCount++;
+    public void clearPeakLoad() {
         peakLoad.clear();
     }
 
+    public Flow getFlow() {
+        return flow;
+    }
+
+    /** Takes a sample of every leaf. */
+    public List<LeafLoad> measureLeaves() {
+        expectedTransfers.removeIf(expected -> context.nanoTime() - expected.expiryNs >= 0);
+        leaders.values().forEach(RegionLeader::measureLeaves);
+        leaders.values().stream()
+                .max(Comparator.comparingInt(RegionLeader::countAvatars))
+                .ifPresent(busiest -> flow.measure(busiest.getEntities(), context.nanoTime()));
+        demandByCell.clear();
+        peakLoad.record(context.nanoTime(), getLoad());
+        return streamLeaves().toList();
+    }
+
+    /** Counts the offer as load until its leaves arrive. */
+    public void expectTransfer(WorldMessage.TransferOffer offer) {
+        expectedTransfers.add(new ExpectedTransfer(offer, context.nanoTime() + OFFER_LIFETIME_NS));
+    }
+
+    void onTransferInstalled(long transferId) {
+        expectedTransfers.removeIf(expected -> expected.offer.transferId() == transferId);
+    }
+
+    /** Returns the avatars that the node owns or has granted reservations for. */
+    int countAdmitted() {
+        return leaders.values().stream().mapToInt(RegionLeader::countAdmitted).sum();
+    }
+
+    int sumExpectedDemand() {
+        return sumLoad(_ -> 0, WorldMessage.TransferOffer::demand);
+    }
+
     boolean isHotspot(int x, int y) {
-        return hotspots.isHotspot(x, y);
+        if (demandByCell.isEmpty()) {
+            streamLeaves()
+                    .flatMap(leaf -> leaf.points().stream())
+                    .forEach(point ->
+                            demandByCell.merge(HOTSPOT_GRID.getCell(point.x(), point.y()), point.weight(), Float::sum));
+        }
+        return HOTSPOT_GRID
+                        .listNeighbourhood(HOTSPOT_GRID.getCell(x, y))
+                        .mapToDouble(cell -> demandByCell.getOrDefault(cell, 0f))
+                        .sum()
+                >= context.getCapacity() * HOTSPOT_FRACTION;
     }
 
     void add(RegionLeader leader) {
         leaders.put(leader.getRegionId(), leader);
-        areaPool.refresh();
-        areaPool.adoptEntities(leader);
+        lastAddedNs = context.nanoTime();
     }
 
     void remove(RegionLeader leader) {
         leaders.remove(leader.getRegionId());
-        if (leader.countAreaAvatars() > context.getCapacity() * Capacity.FRAGMENT) {
-            onAreaShed();
-        }
-        areaPool.refresh();
-        if (leader.getResidents().getOwnedElsewhereCount() + leader.countGuests() > 0) {
-            areaPool.countResidents();
-        }
+    }
+
+    private Stream<LeafLoad> streamLeaves() {
+        return leaders.values().stream().flatMap(leader -> leader.listLeafLoads().stream());
+    }
+
+    private int sumLoad(ToIntFunction<LeafLoad> ofLeaf, ToIntFunction<WorldMessage.TransferOffer> ofOffer) {
+        return streamLeaves().mapToInt(ofLeaf).sum()
+                + expectedTransfers.stream()
+                        .map(ExpectedTransfer::offer)
+                        .mapToInt(ofOffer)
+                        .sum();
     }
 }

@@ -1,9 +1,7 @@
 package dev.throng.world.region;
 
 import dev.throng.protocol.node.Rectangle;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** An immutable union of rectangles. */
 final class RectangleSet {
@@ -39,15 +37,5 @@ final class RectangleSet {
             }
         }
         return false;
-    }
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-        return other instanceof RectangleSet set && Arrays.equals(rectangles, set.rectangles);
-    }
-
-    @Override
-    public int hashCode() {
-        return Arrays.hashCode(rectangles);
     }
 }

@@ -10,16 +10,20 @@ import dev.throng.replication.Replica;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
 import dev.throng.world.entity.EntityTable;
+import dev.throng.world.partition.LeafLoad;
+import dev.throng.world.shard.ChannelMessage;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.NodeContext;
-import dev.throng.world.shard.Seat;
 import dev.throng.world.shard.ShardLeader;
 import dev.throng.world.shard.WorldMessage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 
 /** The leader of a region: it fills each tick's entry, and grants credit. */
 public final class RegionLeader implements ShardLeader {
@@ -31,39 +35,34 @@ public final class RegionLeader implements ShardLeader {
     private final NodeContext context;
     private final NodeLoad nodeLoad;
     private final RegionState state;
-    private final SeatLedger ledger;
-    private final SeatIntake intake;
+    private final ReservationLedger ledger;
     private final MovePlanner moves;
-    private final Residents residents = new Residents();
+
     private final Attachments attachments;
     private final SessionRenewal sessionRenewal;
-    private final RegionDemand demand;
+    private final LeafMeters meters;
     private final List<Entry.InputBatch> inputs = new ArrayList<>();
     private final ByteWriter deferredInputs = new ByteWriter();
     private final List<Command> treeCommands = new ArrayList<>();
-    private final int previousNodeId;
-    private final int inheritedAvatarCount;
-    private RectangleSet advertisedBounds = RectangleSet.EMPTY;
-    private boolean leavingPool;
-    private String treeChangeReason = "";
+    private final Map<Long, Consumer<Boolean>> callbacksByTransferId = new HashMap<>();
     private int inputBytes;
-    private boolean treeCommandInFlight;
+    private boolean leavesChanged;
 
     public RegionLeader(NodeContext context, NodeLoad nodeLoad, RegionState state) {
         this.context = context;
         this.nodeLoad = nodeLoad;
         this.state = state;
-        this.ledger = new SeatLedger(context, nodeLoad, state);
-        this.intake = new SeatIntake(context, state);
+
         this.moves = new MovePlanner(context, state);
         this.attachments = new Attachments(context, state);
         this.sessionRenewal = new SessionRenewal(context.getDirectory(), context.nanoTime());
 
-        Advertisement.Shard previous = context.getDirectory().findShard(state.getRegionId());
-        this.previousNodeId = previous == null ? 0 : previous.leaderNodeId();
-        this.inheritedAvatarCount =
-                Math.max(state.getEntities().getAvatarCount(), previous == null ? 0 : previous.avatarCount());
-        this.demand = new RegionDemand(context, nodeLoad.getAreaPool(), this, ledger, previous);
+        this.meters = new LeafMeters(context, state, moves);
+        this.ledger = new ReservationLedger(context, nodeLoad, state, meters);
+        // The former leader may have released the leaves in which these stand.
+        getEntities()
+                .forEach(entity ->
+                        entity.displaced = !getBounds().isWithin(entity.x(), entity.y(), MovePlanner.BORDER_MARGIN));
         state.setLeader(new Observer());
         nodeLoad.add(this);
     }
@@ -77,7 +76,7 @@ public final class RegionLeader implements ShardLeader {
                     inputBytes += batch.records().length;
                 }
             }
-            case GatewayRequest.Attach attach -> attachments.onAttach(gatewayNodeId, attach, intake.hasRecentCommit());
+            case GatewayRequest.Attach attach -> attachments.onAttach(gatewayNodeId, attach, ledger.hasRecentCommit());
             case GatewayRequest.Locate locate ->
                 locate.avatarIds().forEach(id -> attachments.sendLocation(gatewayNodeId, id));
             case GatewayRequest.Gather gather -> moves.onGather(gather);
@@ -89,7 +88,7 @@ public final class RegionLeader implements ShardLeader {
     @Override
     public void onMessage(int senderNodeId, WorldMessage.ForShard message) {
         switch (message) {
-            case WorldMessage.SeatRequest request -> onSeatRequest(request);
+            case WorldMessage.SeatRequest request -> ledger.onRequest(request);
             case WorldMessage.SeatReply reply -> moves.onSeatReply(reply);
             default ->
                 throw new IllegalStateException("regionId=%d received message=%s".formatted(getRegionId(), message));
@@ -101,9 +100,9 @@ public final class RegionLeader implements ShardLeader {
         return !isEmptyRegion()
                 || !inputs.isEmpty()
                 || !treeCommands.isEmpty()
-                || intake.hasDeferredRequests()
+                || ledger.hasDeferredRequests()
                 || attachments.hasPendingWork()
-                || (state.getHints().hasExpiringHints() && intake.getCommitAgeNs() >= IDLE_ENTRY_INTERVAL_NS);
+                || (state.getHints().hasExpiringHints() && ledger.getCommitAgeNs() >= IDLE_ENTRY_INTERVAL_NS);
     }
 
     @Override
@@ -115,10 +114,7 @@ public final class RegionLeader implements ShardLeader {
     public void collect(List<Command> commands, List<Entry.InputBatch> entryInputs) {
         attachments.collect(commands);
         sessionRenewal.collectCommands(context.nanoTime(), commands);
-        // A merged region hands its ground objects on once its avatars have left, or it would never become spare.
-        moves.collect(
-                getArea().leaves().isEmpty() && countAvatars() == 0 ? RectangleSet.EMPTY : getServedBounds(), commands);
-        treeCommandInFlight = !treeCommands.isEmpty();
+        moves.collect(getBounds(), commands);
         commands.addAll(treeCommands);
         treeCommands.clear();
         if (deferredInputs.size() > 0) {
@@ -132,8 +128,7 @@ public final class RegionLeader implements ShardLeader {
 
     @Override
     public void onCommitted() {
-        treeCommandInFlight = false;
-        intake.onCommitted();
+        ledger.onCommitted();
         attachments.onCommitted();
     }
 
@@ -151,20 +146,21 @@ public final class RegionLeader implements ShardLeader {
                 performers.add(new Advertisement.Performer(entity.id(), entity.x(), entity.y()));
             }
         }
-        advertisedBounds = getCoveredBounds();
+        List<LeafLoad> loads = meters.listLoads();
         return new Advertisement.Shard(
                 getRegionId(),
                 term,
                 sequence,
                 context.getNodeId(),
-                getArea().parentId(),
-                getArea().leaves(),
-                Coverage.compute(advertisedBounds, entities),
+                loads.stream()
+                        .map(load -> new Leaf(load.getBounds(), load.leaf().epoch()))
+                        .toList(),
+                Coverage.compute(getBounds(), entities),
                 performers,
-                // The guests that it is handing over must not make its next leader take it for populated.
-                leavingPool ? residents.getAvatars().size() : countAreaAvatars(),
-                demand.getPeak(),
-                getArea().isCutFromCrowd() ? demand.getOccupancy().getCrowdedBounds() : Rectangle.EMPTY);
+                countAvatars(),
+                loads.stream().map(LeafLoad::history).toList(),
+                state.getTerritory().listAddedTargetIds(),
+                Advertisement.Replication.UNKNOWN);
     }
 
     @Override
@@ -177,75 +173,34 @@ public final class RegionLeader implements ShardLeader {
         return state.getRegionId();
     }
 
-    public Area getArea() {
-        return state.getTerritory().getArea();
+    /** Returns whether the region has neither leaves nor entities. */
+    public boolean isUnused() {
+        return getBounds().isEmpty() && isEmptyRegion();
     }
 
-    public boolean isSpare() {
-        return getArea().leaves().isEmpty() && state.getEntities().getAll().isEmpty() && getLoad() == 0;
-    }
-
-    public RegionDemand getDemand() {
-        return demand;
-    }
-
-    /** Returns the node that led the region before this leader, or 0. */
-    public int getPreviousNodeId() {
-        return previousNodeId;
-    }
-
-    public boolean isParked() {
-        return ledger.isParked();
-    }
-
-    /** While the region is parked, crossings into it wait. They count as its demand, but not as its node's. */
-    public void setParked(boolean parked) {
-        ledger.setParked(parked);
-        nodeLoad.getAreaPool().refresh();
-    }
-
-    /** While {@code leaving} the {@link AreaPool}, the region hands its guests to the node's other regions. */
-    public void setLeavingPool(boolean leaving) {
-        if (leavingPool != leaving) {
-            leavingPool = leaving;
-            nodeLoad.getAreaPool().refresh();
-        }
-    }
-
-    /** Returns the avatars that the region or its area had when this leader started. */
-    public int getInheritedAvatarCount() {
-        return inheritedAvatarCount;
-    }
-
-    /** Returns the avatars that the region owns. */
     public int countAvatars() {
         return state.getEntities().getAvatarCount();
     }
 
-    /** Returns the avatars that the region owns in the areas of the node's other regions. */
-    public int countGuests() {
-        return residents.getGuestCount();
+    public List<LeafLoad> listLeafLoads() {
+        return meters.listLoads();
     }
 
-    /** Returns the avatars that the region would own if the node's regions did not pool their areas. */
-    int countAreaAvatars() {
-        return Math.max(0, countAvatars() - countGuests() - residents.getLeavingCount())
-                + residents.getOwnedElsewhereCount();
+    /** Returns whether the leaves have changed since the last call. */
+    public boolean takeLeavesChanged() {
+        boolean changed = leavesChanged;
+        leavesChanged = false;
+        return changed;
     }
 
-    /** Returns whether the area has changed since the last call, or the pool since the last advertisement. */
-    public boolean takeAreaChanged() {
-        return state.getTerritory().takeChanged() || !advertisedBounds.equals(getCoveredBounds());
+    /** Proposes {@code transfer} in the next tick. If it commits in this term, {@code callback} learns whether it released the leaves. */
+    public void proposeTransfer(Command.TransferLeaves transfer, Consumer<Boolean> callback) {
+        treeCommands.add(transfer);
+        callbacksByTransferId.put(transfer.transferId(), callback);
     }
 
-    public boolean isChangingTree() {
-        return treeCommandInFlight || !treeCommands.isEmpty();
-    }
-
-    /** Proposes a split or merge in the next tick. */
-    public void changeTree(Command.ForRegion command, String reason) {
-        treeCommands.add(command);
-        treeChangeReason = reason;
+    public void proposeCoalescing(Rectangle subtree) {
+        treeCommands.add(new Command.CoalesceLeaves(subtree));
     }
 
     @Override
@@ -254,8 +209,8 @@ public final class RegionLeader implements ShardLeader {
         return new WorldStatus.ShardStatus(
                 getRegionId(),
                 false,
-                getArea().parentId(),
-                getArea().listOwnBounds(),
+                meters.listStatuses(),
+                meters.listLoads().stream().map(LeafLoad::getBounds).toList(),
                 Coverage.computeBoxes(entities.getAll().stream()
                         .filter(Avatar.class::isInstance)
                         .toList()),
@@ -269,88 +224,37 @@ public final class RegionLeader implements ShardLeader {
         return state.getHints().size();
     }
 
-    int countSeats() {
+    int countAdmitted() {
         return state.getEntities().getAvatarCount() + ledger.getReservedCount();
     }
 
-    int getLoad() {
-        return Math.max(
-                Math.max(countAreaAvatars() + ledger.getReservedCount(), getDemandOnNode()),
-                demand.getPromisedSeatCount());
-    }
-
-    int getDemandOnNode() {
-        return isParked() ? countSeats() : demand.getCurrent();
+    void measureLeaves() {
+        meters.measureLeaves(ledger.listDemand());
     }
 
     List<Entity> getEntities() {
         return state.getEntities().getAll();
     }
 
-    Entity findAnchor(Entity entity) {
-        return moves.findAnchor(entity);
-    }
-
-    boolean isLeaving(Avatar avatar) {
-        return moves.isLeaving(avatar);
-    }
-
-    RectangleSet getOwnBounds() {
-        return state.getTerritory().getOwnBounds();
-    }
-
-    Residents getResidents() {
-        return residents;
-    }
-
-    SeatIntake getIntake() {
-        return intake;
-    }
-
-    boolean isPooled() {
-        return !isParked() && !leavingPool;
-    }
-
-    private RectangleSet getServedBounds() {
-        return nodeLoad.getAreaPool().getServedBounds(this);
-    }
-
-    /** Returns the area in which the region has or expects entities. Gateways do not subscribe to a region without one. */
-    private RectangleSet getCoveredBounds() {
-        if (!getEntities().isEmpty() || intake.hasRecentGrant()) {
-            return getServedBounds();
-        }
-        boolean covered = !getArea().leaves().isEmpty()
-                && !(isPooled() && nodeLoad.getAreaPool().hasOwner());
-        return covered ? getOwnBounds() : RectangleSet.EMPTY;
-    }
-
-    /** A member that joins its group needs a seat in this very region. */
-    private void onSeatRequest(WorldMessage.SeatRequest request) {
-        SeatIntake ownerIntake = nodeLoad.getAreaPool().chooseOwner(this).intake;
-        request.seats().stream()
-                .collect(Collectors.partitioningBy(seat -> seat.kind() == Seat.Kind.STRAGGLER && seat.anywhere()))
-                .forEach((joinsGroup, seats) -> {
-                    if (!seats.isEmpty()) {
-                        (joinsGroup ? intake : ownerIntake)
-                                .submit(
-                                        ledger,
-                                        new WorldMessage.SeatRequest(getRegionId(), request.sourceShardId(), seats));
-                    }
-                });
+    private RectangleSet getBounds() {
+        return state.getTerritory().getBounds();
     }
 
     private final class Observer implements RegionObserver {
         @Override
         public void onInstalled(Entity entity, long seatKey) {
-            nodeLoad.getLeaders().forEach(leader -> leader.ledger.onInstalled(seatKey));
+            ledger.onInstalled(seatKey);
         }
 
         @Override
         public void onReleased(Entity entity) {
             if (entity instanceof Avatar) {
                 count(WorldStatus.HANDOFFS);
-                if (entity.displaced) {
+                // A handoff within the node changes no owning server.
+                if (entity.displaced
+                        && nodeLoad.findLeader(Objects.requireNonNull(entity.departure())
+                                        .shardId())
+                                == null) {
                     count(WorldStatus.REPARTITION_MOVES);
                 }
             }
@@ -369,34 +273,27 @@ public final class RegionLeader implements ShardLeader {
         }
 
         @Override
-        public void onAreaChanged() {
-            nodeLoad.getAreaPool().refresh();
-        }
-
-        @Override
-        public void onAssigned() {
-            leavingPool = false;
-            nodeLoad.getAreaPool().refresh();
-            // Only a vacant part is assigned within one node.
-            boolean trimmed = nodeLoad.findLeader(getArea().parentId()) != null;
-            demand.onAssigned(trimmed);
-            if (!trimmed) {
-                nodeLoad.onAreaAssigned();
+        public void onTransferApplied(Command.TransferLeaves transfer, boolean released, RectangleSet formerBounds) {
+            if (released) {
+                leavesChanged = true;
+                meters.onLeavesReplaced();
+                moves.markDisplaced(formerBounds, getBounds());
             }
+            Objects.requireNonNull(callbacksByTransferId.remove(transfer.transferId()))
+                    .accept(released);
         }
 
         @Override
-        public void onSplit(Leaf child) {
-            if (nodeLoad.findLeader(child.regionId()) == null) {
-                nodeLoad.onAreaShed();
-            }
-            context.getMetrics().recordTreeChange(false, getRegionId(), child, treeChangeReason);
+        public void onLeavesInstalled(ChannelMessage.InstallLeaves message) {
+            leavesChanged = true;
+            meters.onLeavesInstalled(message.leaves());
+            nodeLoad.onTransferInstalled(message.transferId());
         }
 
         @Override
-        public void onMerged(Leaf child) {
-            demand.onMerged(child.bounds());
-            context.getMetrics().recordTreeChange(true, getRegionId(), child, treeChangeReason);
+        public void onLeavesCoalesced() {
+            leavesChanged = true;
+            meters.onLeavesReplaced();
         }
 
         @Override

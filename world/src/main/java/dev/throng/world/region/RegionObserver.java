@@ -1,8 +1,9 @@
 package dev.throng.world.region;
 
-import dev.throng.protocol.node.Leaf;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
+import dev.throng.world.shard.ChannelMessage;
+import dev.throng.world.shard.Command;
 
 /** What a region's leader learns while an entry is applied. A follower uses {@link #NONE}. */
 interface RegionObserver {
@@ -17,13 +18,12 @@ interface RegionObserver {
 
     default void onInputFenced(int gatewayNodeId, Avatar avatar) {}
 
-    default void onAreaChanged() {}
+    /** Reports the outcome of a transfer. {@code formerBounds} are those before it. */
+    default void onTransferApplied(Command.TransferLeaves transfer, boolean released, RectangleSet formerBounds) {}
 
-    default void onAssigned() {}
+    default void onLeavesInstalled(ChannelMessage.InstallLeaves message) {}
 
-    default void onSplit(Leaf child) {}
-
-    default void onMerged(Leaf child) {}
+    default void onLeavesCoalesced() {}
 
     /** Reports a rare branch, for the node's counters. */
     default void count(String name) {}

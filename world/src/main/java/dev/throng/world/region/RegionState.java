@@ -12,6 +12,7 @@ import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.RegionStreams;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.rules.GameRules;
+import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Actions;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
@@ -41,6 +42,7 @@ public final class RegionState implements ShardState {
     private final EntityTable entities = new EntityTable();
     private final ForwardingHints hints = new ForwardingHints();
     private final Territory territory;
+    private final Format2Area format2Area;
     private final Teleports teleports;
     private final Interactions interactions;
     private final Actions actions;
@@ -51,15 +53,17 @@ public final class RegionState implements ShardState {
     private final Long2LongHashMap seatKeys = new Long2LongHashMap(0);
 
     private RegionObserver observer = RegionObserver.NONE;
+    private int entryFormatVersion;
     private long frameNumber;
     private long nowMs;
     private long allocatedIdCount;
 
-    public RegionState(Area initialArea, Outbox outbox, RegionStreams streams, GameRules rules) {
-        this.regionId = initialArea.regionId();
+    public RegionState(InitialLayout layout, Outbox outbox, RegionStreams streams, GameRules rules) {
+        this.regionId = outbox.getShardId();
         this.outbox = outbox;
-        this.territory = new Territory(initialArea, outbox, () -> observer);
-        this.teleports = new Teleports(entities, territory);
+        this.territory = new Territory(layout.listLeaves(regionId), outbox);
+        this.format2Area = new Format2Area(layout.getFormat2Area(regionId), outbox);
+        this.teleports = new Teleports(entities);
         this.interactions = new Interactions(outbox);
         this.actions = new Actions(new ActionHost(), interactions, rules);
         this.stream = streams.openStream(regionId, entities.getAll());
@@ -71,9 +75,13 @@ public final class RegionState implements ShardState {
             case ChannelMessage.Handoff handoff -> install(sourceShardId, handoff);
             case ChannelMessage.ToEntity routed -> route(routed);
             case ChannelMessage.ObjectRemoved removed -> hints.remove(removed.objectId());
-            case ChannelMessage.AssignArea assign -> territory.onAssign(sourceShardId, assign);
-            case ChannelMessage.RecallArea recall -> territory.onRecall(sourceShardId, recall.bounds());
-            case ChannelMessage.ReturnArea returned -> territory.onReturn(sourceShardId, returned.bounds());
+            case ChannelMessage.InstallLeaves install -> {
+                territory.installLeaves(install);
+                observer.onLeavesInstalled(install);
+            }
+            case ChannelMessage.Format2Assign assign -> format2Area.onAssign(sourceShardId, assign.bounds());
+            case ChannelMessage.Format2Recall recall -> format2Area.onRecall(sourceShardId, recall.bounds());
+            case ChannelMessage.Format2Return returned -> format2Area.onReturn(sourceShardId, returned.bounds());
             case ChannelMessage.Installed _, ChannelMessage.ToGroup _ ->
                 throw new IllegalStateException("regionId=%d received message=%s".formatted(regionId, message));
         }
@@ -82,6 +90,7 @@ public final class RegionState implements ShardState {
     @Override
     public void finishEntry(Entry entry) {
         entities.prefetchEntities();
+        entryFormatVersion = entry.formatVersion();
         nowMs += entry.elapsedMs();
         for (Command command : entry.commands()) {
             if (command instanceof Command.ReplaceSession replace) {
@@ -130,7 +139,10 @@ public final class RegionState implements ShardState {
         frameNumber = reader.readVarint();
         nowMs = reader.readVarint();
         allocatedIdCount = reader.readVarint();
-        territory.setArea(Area.CODEC.read(reader));
+        format2Area.read(reader);
+        if (formatVersion > 2) {
+            territory.read(reader);
+        }
         hints.read(reader);
         entities.read(reader);
         // Format 2 has another encoding of frames. A client that needs a dropped frame gets a reset.
@@ -180,7 +192,8 @@ public final class RegionState implements ShardState {
         writer.writeVarint(frameNumber);
         writer.writeVarint(nowMs);
         writer.writeVarint(allocatedIdCount);
-        Area.CODEC.write(writer, territory.getArea());
+        format2Area.write(writer);
+        territory.write(writer);
         hints.write(writer);
     }
 
@@ -276,8 +289,16 @@ public final class RegionState implements ShardState {
                         avatar.renewSession();
                     }
                 });
-            case Command.Split split -> territory.split(split);
-            case Command.Merge merge -> territory.recall(merge.child());
+            case Command.TransferLeaves transfer -> {
+                RectangleSet formerBounds = territory.getBounds();
+                observer.onTransferApplied(transfer, territory.releaseLeaves(transfer), formerBounds);
+            }
+            case Command.CoalesceLeaves coalesce -> {
+                territory.coalesceLeaves(coalesce.subtree());
+                observer.onLeavesCoalesced();
+            }
+            case Command.Format2Split split -> format2Area.applySplit(split);
+            case Command.Format2Merge merge -> format2Area.applyMerge(merge.child());
         }
     }
 
@@ -341,7 +362,12 @@ public final class RegionState implements ShardState {
 
         @Override
         public ActionStatus teleport(Avatar actor, Action.Teleport action, boolean straggler) {
-            return teleports.start(actor, action, straggler);
+            int x = action.destination().x();
+            int y = action.destination().y();
+            boolean owned = entryFormatVersion == 2
+                    ? format2Area.contains(x, y)
+                    : territory.getBounds().contains(x, y);
+            return teleports.start(actor, action, straggler || owned);
         }
 
         @Override

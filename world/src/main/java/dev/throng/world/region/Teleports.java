@@ -15,21 +15,18 @@ final class Teleports {
     static final int LOCAL_DISTANCE = 20_000;
 
     private final GroupUnits units;
-    private final Territory territory;
 
-    Teleports(EntityTable entities, Territory territory) {
+    Teleports(EntityTable entities) {
         this.units = new GroupUnits(entities);
-        this.territory = territory;
     }
 
-    ActionStatus start(Avatar actor, Action.Teleport action, boolean straggler) {
+    /** {@code admitted} is set if the travellers need no reservation at the destination. */
+    ActionStatus start(Avatar actor, Action.Teleport action, boolean admitted) {
         if (actor.pendingTeleport != null) {
             return ActionStatus.BUSY;
         }
         Position destination = action.destination();
-        if (straggler
-                || actor.isWithin(destination.x(), destination.y(), LOCAL_DISTANCE)
-                || territory.getOwnBounds().contains(destination.x(), destination.y())) {
+        if (admitted || actor.isWithin(destination.x(), destination.y(), LOCAL_DISTANCE)) {
             moveTravellers(actor, actor.lastInputSequence(), action);
             return ActionStatus.OK;
         }

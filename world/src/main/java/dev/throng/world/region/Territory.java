@@ -1,97 +1,105 @@
 package dev.throng.world.region;
 
-import dev.throng.protocol.node.Leaf;
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.world.partition.TreeLeaf;
 import dev.throng.world.shard.ChannelMessage;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Outbox;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
-/** A region's replicated {@link Area}, and the protocol by which parent and child pass an area between them. */
+/** The leaves that a region owns. Every point of the world is in one leaf, which is in one region or one channel. */
 final class Territory {
+    /** {@code addedTargetIds} are the regions outside the initial layout to which this one has ever sent leaves. */
+    record Stored(List<TreeLeaf> leaves, List<Integer> addedTargetIds) {}
+
+    private static final RecordCodec<Stored> CODEC = RecordCodec.of(Stored.class);
+
     private final Outbox outbox;
-    private final Supplier<RegionObserver> observer;
-    private Area area;
-    private RectangleSet ownBounds;
-    private boolean changed;
+    private final Set<Integer> addedTargetIds = new TreeSet<>();
+    private List<TreeLeaf> leaves = List.of();
+    private RectangleSet bounds = RectangleSet.EMPTY;
 
-    Territory(Area area, Outbox outbox, Supplier<RegionObserver> observer) {
-        this.area = area;
-        this.ownBounds = new RectangleSet(area.listOwnBounds());
+    Territory(List<TreeLeaf> initialLeaves, Outbox outbox) {
         this.outbox = outbox;
-        this.observer = observer;
+        setLeaves(initialLeaves);
     }
 
-    Area getArea() {
-        return area;
+    List<TreeLeaf> getLeaves() {
+        return leaves;
     }
 
-    RectangleSet getOwnBounds() {
-        return ownBounds;
+    RectangleSet getBounds() {
+        return bounds;
     }
 
-    void split(Command.Split split) {
-        var leaf = new Leaf(split.bounds(), area.regionId());
-        if (!area.leaves().contains(leaf)) {
-            observer.get().count("splitsAbandoned");
-            return;
-        }
-        setArea(area.replace(leaf, split.parts(), split.mergeWindowMs()));
-        for (Leaf part : split.parts()) {
-            if (part.regionId() != area.regionId()) {
-                outbox.send(part.regionId(), new ChannelMessage.AssignArea(part.bounds(), split.mergeWindowMs()));
-                observer.get().onSplit(part);
+    List<Integer> listAddedTargetIds() {
+        return List.copyOf(addedTargetIds);
+    }
+
+    /** Cuts the leaves out and sends them. Returns false, having done nothing, unless it owns all of them in their epochs. */
+    boolean releaseLeaves(Command.TransferLeaves transfer) {
+        List<TreeLeaf> remaining = new ArrayList<>(leaves);
+        List<ChannelMessage.MovedLeaf> released = new ArrayList<>();
+        for (ChannelMessage.MovedLeaf moved : transfer.leaves()) {
+            TreeLeaf leaf = moved.leaf();
+            TreeLeaf owned = remaining.stream()
+                    .filter(other -> other.containsLeaf(leaf))
+                    .findFirst()
+                    .orElse(null);
+            if (owned == null) {
+                return false;
             }
+            remaining.remove(owned);
+            remaining.addAll(owned.subtractLeaf(leaf));
+            released.add(new ChannelMessage.MovedLeaf(
+                    new TreeLeaf(leaf.path(), leaf.epoch() + 1, leaf.lastRegionId()), moved.history()));
         }
-    }
-
-    void recall(Leaf child) {
-        if (area.leaves().contains(child)) {
-            outbox.send(child.regionId(), new ChannelMessage.RecallArea(child.bounds()));
+        setLeaves(remaining);
+        outbox.send(transfer.targetRegionId(), new ChannelMessage.InstallLeaves(transfer.transferId(), released));
+        if (!ShardIds.isInitialRegion(transfer.targetRegionId())) {
+            addedTargetIds.add(transfer.targetRegionId());
         }
+        return true;
     }
 
-    void onAssign(int parentId, ChannelMessage.AssignArea assign) {
-        if (area.leaves().isEmpty()) {
-            setArea(new Area(
-                    area.regionId(),
-                    parentId,
-                    List.of(new Leaf(assign.bounds(), area.regionId())),
-                    assign.mergeWindowMs()));
-            observer.get().onAssigned();
-        } else {
-            outbox.send(parentId, new ChannelMessage.ReturnArea(assign.bounds()));
-            observer.get().count("assignmentsDeclined");
-        }
+    void installLeaves(ChannelMessage.InstallLeaves message) {
+        setLeaves(Stream.concat(leaves.stream(), message.leaves().stream().map(ChannelMessage.MovedLeaf::leaf))
+                .toList());
     }
 
-    void onRecall(int parentId, Rectangle bounds) {
-        if (parentId == area.parentId() && area.leaves().equals(List.of(new Leaf(bounds, area.regionId())))) {
-            setArea(Area.createSpare(area.regionId()));
-            outbox.send(parentId, new ChannelMessage.ReturnArea(bounds));
-        }
+    /** Joins the sibling leaves within {@code subtree}. */
+    void coalesceLeaves(Rectangle subtree) {
+        List<TreeLeaf> within = leaves.stream()
+                .filter(leaf -> subtree.contains(leaf.getBounds()))
+                .toList();
+        setLeaves(Stream.concat(
+                        leaves.stream().filter(leaf -> !subtree.contains(leaf.getBounds())),
+                        TreeLeaf.joinSiblings(within).stream())
+                .toList());
     }
 
-    void onReturn(int childId, Rectangle bounds) {
-        var child = new Leaf(bounds, childId);
-        if (!area.leaves().contains(child)) {
-            throw new IllegalStateException("regionId=%d has no child=%s".formatted(area.regionId(), child));
-        }
-        setArea(area.replace(child, List.of(new Leaf(bounds, area.regionId())), area.mergeWindowMs()));
-        observer.get().onMerged(child);
+    void write(ByteWriter writer) {
+        CODEC.write(writer, new Stored(leaves, listAddedTargetIds()));
     }
 
-    boolean takeChanged() {
-        boolean result = changed;
-        changed = false;
-        return result;
+    void read(ByteReader reader) {
+        Stored stored = CODEC.read(reader);
+        setLeaves(stored.leaves);
+        addedTargetIds.clear();
+        addedTargetIds.addAll(stored.addedTargetIds);
     }
 
-    void setArea(Area newArea) {
-        changed = true;
-        area = newArea;
-        ownBounds = new RectangleSet(newArea.listOwnBounds());
-        observer.get().onAreaChanged();
+    private void setLeaves(List<TreeLeaf> newLeaves) {
+        leaves = List.copyOf(newLeaves);
+        bounds = new RectangleSet(
+                TreeLeaf.joinSiblings(leaves).stream().map(TreeLeaf::getBounds).toList());
     }
 }

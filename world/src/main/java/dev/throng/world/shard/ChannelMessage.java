@@ -2,9 +2,12 @@ package dev.throng.world.shard;
 
 import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.node.LeafHistory;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.world.entity.EntityMessage;
 import dev.throng.world.entity.GroupMessage;
+import dev.throng.world.partition.TreeLeaf;
+import java.util.List;
 
 /** What one shard sends to another, exactly once and in order. */
 public sealed interface ChannelMessage {
@@ -34,18 +37,23 @@ public sealed interface ChannelMessage {
     @Tag(4)
     record ToGroup(GroupMessage message) implements ChannelMessage {}
 
-    /** Makes a spare region the source's child. A region that is not spare returns the area. */
+    /** This and the next two are the area protocol of format 2, which only a replay sends. */
     @Tag(5)
-    record AssignArea(Rectangle bounds, int mergeWindowMs) implements ChannelMessage {}
+    record Format2Assign(Rectangle bounds, int mergeWindowMs) implements ChannelMessage {}
 
-    /** Asks a child to return its area, which it does unless it has children. */
     @Tag(6)
-    record RecallArea(Rectangle bounds) implements ChannelMessage {}
+    record Format2Recall(Rectangle bounds) implements ChannelMessage {}
 
     @Tag(7)
-    record ReturnArea(Rectangle bounds) implements ChannelMessage {}
+    record Format2Return(Rectangle bounds) implements ChannelMessage {}
 
     /** Tells a former owner of a ground object that it was picked up. */
     @Tag(8)
     record ObjectRemoved(long objectId) implements ChannelMessage {}
+
+    /** Leaves that the source has released. The target cannot decline them. */
+    @Tag(9)
+    record InstallLeaves(long transferId, List<MovedLeaf> leaves) implements ChannelMessage {}
+
+    record MovedLeaf(TreeLeaf leaf, LeafHistory history) {}
 }

@@ -5,10 +5,10 @@ import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.FrameReference;
-import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.world.entity.GroupMessage;
+import dev.throng.world.region.Format2Area;
 import java.util.List;
 
 /** A leader's decision, which takes effect when its entry commits. Applying it checks again that it still holds. */
@@ -34,12 +34,21 @@ public sealed interface Command {
     @Tag(4)
     record RefuseTeleport(long avatarId) implements ForRegion {}
 
-    /** Replaces the region's own leaf {@code bounds} with {@code parts}. */
+    /** See {@link Format2Area}. */
     @Tag(5)
-    record Split(Rectangle bounds, List<Leaf> parts, int mergeWindowMs) implements ForRegion {}
+    record Format2Split(Rectangle bounds, List<Format2Area.Part> parts, int mergeWindowMs) implements ForRegion {}
 
     @Tag(6)
-    record Merge(Leaf child) implements ForRegion {}
+    record Format2Merge(Format2Area.Part child) implements ForRegion {}
+
+    /** Cuts {@code leaves} out of the region's own and sends them, unless the epoch of one is outdated. */
+    @Tag(25)
+    record TransferLeaves(long transferId, int targetRegionId, List<ChannelMessage.MovedLeaf> leaves)
+            implements ForRegion {}
+
+    /** Joins the region's sibling leaves within {@code subtree}. */
+    @Tag(26)
+    record CoalesceLeaves(Rectangle subtree) implements ForRegion {}
 
     /** Restarts the logout timeout of every avatar in the region. */
     @Tag(24)

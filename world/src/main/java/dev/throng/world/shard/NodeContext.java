@@ -41,13 +41,17 @@ public final class NodeContext {
         return node.capacity();
     }
 
+    /** Returns the load that the node can tick in time. */
+    public int getUsableCapacity() {
+        return node.capacity();
+    }
+
     public long nanoTime() {
         return environment.clock().nanoTime();
     }
 
-    /** Returns the time by which a region's demand ages. */
-    public long getDemandTimeNs() {
-        return nanoTime() * timing.demandTimeSpeedup();
+    public WorldTiming getTiming() {
+        return timing;
     }
 
     public RandomGenerator getRandom() {

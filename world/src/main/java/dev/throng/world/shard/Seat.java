@@ -13,8 +13,10 @@ public record Seat(long key, int x, int y, int count, Kind kind, boolean anywher
     public enum Kind {
         /** A login or a teleport. It is the only kind that can be refused. */
         ENTRY,
-        /** A border crossing, or a move after a split or merge. */
+        /** A border crossing. */
         CROSSING,
+        /** A move after the transfer of a leaf. */
+        DISPLACED,
         /** A member whose group is already inside. It is not paced. */
         STRAGGLER
     }

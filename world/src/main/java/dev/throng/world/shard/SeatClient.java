@@ -1,6 +1,5 @@
 package dev.throng.world.shard;
 
-import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.FrameReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,15 +92,9 @@ public final class SeatClient {
     private void forEachRequest(WorldMessage.SeatReply reply, List<Long> keys, Consumer<Request> action) {
         for (long key : keys) {
             Request request = requests.get(key);
-            if (request != null && isOnSameNode(request.regionId, reply.target().shardId())) {
+            if (request != null && request.regionId == reply.target().shardId()) {
                 action.accept(request);
             }
         }
-    }
-
-    /** A region may grant seats in another region of its node. */
-    private boolean isOnSameNode(int askedRegionId, int targetRegionId) {
-        Directory directory = context.getDirectory();
-        return directory.findLeaderNodeId(askedRegionId) == directory.findLeaderNodeId(targetRegionId);
     }
 }

@@ -6,7 +6,6 @@ import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.FrameReference;
-import dev.throng.protocol.node.Rectangle;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.channel.Channels;
 import dev.throng.world.entity.GroupMessage;
@@ -92,21 +91,17 @@ public sealed interface WorldMessage {
             int shardId, long avatarId, long sessionId, boolean admitted, Roster roster, int regionId, boolean counted)
             implements ForShard {}
 
-    /**
-     * Asks a node for a spare region, provided that its load is at most {@code maxLoad}.
-     *
-     * @param formerCrowd where a crowd that is on foot has stood in the area to be split; otherwise empty
-     */
+    /** Asks a node to take leaves into {@code regionId}, provided that its load with their {@code demand} is at most {@code maxLoad}. */
     @Tag(8)
-    record ClaimRequest(long claimId, int seatCount, int maxLoad, Rectangle formerCrowd) implements WorldMessage {}
+    record TransferOffer(long transferId, int regionId, int demand, int forecast, int maxLoad)
+            implements WorldMessage {}
 
-    /** {@code spareRegionId} 0 declines. */
     @Tag(9)
-    record ClaimReply(long claimId, int spareRegionId) implements WorldMessage {}
+    record TransferReply(long transferId, boolean accepted) implements WorldMessage {}
 
     /** Asks the first home shard for another region, beyond the sender's greatest advertised shard identifier. */
     @Tag(10)
-    record SpareRequest(int shardId, int knownShardId) implements ForShard {}
+    record RegionRequest(int shardId, int knownShardId) implements ForShard {}
 
     @Tag(11)
     record CreateShard(ShardDefinition definition) implements WorldMessage {}

@@ -2,7 +2,7 @@ package dev.throng.world.shard;
 
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
-import dev.throng.protocol.node.Leaf;
+import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldStatus;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -63,13 +63,10 @@ public final class WorldMetrics {
         skewMicros.record(clock.nanoTime(), leadNs / 1000);
     }
 
-    public void recordTreeChange(boolean merge, int parentId, Leaf child, String reason) {
+    public void recordTreeChange(boolean merge, int parentId, int childId, Rectangle bounds, String reason) {
         long index = increment("treeChanges");
         increment(merge ? WorldStatus.MERGES : WorldStatus.SPLITS);
-        append(
-                changes,
-                ageMs -> new WorldStatus.TreeChange(
-                        index, ageMs, merge, parentId, child.regionId(), child.bounds(), reason));
+        append(changes, ageMs -> new WorldStatus.TreeChange(index, ageMs, merge, parentId, childId, bounds, reason));
     }
 
     public void recordRefusal(int seatCount) {

@@ -2,7 +2,6 @@ package dev.throng.world.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.Rectangle;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,9 +24,10 @@ class CutPlannerTest {
         List<CutPlanner.Point> points = new ArrayList<>(createCrowd(random, 600, ORIGIN, 6_000, 20_000));
         points.addAll(createCrowd(random, 400, ORIGIN + 7_500, 4_000, 20_000));
 
-        List<Leaf> leaves = CutPlanner.partition(Rectangle.WORLD, points, createEqualShares(2), 150, EQUAL_WEIGHTS);
+        List<CutPlanner.Part> leaves =
+                CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(2), 150, EQUAL_WEIGHTS);
 
-        assertThat(leaves.getFirst().bounds().maxX()).isBetween(ORIGIN + 6_000, ORIGIN + 7_500);
+        assertThat(leaves.getFirst().leaf().getBounds().maxX()).isBetween(ORIGIN + 6_000, ORIGIN + 7_500);
         assertThat(countPerLeaf(leaves, points)).containsExactly(600L, 400L);
     }
 
@@ -37,7 +37,8 @@ class CutPlannerTest {
         List<CutPlanner.Point> points = new ArrayList<>(createCrowd(random, 900, ORIGIN, 9_000, 10_000));
         points.addAll(createCrowd(random, 100, ORIGIN + 12_000, 1_000, 10_000));
 
-        List<Leaf> leaves = CutPlanner.partition(Rectangle.WORLD, points, createEqualShares(2), 100, EQUAL_WEIGHTS);
+        List<CutPlanner.Part> leaves =
+                CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(2), 100, EQUAL_WEIGHTS);
 
         assertThat(countPerLeaf(leaves, points))
                 .allSatisfy(count -> assertThat(count).isBetween(400L, 600L));
@@ -49,13 +50,15 @@ class CutPlannerTest {
         List<CutPlanner.Point> points =
                 createCrowd(new SplittableRandom(partCount), 1_000 * partCount, ORIGIN, 30_000, 30_000);
 
-        List<Leaf> leaves =
-                CutPlanner.partition(Rectangle.WORLD, points, createEqualShares(partCount), 300, EQUAL_WEIGHTS);
+        List<CutPlanner.Part> leaves =
+                CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(partCount), 300, EQUAL_WEIGHTS);
 
         assertThat(countPerLeaf(leaves, points))
                 .hasSize(partCount)
                 .allSatisfy(count -> assertThat(count).isBetween(900L, 1_100L));
-        assertThat(leaves.stream().mapToLong(leaf -> getSize(leaf.bounds())).sum())
+        assertThat(leaves.stream()
+                        .mapToLong(part -> getSize(part.leaf().getBounds()))
+                        .sum())
                 .isEqualTo(getSize(Rectangle.WORLD));
     }
 
@@ -63,9 +66,10 @@ class CutPlannerTest {
     void cutsStripAcrossItsLength() {
         List<CutPlanner.Point> points = createCrowd(new SplittableRandom(1), 2_000, ORIGIN, 300, 100_000);
 
-        List<Leaf> leaves = CutPlanner.partition(Rectangle.WORLD, points, createEqualShares(4), 100, EQUAL_WEIGHTS);
+        List<CutPlanner.Part> leaves =
+                CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(4), 100, EQUAL_WEIGHTS);
 
-        assertThat(leaves).hasSize(4).allMatch(leaf -> leaf.bounds().minX() == 0);
+        assertThat(leaves).hasSize(4).allMatch(part -> part.leaf().getBounds().minX() == 0);
     }
 
     @Test
@@ -74,7 +78,8 @@ class CutPlannerTest {
                 .mapToObj(index -> new CutPlanner.Point(ORIGIN + index * 100, ORIGIN, index < 100 ? 9 : 1))
                 .toList();
 
-        List<Leaf> leaves = CutPlanner.partition(Rectangle.WORLD, points, createEqualShares(2), 20, EQUAL_WEIGHTS);
+        List<CutPlanner.Part> leaves =
+                CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(2), 20, EQUAL_WEIGHTS);
 
         assertThat(countPerLeaf(leaves, points).getFirst()).isBetween(95L, 125L);
     }
@@ -83,8 +88,8 @@ class CutPlannerTest {
     void leavesCoincidentPointsInOneLeaf() {
         List<CutPlanner.Point> points = Collections.nCopies(500, new CutPlanner.Point(ORIGIN, ORIGIN, 1));
 
-        assertThat(CutPlanner.partition(Rectangle.WORLD, points, createEqualShares(3), 10, EQUAL_WEIGHTS))
-                .containsExactly(new Leaf(Rectangle.WORLD, 1));
+        assertThat(CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(3), 10, EQUAL_WEIGHTS))
+                .containsExactly(new CutPlanner.Part(TreeLeaf.ROOT, 1));
     }
 
     private static List<CutPlanner.Point> createCrowd(
@@ -100,10 +105,10 @@ class CutPlannerTest {
                 .toList();
     }
 
-    private static List<Long> countPerLeaf(List<Leaf> leaves, List<CutPlanner.Point> points) {
+    private static List<Long> countPerLeaf(List<CutPlanner.Part> leaves, List<CutPlanner.Point> points) {
         return leaves.stream()
-                .map(leaf -> points.stream()
-                        .filter(point -> leaf.bounds().contains(point.x(), point.y()))
+                .map(part -> points.stream()
+                        .filter(point -> part.leaf().getBounds().contains(point.x(), point.y()))
                         .count())
                 .toList();
     }

@@ -3,7 +3,7 @@ package dev.throng.world.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.node.Leaf;
+import dev.throng.protocol.node.LeafHistory;
 import dev.throng.protocol.node.Rectangle;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LeafDividerTest {
-    private static final int PARENT_ID = 1;
-    private static final Leaf LEAF = new Leaf(Rectangle.WORLD, PARENT_ID);
+    private static final int PARENT_ID = LeafAssigner.KEPT;
+
     private static final Rectangle FIELD = new Rectangle(2_000_000, 2_000_000, 2_010_000, 2_010_000);
     private static final Rectangle TOWN = new Rectangle(4_000_000, 2_000_000, 4_010_000, 2_010_000);
 
@@ -24,17 +24,21 @@ class LeafDividerTest {
         List<CutPlanner.Point> points = createCrowd(FIELD, 900);
         points.addAll(createCrowd(TOWN, 100));
 
-        List<Leaf> parts = new LeafDivider(LEAF, createShares(2, 330), 30, 0, 0).divide(points);
+        List<CutPlanner.Part> parts = divideEqually(points, 2, 0, 0);
 
-        assertThat(parts).filteredOn(part -> part.bounds().intersects(FIELD)).hasSize(3);
         assertThat(parts)
-                .filteredOn(part -> part.bounds().intersects(TOWN))
-                .extracting(Leaf::regionId)
+                .filteredOn(part -> part.leaf().getBounds().intersects(FIELD))
+                .hasSize(3);
+        assertThat(parts)
+                .filteredOn(part -> part.leaf().getBounds().intersects(TOWN))
+                .extracting(CutPlanner.Part::regionId)
                 .containsOnly(PARENT_ID);
         for (int index = 0; index < 1_000; index++) {
             int x = index % 2 == 0 ? random.nextInt(1_900_000, 2_100_000) : random.nextInt(Limits.WORLD_SIZE);
             int y = index % 3 == 0 ? random.nextInt(Limits.WORLD_SIZE) : random.nextInt(1_900_000, 2_100_000);
-            assertThat(parts).filteredOn(part -> part.bounds().contains(x, y)).hasSize(1);
+            assertThat(parts)
+                    .filteredOn(part -> part.leaf().getBounds().contains(x, y))
+                    .hasSize(1);
         }
     }
 
@@ -43,31 +47,31 @@ class LeafDividerTest {
         List<CutPlanner.Point> points = createCrowd(FIELD, 500);
         points.addAll(createCrowd(TOWN, 450));
 
-        List<Leaf> parts = new LeafDivider(LEAF, createShares(1, 475), 100, 0, 0).divide(points);
+        List<CutPlanner.Part> parts = divideEqually(points, 1, 0, 0);
 
         assertThat(parts)
                 .hasSize(2)
-                .noneMatch(
-                        part -> part.bounds().intersects(FIELD) && part.bounds().intersects(TOWN));
+                .noneMatch(part -> part.leaf().getBounds().intersects(FIELD)
+                        && part.leaf().getBounds().intersects(TOWN));
     }
 
     @Test
     void marchingCrowdIsCutAlongItsDirection() {
         List<CutPlanner.Point> points = createCrowd(FIELD, 3_000);
 
-        List<Leaf> eastbound = new LeafDivider(LEAF, createShares(2, 1_000), 50, 400, 0).divide(points);
-        List<Leaf> northbound = new LeafDivider(LEAF, createShares(2, 1_000), 50, 0, 400).divide(points);
+        List<CutPlanner.Part> eastbound = divideEqually(points, 2, 400, 0);
+        List<CutPlanner.Part> northbound = divideEqually(points, 2, 0, 400);
 
         assertThat(eastbound)
-                .filteredOn(part -> part.bounds().intersects(FIELD))
+                .filteredOn(part -> part.leaf().getBounds().intersects(FIELD))
                 .hasSize(3)
-                .allMatch(part ->
-                        part.bounds().minX() < FIELD.minX() && part.bounds().maxX() > FIELD.maxX());
+                .allMatch(part -> part.leaf().getBounds().minX() < FIELD.minX()
+                        && part.leaf().getBounds().maxX() > FIELD.maxX());
         assertThat(northbound)
-                .filteredOn(part -> part.bounds().intersects(FIELD))
+                .filteredOn(part -> part.leaf().getBounds().intersects(FIELD))
                 .hasSize(3)
-                .allMatch(part ->
-                        part.bounds().minY() < FIELD.minY() && part.bounds().maxY() > FIELD.maxY());
+                .allMatch(part -> part.leaf().getBounds().minY() < FIELD.minY()
+                        && part.leaf().getBounds().maxY() > FIELD.maxY());
     }
 
     private List<CutPlanner.Point> createCrowd(Rectangle bounds, int count) {
@@ -77,9 +81,11 @@ class LeafDividerTest {
                 .toList());
     }
 
-    private static List<CutPlanner.Share> createShares(int count, double demand) {
-        return IntStream.rangeClosed(1, count)
-                .mapToObj(index -> new CutPlanner.Share(PARENT_ID + index, demand))
-                .toList();
+    private static List<CutPlanner.Part> divideEqually(
+            List<CutPlanner.Point> points, int childCount, double speedX, double speedY) {
+        return new LeafDivider(new LeafLoad(1, TreeLeaf.ROOT, LeafHistory.NONE, points), 0.04, speedX, speedY)
+                .divideLeaf(IntStream.rangeClosed(0, childCount)
+                        .mapToObj(index -> new CutPlanner.Share(PARENT_ID + index, 1.0 / (childCount + 1)))
+                        .toList());
     }
 }

@@ -13,6 +13,7 @@ import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.UnretainedStreams;
 import dev.throng.rules.GameRules;
+import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
@@ -43,7 +44,7 @@ class AttachmentsTest {
             cluster,
             WorldTiming.DEFAULT);
     private final RegionState state = new RegionState(
-            Area.createSpare(REGION_ID),
+            new InitialLayout(cluster),
             new Outbox(REGION_ID, cluster),
             new UnretainedStreams((_, _) -> (_, _, _) -> {}),
             GameRules.NONE);

@@ -14,6 +14,7 @@ import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.UnretainedStreams;
 import dev.throng.rules.GameRules;
+import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Interactions;
 import dev.throng.world.shard.Command;
@@ -51,7 +52,7 @@ class MovePlannerTest {
             WorldTiming.DEFAULT);
     private final Outbox outbox = new Outbox(REGION_ID, cluster);
     private final RegionState state = new RegionState(
-            Area.createSpare(REGION_ID), outbox, new UnretainedStreams((_, _) -> (_, _, _) -> {}), GameRules.NONE);
+            new InitialLayout(cluster), outbox, new UnretainedStreams((_, _) -> (_, _, _) -> {}), GameRules.NONE);
     private final MovePlanner planner = new MovePlanner(context, state);
 
     @ParameterizedTest

@@ -15,10 +15,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FormatVersionTest {
     private static final Map<Integer, String> FRAME_DIGESTS_BY_VERSION = Map.of(2, "b73a97f7", 3, "cc341d70");
     private static final Map<Integer, String> HASH_DIGESTS_BY_VERSION =
-            Map.of(2, "cf011b55bd71868b", 3, "58652b2e1c101d7c");
+            Map.of(2, "cf011b55bd71868b", 3, "a75ad9d808aaae11");
 
     /** Only the current version's snapshots are written, so older versions have no digest. */
-    private static final Map<Integer, String> SNAPSHOT_DIGESTS_BY_VERSION = Map.of(3, "3560d1c");
+    private static final Map<Integer, String> SNAPSHOT_DIGESTS_BY_VERSION = Map.of(3, "87991406");
 
     private static final String FAILURE_MESSAGE = """
             formatVersion=%d has %s=%s, expected %s.

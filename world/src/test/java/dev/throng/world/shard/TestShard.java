@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.UnretainedStreams;
@@ -12,10 +14,10 @@ import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.Replica;
 import dev.throng.replication.channel.ChannelPump;
 import dev.throng.rules.GameRules;
+import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
 import dev.throng.world.home.HomeState;
-import dev.throng.world.region.Area;
 import dev.throng.world.region.RegionState;
 import java.util.Collection;
 import java.util.List;
@@ -29,6 +31,10 @@ final class TestShard {
             long version,
             List<EntityEvent> events,
             @Nullable AvatarState state) {}
+
+    /** A layout in which no region of the test has a leaf. */
+    private static final InitialLayout LAYOUT = new InitialLayout(
+            new ClusterDefinition(1, List.of(new NodeDescriptor(ShardIds.MAX_NODE_ID, 1, "domain", "", "", "", 1))));
 
     private int formatVersion = Entry.FORMAT_VERSION;
     private final NodeContext context;
@@ -141,11 +147,7 @@ final class TestShard {
         TestReplica() {
             state = ShardIds.isHome(shardId)
                     ? new HomeState(outbox, GameRules.NONE, context.getMetrics())
-                    : new RegionState(
-                            Area.createSpare(shardId),
-                            outbox,
-                            new UnretainedStreams(this::createListener),
-                            GameRules.NONE);
+                    : new RegionState(LAYOUT, outbox, new UnretainedStreams(this::createListener), GameRules.NONE);
             machine = new ShardReplica(
                     context,
                     this,

@@ -1,0 +1,117 @@
+package dev.throng.world.partition;
+
+import static dev.throng.world.partition.PlacementConstants.CUT_RETENTION_MS;
+import static dev.throng.world.partition.PlacementConstants.FAST_GROWTH_MS;
+import static dev.throng.world.partition.PlacementConstants.FORECAST_MS;
+import static dev.throng.world.partition.PlacementConstants.HISTORY_RESOLUTION_MS;
+import static dev.throng.world.partition.PlacementConstants.LIGHT;
+import static dev.throng.world.partition.PlacementConstants.MERGE_DELAY_MS;
+import static dev.throng.world.partition.PlacementConstants.NOISE;
+import static dev.throng.world.partition.PlacementConstants.ROUTE_RETENTION_MS;
+import static dev.throng.world.partition.PlacementConstants.SLOW_GROWTH_MS;
+import static dev.throng.world.partition.PlacementConstants.VACANT;
+
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.LeafHistory;
+import dev.throng.protocol.node.Rectangle;
+import java.util.List;
+
+/** A leaf of {@code regionId} with its latest measurement. {@code points} has each group at the position by which it moves. */
+public record LeafLoad(int regionId, TreeLeaf leaf, LeafHistory history, List<CutPlanner.Point> points) {
+    private static final int GROWTH_UNIT = 1_000;
+
+    /** The fast rate is noisy, since avatars come in groups. */
+    private static final double FAST_RATE_TOLERANCE = 4;
+
+    public Rectangle getBounds() {
+        return leaf.getBounds();
+    }
+
+    public int getDemand() {
+        return history.demand();
+    }
+
+    /** Returns the demand to expect if logins and teleports go on. It follows the slow rate until the fast one shows their end. */
+    public int getForecast() {
+        double slowRate = (double) history.slowGrowth() / SLOW_GROWTH_MS;
+        double fastRate = FAST_RATE_TOLERANCE * history.fastGrowth() / FAST_GROWTH_MS;
+        double rate = Math.clamp(slowRate, Math.min(0, fastRate), Math.max(0, fastRate));
+        double growth = rate * FORECAST_MS;
+        double burst = (double) history.burstGrowth()
+                * PlacementConstants.BURST_FORECAST_MS
+                / PlacementConstants.BURST_GROWTH_MS;
+        return Math.max(
+                getDemand() / 4,
+                getDemand() + (int) ((Math.abs(burst) > Math.abs(growth) ? burst : growth) / GROWTH_UNIT));
+    }
+
+    /** Returns whether a crowd is entering this dormant leaf. */
+    public boolean isReturnDue(int capacity) {
+        return history.dormant() && getDemand() > capacity * NOISE;
+    }
+
+    /** Returns the load within {@code part}. */
+    public LeafLoad getPart(TreeLeaf part) {
+        List<CutPlanner.Point> within = CutPlanner.listWithin(points, part.getBounds());
+        double fraction = CutPlanner.sumWeights(within) / Math.max(1, CutPlanner.sumWeights(points));
+        return new LeafLoad(regionId, part, history.scaleDemand(fraction), within);
+    }
+
+    public LeafLoad withHistory(LeafHistory newHistory) {
+        return new LeafLoad(regionId, leaf, newHistory, points);
+    }
+
+    /**
+     * A measurement of one leaf.
+     *
+     * @param entryCount the avatars that have asked to log in or teleport into the leaf since the last sample
+     * @param exitCount those that have logged out or teleported away
+     */
+    public record Sample(List<CutPlanner.Point> points, int demand, int entryCount, int exitCount) {}
+
+    /** Returns the load after {@code sample}. The timers advance by {@code elapsedMs}. */
+    public LeafLoad addSample(Sample sample, int elapsedMs, int capacity) {
+        int demand = sample.demand;
+        int netEntryCount = sample.entryCount - sample.exitCount;
+        int burstCount = Math.abs(netEntryCount) > Limits.MAX_GROUP_SIZE ? netEntryCount : 0;
+        // An exit counts twice, so that the noise on the peak does not outlast the crowd.
+        int peak = Math.max(demand, history.walkingPeak() - 2 * sample.exitCount);
+        int routeMs = peak <= capacity * NOISE ? 0 : Math.max(0, history.routeMs() - elapsedMs);
+        if (hasWalkedOut(demand, peak, capacity) && !hasWalkedOut(getDemand(), history.walkingPeak(), capacity)) {
+            routeMs = ROUTE_RETENTION_MS;
+        }
+        var next = new LeafHistory(
+                demand,
+                advanceGrowth(history.slowGrowth(), SLOW_GROWTH_MS, netEntryCount, demand),
+                advanceGrowth(history.fastGrowth(), FAST_GROWTH_MS, netEntryCount, demand),
+                advanceGrowth(history.burstGrowth(), PlacementConstants.BURST_GROWTH_MS, burstCount, demand),
+                routeMs == 0 && history.routeMs() > 0 ? demand : peak,
+                Math.min(CUT_RETENTION_MS, history.ageMs() + elapsedMs),
+                demand > capacity * LIGHT ? 0 : Math.min(MERGE_DELAY_MS, history.lightMs() + elapsedMs),
+                demand > capacity * VACANT ? 0 : Math.min(MERGE_DELAY_MS, history.vacantMs() + elapsedMs),
+                routeMs,
+                history.dormant() && routeMs > 0);
+        return new LeafLoad(regionId, leaf, next, sample.points);
+    }
+
+    /** Returns whether a node that knows only {@code known} would plan differently. */
+    public static boolean differsSignificantly(LeafHistory known, LeafHistory current, int capacity) {
+        return known.dormant() != current.dormant()
+                || (known.routeMs() == 0) != (current.routeMs() == 0)
+                || Math.abs(known.routeMs() - current.routeMs()) >= CUT_RETENTION_MS / 2
+                || Math.abs(known.ageMs() - current.ageMs()) >= MERGE_DELAY_MS
+                || Math.abs(known.lightMs() - current.lightMs()) >= HISTORY_RESOLUTION_MS
+                || Math.abs(known.vacantMs() - current.vacantMs()) >= HISTORY_RESOLUTION_MS
+                || Math.abs(known.demand() - current.demand()) > Math.max(capacity * VACANT, known.demand() / 4.0);
+    }
+
+    private static boolean hasWalkedOut(int demand, int peak, int capacity) {
+        return peak - demand > Math.max(capacity * NOISE, peak / 3.0);
+    }
+
+    private static int advanceGrowth(int growth, int timeConstantMs, int addedCount, int demand) {
+        double decayed = growth * (1 - (double) Partitioner.INTERVAL_MS / timeConstantMs);
+        double limit = (double) demand * GROWTH_UNIT;
+        return (int) Math.clamp(decayed + (double) addedCount * GROWTH_UNIT, -limit, limit);
+    }
+}

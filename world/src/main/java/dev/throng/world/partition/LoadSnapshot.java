@@ -1,0 +1,70 @@
+package dev.throng.world.partition;
+
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.Leaf;
+import dev.throng.protocol.node.Rectangle;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * All that one node plans from.
+ *
+ * @param node the node's own state, as it would advertise it now
+ * @param leaves those of all regions that it leads
+ * @param directory the other nodes and their leaves; the planner only reads it
+ * @param excludedNodeIds nodes that cannot be targets now
+ * @param filledFraction the fraction of the cluster's capacity that avatars fill
+ * @param seed breaks ties, so that nodes which plan at once choose different targets
+ */
+record LoadSnapshot(
+        Advertisement.Node node,
+        List<LeafLoad> leaves,
+        Trend trend,
+        Directory directory,
+        Set<Integer> excludedNodeIds,
+        double filledFraction,
+        long seed) {
+    /**
+     * The node's recent past.
+     *
+     * @param earlierPeak the greatest demand that came on foot, up to {@link PlacementConstants#PEAK_DELAY_MS} ago
+     * @param highMs for how long the demand has been high enough to make entries wait
+     * @param tenureMs the time since the node last began to lead a region
+     * @param speedX the mean speed of its avatars along x, in centimetres a second
+     */
+    record Trend(int earlierPeak, int highMs, long tenureMs, double speedX, double speedY) {}
+
+    int getCapacity() {
+        return node.usableCapacity();
+    }
+
+    int sumDemand() {
+        return leaves.stream().mapToInt(LeafLoad::getDemand).sum();
+    }
+
+    List<Advertisement.Node> listTargets() {
+        return directory.listAvailableNodes().stream().filter(this::isTarget).toList();
+    }
+
+    /** Returns the node that leads {@code regionId}, if that region can take leaves. */
+    Optional<Advertisement.Node> findTarget(int regionId) {
+        return Optional.ofNullable(directory.findAvailableNode(directory.findLeaderNodeId(regionId)))
+                .filter(other -> other.regionId() == regionId && isTarget(other));
+    }
+
+    private boolean isTarget(Advertisement.Node other) {
+        return other.regionId() != 0
+                && !other.avoided()
+                && other.getNodeId() != node.getNodeId()
+                && !excludedNodeIds.contains(other.getNodeId());
+    }
+
+    List<Rectangle> listArea(int regionId) {
+        Advertisement.Shard region = directory.findShard(regionId);
+        return region == null
+                ? List.of()
+                : region.leaves().stream().map(Leaf::bounds).toList();
+    }
+}

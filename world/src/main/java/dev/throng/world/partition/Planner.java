@@ -1,0 +1,51 @@
+package dev.throng.world.partition;
+
+import static dev.throng.world.partition.PlacementConstants.CUT_RETENTION_MS;
+import static dev.throng.world.partition.PlacementConstants.MIN_TENURE_MS;
+
+import dev.throng.protocol.node.Rectangle;
+import java.util.List;
+
+/** Decides where a node's leaves go. It is a pure function of the snapshot; the first policy that has work wins. */
+final class Planner {
+    private Planner() {}
+
+    /** Returns the transfers that cannot wait. */
+    static List<Transfer> planRelief(LoadSnapshot snapshot) {
+        if (snapshot.leaves().isEmpty()) {
+            return List.of();
+        }
+        if (snapshot.node().draining() || snapshot.node().avoided()) {
+            return SplitPolicy.planEvacuation(snapshot);
+        }
+        List<Transfer> returns = MergePolicy.planReturns(snapshot);
+        return returns.isEmpty() ? SplitPolicy.planSplit(snapshot) : returns;
+    }
+
+    /** Returns {@link #planRelief}, or else the transfers that reduce the number of regions and nodes in use. */
+    static List<Transfer> planTransfers(LoadSnapshot snapshot) {
+        List<Transfer> relief = planRelief(snapshot);
+        if (!relief.isEmpty() || snapshot.trend().tenureMs() < MIN_TENURE_MS) {
+            return relief;
+        }
+        List<LeafLoad> secondary = snapshot.leaves().stream()
+                .filter(leaf -> leaf.regionId() != snapshot.node().regionId())
+                .toList();
+        return secondary.isEmpty()
+                ? MergePolicy.planMerges(snapshot)
+                : Transfer.createAll(secondary, snapshot.node(), Transfer.Reason.CONSOLIDATE);
+    }
+
+    /** Returns the subtrees of one region's {@code leaves} whose cuts are no longer of use. */
+    static List<Rectangle> planCoalescing(List<LeafLoad> leaves) {
+        List<TreeLeaf> expired = leaves.stream()
+                .filter(leaf -> leaf.history().ageMs() >= CUT_RETENTION_MS
+                        && leaf.history().routeMs() == 0)
+                .map(LeafLoad::leaf)
+                .toList();
+        return TreeLeaf.joinSiblings(expired).stream()
+                .filter(subtree -> !expired.contains(subtree))
+                .map(TreeLeaf::getBounds)
+                .toList();
+    }
+}

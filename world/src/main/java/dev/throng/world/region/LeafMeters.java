@@ -1,0 +1,218 @@
+package dev.throng.world.region;
+
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.FrameReference;
+import dev.throng.protocol.node.Leaf;
+import dev.throng.protocol.node.LeafHistory;
+import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.world.entity.Avatar;
+import dev.throng.world.entity.Entity;
+import dev.throng.world.partition.CutPlanner;
+import dev.throng.world.partition.LeafLoad;
+import dev.throng.world.partition.Partitioner;
+import dev.throng.world.partition.TreeLeaf;
+import dev.throng.world.shard.ChannelMessage;
+import dev.throng.world.shard.NodeContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Measures the demand in each leaf of one region: its avatars, weighted by their actions, and the requests for reservations. */
+final class LeafMeters {
+    /** This many actions a second cost as much as one more avatar. */
+    private static final float ACTIONS_PER_AVATAR_LOAD = 3;
+
+    /** The samples for which a new leaf keeps its source's demand, while its avatars ask for reservations. */
+    private static final int ARRIVAL_SAMPLE_COUNT = 4;
+
+    /** A dormant leaf that its last owner has not taken back after this many samples stays here. */
+    private static final int RETURN_SAMPLE_COUNT = 10;
+
+    /** An avatar that is this far outside the leaf of its last sample has teleported. */
+    private static final int TELEPORT_DISTANCE = 5_000;
+
+    private static final class Meter {
+        final Rectangle bounds;
+        final List<Avatar> avatars = new ArrayList<>();
+        List<CutPlanner.Point> points = new ArrayList<>();
+        LeafLoad load;
+        int entryCount;
+        int exitCount;
+        int arrivalSampleCount;
+        int returnSampleCount;
+
+        Meter(LeafLoad load) {
+            this.bounds = load.getBounds();
+            this.load = load;
+        }
+
+        void addPoint(int x, int y, float weight) {
+            points.add(new CutPlanner.Point(
+                    Math.clamp(x, bounds.minX(), bounds.maxX() - 1),
+                    Math.clamp(y, bounds.minY(), bounds.maxY() - 1),
+                    weight));
+        }
+    }
+
+    private final NodeContext context;
+    private final RegionState state;
+    private final MovePlanner moves;
+    private List<Meter> meters = new ArrayList<>();
+
+    /** Continues the histories that the region's former leader advertised. */
+    LeafMeters(NodeContext context, RegionState state, MovePlanner moves) {
+        this.context = context;
+        this.state = state;
+        this.moves = moves;
+        Advertisement.Shard previous = context.getDirectory().findShard(state.getRegionId());
+        for (TreeLeaf leaf : state.getTerritory().getLeaves()) {
+            int index = previous == null ? -1 : previous.leaves().indexOf(new Leaf(leaf.getBounds(), leaf.epoch()));
+            addMeter(
+                    leaf,
+                    previous == null || index < 0
+                            ? LeafHistory.NONE
+                            : previous.histories().get(index),
+                    0);
+        }
+    }
+
+    List<LeafLoad> listLoads() {
+        return meters.stream().map(meter -> meter.load).toList();
+    }
+
+    /** Counts each avatar in the leaf by which its group is kept. One that waits for a handoff is in none. */
+    List<WorldStatus.LeafStatus> listStatuses() {
+        int[] avatarCounts = new int[meters.size()];
+        for (Entity entity : state.getEntities().getAll()) {
+            Entity anchor = moves.findAnchor(entity);
+            Meter meter = findMeter(anchor.x(), anchor.y(), MovePlanner.BORDER_MARGIN);
+            if (entity instanceof Avatar && meter != null) {
+                avatarCounts[meters.indexOf(meter)]++;
+            }
+        }
+        return IntStream.range(0, meters.size())
+                .mapToObj(index -> {
+                    TreeLeaf leaf = meters.get(index).load.leaf();
+                    return new WorldStatus.LeafStatus(
+                            leaf.getBounds(), leaf.epoch(), leaf.lastRegionId(), avatarCounts[index]);
+                })
+                .toList();
+    }
+
+    /** Returns the demand of the leaves whose avatars have had no time yet to ask for reservations. */
+    int sumArrivingDemand() {
+        return meters.stream()
+                .filter(meter -> meter.arrivalSampleCount == ARRIVAL_SAMPLE_COUNT)
+                .mapToInt(meter -> meter.load.getDemand())
+                .sum();
+    }
+
+    boolean isDormant(int x, int y) {
+        Meter meter = findMeter(x, y, 0);
+        return meter != null && meter.load.history().dormant();
+    }
+
+    void recordEntries(int x, int y, int count) {
+        Meter meter = findMeter(x, y, 0);
+        if (meter != null) {
+            meter.entryCount += count;
+        }
+    }
+
+    void onLeavesInstalled(List<ChannelMessage.MovedLeaf> leaves) {
+        leaves.forEach(moved -> addMeter(moved.leaf(), moved.history(), ARRIVAL_SAMPLE_COUNT));
+    }
+
+    /** Follows a release or a coalescing. A new leaf continues the history of one that it overlaps. */
+    void onLeavesReplaced() {
+        List<Meter> former = meters;
+        meters = new ArrayList<>();
+        for (TreeLeaf leaf : state.getTerritory().getLeaves()) {
+            Meter meter = former.stream()
+                    .filter(other -> other.bounds.intersects(leaf.getBounds()))
+                    .findFirst()
+                    .orElseThrow();
+            meters.add(meter.bounds.equals(leaf.getBounds()) ? meter : new Meter(meter.load.getPart(leaf)));
+        }
+    }
+
+    /** Takes a sample. Call it every {@link Partitioner#INTERVAL_MS}. */
+    void measureLeaves(List<CutPlanner.Point> requests) {
+        for (Meter meter : meters) {
+            meter.exitCount = (int) meter.avatars.stream()
+                    .filter(avatar -> hasExited(avatar, meter.bounds))
+                    .count();
+            meter.points = new ArrayList<>(meter.points.size());
+            meter.avatars.clear();
+        }
+        for (Entity entity : state.getEntities().getAll()) {
+            if (entity instanceof Avatar avatar && !moves.isLeaving(avatar)) {
+                Entity anchor = moves.findAnchor(avatar);
+                Meter meter = findMeter(anchor.x(), anchor.y(), anchor.displaced ? 0 : MovePlanner.BORDER_MARGIN);
+                if (meter != null) {
+                    meter.avatars.add(avatar);
+                    meter.addPoint(
+                            anchor.x(), anchor.y(), 1 + Math.max(0, avatar.actionRate - 1) / ACTIONS_PER_AVATAR_LOAD);
+                }
+            }
+        }
+        for (CutPlanner.Point request : requests) {
+            Meter meter = findMeter(request.x(), request.y(), 0);
+            if (meter != null) {
+                meter.points.add(request);
+            }
+        }
+        meters.forEach(this::finishSample);
+    }
+
+    private void finishSample(Meter meter) {
+        int demand = (int) Math.round(CutPlanner.sumWeights(meter.points));
+        if (meter.arrivalSampleCount > 0) {
+            meter.arrivalSampleCount--;
+            demand = Math.max(demand, meter.load.getDemand());
+            // The source has counted the entries that waited there.
+            meter.entryCount = Math.min(meter.entryCount, demand - meter.load.getDemand());
+        }
+        int capacity = context.getUsableCapacity();
+        meter.load = meter.load.addSample(
+                new LeafLoad.Sample(meter.points, demand, meter.entryCount, meter.exitCount),
+                Partitioner.INTERVAL_MS * context.getTiming().demandTimeSpeedup(),
+                capacity);
+        meter.entryCount = 0;
+        meter.returnSampleCount = meter.load.isReturnDue(capacity) ? meter.returnSampleCount + 1 : 0;
+        if (meter.returnSampleCount > RETURN_SAMPLE_COUNT) {
+            meter.load = meter.load.withHistory(meter.load.history().withDormant(false));
+        }
+    }
+
+    private boolean hasExited(Avatar avatar, Rectangle bounds) {
+        FrameReference departure = avatar.departure();
+        return moves.isLeaving(avatar)
+                || (departure != null && ShardIds.isHome(departure.shardId()))
+                || !bounds.isWithin(avatar.x(), avatar.y(), TELEPORT_DISTANCE);
+    }
+
+    private void addMeter(TreeLeaf leaf, LeafHistory history, int arrivalSampleCount) {
+        var meter = new Meter(new LeafLoad(state.getRegionId(), leaf, history, List.of()));
+        meter.arrivalSampleCount = arrivalSampleCount;
+        meters.add(meter);
+    }
+
+    /** Returns the leaf that contains the point, or else one within {@code margin} of it. */
+    private @Nullable Meter findMeter(int x, int y, int margin) {
+        for (Meter meter : meters) {
+            if (meter.bounds.contains(x, y)) {
+                return meter;
+            }
+        }
+        return margin == 0
+                ? null
+                : meters.stream()
+                        .filter(meter -> meter.bounds.isWithin(x, y, margin))
+                        .findFirst()
+                        .orElse(null);
+    }
+}

@@ -1,0 +1,229 @@
+package dev.throng.world.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.Leaf;
+import dev.throng.protocol.node.LeafHistory;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.NodeState;
+import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.world.shard.ChannelMessage;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 1 plans. It owns the west half of a venue, and every node has a capacity of 1,000. */
+class PlannerTest {
+    private static final int CAPACITY = 1_000;
+    private static final int NODE_COUNT = 12;
+    private static final TreeLeaf VENUE =
+            createLeaf(TreeLeaf.ROOT, new Cut(true, 6_380_000), new Cut(false, 6_390_000));
+    private static final TreeLeaf EAST = createLeaf(VENUE, new Cut(true, 6_390_000));
+    private static final TreeLeaf WEST = VENUE.subtractLeaf(EAST).getFirst();
+
+    private final Directory directory = new Directory(new ClusterDefinition(1, List.of()), () -> 0);
+    private long sequence;
+    private int earlierPeak;
+    private int highMs;
+    private int usableCapacity = CAPACITY;
+    private NodeState state = NodeState.ACTIVE;
+    private boolean avoided;
+
+    PlannerTest() {
+        setOtherLoads(0);
+    }
+
+    @Test
+    void splitsAboveTheThresholdIntoEqualParts() {
+        assertThat(planTransfers(createLoad(WEST, 700))).isEmpty();
+        Transfer transfer = assertSingleTransfer(Transfer.Reason.SPLIT, createLoad(WEST, 720));
+        assertThat(transfer.sumDemand()).isBetween(320, 400);
+        assertThat(transfer.leaves()).allMatch(part -> WEST.containsLeaf(part.leaf()));
+    }
+
+    @Test
+    void splitsByUsableCapacity() {
+        usableCapacity = 500;
+        assertThat(assertSingleTransfer(Transfer.Reason.SPLIT, createLoad(WEST, 450))
+                        .sumDemand())
+                .isBetween(260, 340);
+    }
+
+    @Test
+    void burstIsSplitOverMoreNodesThanItFillsYet() {
+        LeafLoad load = createLoad(WEST, 720);
+        load = load.addSample(new LeafLoad.Sample(load.points(), 720, 200, 0), 100, CAPACITY);
+        assertThat(planTransfers(load)).hasSizeGreaterThan(5);
+    }
+
+    @Test
+    void recurringPeakSplitsOnlyIfItLasts() {
+        earlierPeak = 800;
+        assertThat(planTransfers(createLoad(WEST, 900))).isEmpty();
+        highMs = PlacementConstants.SUSTAINED_MS;
+        assertSingleTransfer(Transfer.Reason.SPLIT, createLoad(WEST, 900));
+    }
+
+    @Test
+    void doesNotSplitOntoNodesThatAreNearlyAsFull() {
+        setOtherLoads(600);
+        assertThat(planTransfers(createLoad(WEST, 800))).isEmpty();
+    }
+
+    @Test
+    void returningCrowdUsesTheOldCutAndItsLastOwner() {
+        var east = new TreeLeaf(EAST.path(), 2, getRegionId(7));
+        Transfer transfer = assertSingleTransfer(Transfer.Reason.SPLIT, createLoad(WEST, 400), createLoad(east, 340));
+        assertThat(transfer.leaves()).extracting(LeafLoad::leaf).containsExactly(east);
+        assertThat(transfer.target().getNodeId()).isEqualTo(7);
+    }
+
+    @Test
+    void lightLeafMergesWithItsSiblingAfterTheDelay() {
+        advertiseLeaf(3, EAST);
+        assertThat(planTransfers(advanceTime(createLoad(WEST, 20), 60_000))).isEmpty();
+        LeafLoad light = advanceTime(createLoad(WEST, 20), PlacementConstants.MERGE_DELAY_MS);
+        assertThat(assertSingleTransfer(Transfer.Reason.MERGE, light).target().getNodeId())
+                .isEqualTo(3);
+        setOtherLoads(850);
+        assertThat(planTransfers(light)).isEmpty();
+    }
+
+    @Test
+    void leafThatCrowdLeftOnFootBecomesDormantInTheSurroundingRegion() {
+        advertiseLeaf(3, EAST);
+        advertiseLeaf(4, TreeLeaf.ROOT.subtractLeaf(VENUE).getFirst());
+        LeafLoad vacant = createLoad(WEST, 500)
+                .addSample(new LeafLoad.Sample(List.of(), 0, 0, 0), PlacementConstants.MERGE_DELAY_MS, CAPACITY);
+
+        Transfer transfer = assertSingleTransfer(Transfer.Reason.VACATE, vacant);
+
+        assertThat(transfer.target().getNodeId()).isEqualTo(4);
+        ChannelMessage.MovedLeaf moved = transfer.createCommand(1).leaves().getFirst();
+        assertThat(moved.history().dormant()).isTrue();
+        assertThat(moved.leaf().lastRegionId()).isEqualTo(getRegionId(1));
+    }
+
+    @Test
+    void dormantLeafReturnsToItsLastOwner() {
+        advertiseLeaf(7, EAST);
+        LeafLoad load = createLoad(new TreeLeaf(WEST.path(), 2, getRegionId(7)), 60);
+        assertThat(assertSingleTransfer(
+                                Transfer.Reason.RETURN,
+                                load.withHistory(load.history().withDormant(true)))
+                        .target()
+                        .getNodeId())
+                .isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void drainingOrAvoidedNodeSpreadsAllItsLoad(boolean draining) {
+        state = draining ? NodeState.DRAINING : NodeState.ACTIVE;
+        avoided = !draining;
+        setOtherLoads(450);
+        List<Transfer> transfers = planTransfers(createLoad(WEST, 600));
+        assertThat(transfers)
+                .allMatch(transfer -> transfer.reason() == Transfer.Reason.EVACUATE && transfer.sumDemand() <= 300);
+        assertThat(transfers.stream().mapToInt(Transfer::sumDemand).sum()).isEqualTo(600);
+    }
+
+    @Test
+    void secondRegionIsEmptiedIntoTheFirst() {
+        LeafLoad load = createLoad(EAST, 200);
+        Transfer transfer = assertSingleTransfer(
+                Transfer.Reason.CONSOLIDATE,
+                createLoad(WEST, 100),
+                new LeafLoad(getRegionId(2), EAST, load.history(), load.points()));
+        assertThat(transfer.getSourceRegionId()).isEqualTo(getRegionId(2));
+        assertThat(transfer.target().regionId()).isEqualTo(getRegionId(1));
+    }
+
+    @Test
+    void siblingsCoalesceOnceBothHaveOutlivedTheirSplit() {
+        LeafLoad west = advanceTime(createLoad(WEST, 10), PlacementConstants.CUT_RETENTION_MS);
+        assertThat(Planner.planCoalescing(List.of(west, createLoad(EAST, 10)))).isEmpty();
+        assertThat(Planner.planCoalescing(
+                        List.of(west, advanceTime(createLoad(EAST, 10), PlacementConstants.CUT_RETENTION_MS))))
+                .containsExactly(VENUE.getBounds());
+    }
+
+    private Transfer assertSingleTransfer(Transfer.Reason expectedReason, LeafLoad... leaves) {
+        List<Transfer> transfers = planTransfers(leaves);
+        assertThat(transfers).extracting(Transfer::reason).containsExactly(expectedReason);
+        return transfers.getFirst();
+    }
+
+    private List<Transfer> planTransfers(LeafLoad... leaves) {
+        int load = Stream.of(leaves).mapToInt(LeafLoad::getDemand).sum();
+        var node = new Advertisement.Node(
+                createDescriptor(1), 1, state, load, getRegionId(1), load, load, load, usableCapacity, avoided);
+        return Planner.planTransfers(new LoadSnapshot(
+                node,
+                List.of(leaves),
+                new LoadSnapshot.Trend(earlierPeak, highMs, PlacementConstants.MIN_TENURE_MS, 0, 0),
+                directory,
+                Set.of(),
+                0,
+                1));
+    }
+
+    private void setOtherLoads(int load) {
+        for (int nodeId = 2; nodeId <= NODE_COUNT; nodeId++) {
+            directory.update(
+                    new Advertisement.Node(createDescriptor(nodeId), ++sequence, false, load, getRegionId(nodeId)));
+        }
+    }
+
+    private void advertiseLeaf(int nodeId, TreeLeaf leaf) {
+        directory.update(new Advertisement.Shard(
+                getRegionId(nodeId),
+                1,
+                ++sequence,
+                nodeId,
+                List.of(new Leaf(leaf.getBounds(), 0)),
+                List.of(),
+                List.of(),
+                0));
+    }
+
+    private static LeafLoad createLoad(TreeLeaf leaf, int demand) {
+        var random = new SplittableRandom(demand);
+        Rectangle bounds = leaf.getBounds();
+        List<CutPlanner.Point> points = IntStream.range(0, demand)
+                .mapToObj(_ -> new CutPlanner.Point(
+                        random.nextInt(bounds.minX(), bounds.maxX()), random.nextInt(bounds.minY(), bounds.maxY()), 1))
+                .toList();
+        return new LeafLoad(getRegionId(1), leaf, LeafHistory.NONE, List.of())
+                .addSample(new LeafLoad.Sample(points, demand, 0, 0), 0, CAPACITY);
+    }
+
+    private static LeafLoad advanceTime(LeafLoad load, int elapsedMs) {
+        return load.addSample(new LeafLoad.Sample(load.points(), load.getDemand(), 0, 0), elapsedMs, CAPACITY);
+    }
+
+    private static TreeLeaf createLeaf(TreeLeaf parent, Cut... cuts) {
+        TreeLeaf leaf = parent;
+        for (Cut cut : cuts) {
+            leaf = leaf.getChild(cut.getUpper(leaf.getBounds()));
+        }
+        return leaf;
+    }
+
+    private static NodeDescriptor createDescriptor(int nodeId) {
+        return new NodeDescriptor(nodeId, 1, "domain", "", "", "", CAPACITY);
+    }
+
+    private static int getRegionId(int nodeId) {
+        return ShardIds.of(nodeId, ShardIds.INITIAL_REGION_SLOT);
+    }
+}
