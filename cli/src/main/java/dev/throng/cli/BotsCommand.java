@@ -94,7 +94,8 @@ final class BotsCommand implements Callable<Integer> {
                 toUrls("--connect", gatewayAddresses, "ws"),
                 new Credentials(credentialsDirectory),
                 historyDirectory,
-                roundTripMs);
+                roundTripMs,
+                scenarioOptions.transport);
         var run = new RemoteRun(
                 settings,
                 Integer.parseInt(matcher.group(1)) % shardCount,

@@ -1,5 +1,6 @@
 package dev.throng.cli;
 
+import dev.throng.client.ClientTransport;
 import dev.throng.loadtest.cluster.ClusterOptions;
 import dev.throng.loadtest.cluster.LocalCluster;
 import dev.throng.loadtest.run.CpuAssignment;
@@ -64,7 +65,7 @@ final class DemoCommand implements Callable<Integer> {
                     "For %.0f s, teleports and short pauses warm up the JVMs; latency is judged after that.%n"
                             + "Then the fans surge onto the field, lose their busiest node and go home, and the regions merge.%n",
                     source.load().warmupSeconds());
-            var run = new LocalRun(cluster, source, cpus.botCpus(), System.out);
+            var run = new LocalRun(cluster, source, ClientTransport.DEFAULT, cpus.botCpus(), System.out);
             List<RunJournal.Event> events = run.play(directory.getHistoryDirectory());
             report = RunReport.check(directory.getHistoryDirectory(), events);
             reportOption.publishReport(report, directory.getReportFile());

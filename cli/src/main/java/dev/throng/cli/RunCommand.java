@@ -65,7 +65,8 @@ final class RunCommand implements Callable<Integer> {
         List<RunJournal.Event> events;
         try (LocalCluster cluster =
                 startCluster(createClusterOptions(directory.getClusterDirectory(), cpus), scenario)) {
-            events = new LocalRun(cluster, source, cpus.botCpus(), System.out).play(directory.getHistoryDirectory());
+            events = new LocalRun(cluster, source, scenarioOptions.transport, cpus.botCpus(), System.out)
+                    .play(directory.getHistoryDirectory());
         }
         RunReport report = RunReport.check(directory.getHistoryDirectory(), events);
         reportOption.publishReport(report, directory.getReportFile());

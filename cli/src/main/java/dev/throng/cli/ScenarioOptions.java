@@ -1,5 +1,6 @@
 package dev.throng.cli;
 
+import dev.throng.client.ClientTransport;
 import dev.throng.loadtest.cluster.CpuList;
 import dev.throng.loadtest.scenario.ScenarioException;
 import dev.throng.loadtest.scenario.ScenarioSource;
@@ -29,6 +30,9 @@ final class ScenarioOptions {
     @Option(names = "--bot-cpus", paramLabel = "LIST", description = "The CPUs of the bots, such as 10-31.")
     @Nullable
     String botCpus;
+
+    @Option(names = "--transport", paramLabel = "websocket|udp", description = "The bots' transport.")
+    ClientTransport transport = ClientTransport.DEFAULT;
 
     ScenarioSource readSource() {
         return readSource(file, scale, seed);

@@ -1,5 +1,6 @@
 package dev.throng.cli;
 
+import dev.throng.client.ClientTransport;
 import dev.throng.loadtest.check.Report;
 import dev.throng.loadtest.scenario.Fault;
 import dev.throng.loadtest.scenario.Scenario;
@@ -14,6 +15,7 @@ import dev.throng.simulation.Simulation;
 import dev.throng.simulation.SimulationSpec;
 import dev.throng.simulation.SpecGenerator;
 import dev.throng.simulation.Workload;
+import dev.throng.simulation.network.ClientLinks;
 import dev.throng.world.cluster.ReplicaPlacement;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,6 +39,7 @@ final class SimulateCommand implements Callable<Integer> {
     private static final int DEFAULT_SEED_COUNT = 20;
     private static final int MAX_GATEWAY_COUNT = 1_000;
     private static final int MAX_THREAD_COUNT = 1_024;
+    private static final int MAX_ROUND_TRIP_MS = 10_000;
 
     /** The options of a run of a scenario file. */
     static final class ScenarioRun {
@@ -51,6 +54,15 @@ final class SimulateCommand implements Callable<Integer> {
 
         @Option(names = "--node-capacity", paramLabel = "AVATARS", description = "The most avatars of a node.")
         int nodeCapacity = NodeOptions.DEFAULT_CAPACITY;
+
+        @Option(
+                names = "--round-trip-ms",
+                paramLabel = "MS",
+                description = "The round trip between clients and gateways.")
+        int roundTripMs;
+
+        @Option(names = "--loss-percent", paramLabel = "P", description = "The clients' packet loss in each direction.")
+        int lossPercent;
     }
 
     @Option(names = "--seed", paramLabel = "K", description = "The first seed. Default: 1, or the scenario file's.")
@@ -71,6 +83,13 @@ final class SimulateCommand implements Callable<Integer> {
                     "The dedicated gateways; with 0, each node embeds one. Default: 0 with --scenario, else drawn from the seed.")
     @Nullable
     Integer gatewayCount;
+
+    @Option(
+            names = "--transport",
+            paramLabel = "websocket|udp",
+            description = "The clients' transport. Default: udp with --scenario, else drawn from the seed.")
+    @Nullable
+    ClientTransport transport;
 
     @Option(names = "--no-faults", description = "Omits the generated faults.")
     boolean faultFree;
@@ -118,6 +137,7 @@ final class SimulateCommand implements Callable<Integer> {
 
     private SimulationSpec generateSpec(long seed) {
         SimulationSpec spec = applyGatewayCount(SpecGenerator.generateSpec(seed, workloads));
+        spec = transport == null ? spec : spec.withTransport(transport);
         return faultFree ? spec.withoutFaults() : spec;
     }
 
@@ -138,11 +158,12 @@ final class SimulateCommand implements Callable<Integer> {
         if (!result.isPassed()) {
             printFailure(result);
             System.out.printf(
-                    "  Replay: throng simulate --seed %d --workload %s%s%s%n",
+                    "  Replay: throng simulate --seed %d --workload %s%s%s%s%n",
                     result.seed(),
                     result.scenarioName().toUpperCase(Locale.ROOT),
                     faultFree ? " --no-faults" : "",
-                    gatewayCount == null ? "" : " --gateways " + gatewayCount);
+                    gatewayCount == null ? "" : " --gateways " + gatewayCount,
+                    transport == null ? "" : " --transport " + transport.name().toLowerCase(Locale.ROOT));
         }
     }
 
@@ -168,10 +189,17 @@ final class SimulateCommand implements Callable<Integer> {
                 ReplicaPlacement.REPLICA_COUNT,
                 ShardIds.MAX_NODE_ID - Objects.requireNonNullElse(gatewayCount, 0));
         UsageException.requireRange("--node-capacity", options.nodeCapacity, 1, Integer.MAX_VALUE);
+        UsageException.requireRange("--round-trip-ms", options.roundTripMs, 0, MAX_ROUND_TRIP_MS);
+        UsageException.requireRange("--loss-percent", options.lossPercent, 0, 100);
+        ClientLinks links = ClientLinks.createLossy(
+                Objects.requireNonNullElse(transport, ClientTransport.UDP),
+                options.roundTripMs,
+                options.lossPercent / 100.0);
         Scenario scenario = ScenarioOptions.readSource(options.file, options.scale, firstSeed)
                 .load();
-        SimulationSpec spec =
-                applyGatewayCount(SimulationSpec.ofScenario(scenario, options.nodeCount, options.nodeCapacity));
+        SimulationSpec spec = applyGatewayCount(
+                        SimulationSpec.ofScenario(scenario, options.nodeCount, options.nodeCapacity))
+                .withClientLinks(links);
         SeedResult result = Simulation.runSpec(spec, cluster -> System.out.println(cluster.formatProgress()));
         System.out.println("Counters: " + result.counters());
         printFailure(result);

@@ -12,6 +12,9 @@ public interface Connector {
 
         void setReading(boolean reading);
 
+        /** Reports whether the connection carries the session, or is a standby. */
+        default void setActive(boolean active) {}
+
         /** Closes the connection, or abandons the attempt. The client ignores later calls to the listener. */
         void close();
     }
@@ -25,6 +28,9 @@ public interface Connector {
 
         /** Receives one complete binary message. The bytes are valid during the call. */
         void onMessage(byte[] bytes, int offset, int length);
+
+        /** Reports that data has arrived which completes no message yet. */
+        default void onProgress() {}
 
         void onClosed(int code, String reason);
     }

@@ -14,6 +14,8 @@ final class GatewayLink implements Connector.Listener {
 
         void onMessage(GatewayLink link, byte[] bytes, int offset, int length);
 
+        void onProgress(GatewayLink link);
+
         void onClosed(GatewayLink link, int code, String reason);
     }
 
@@ -115,7 +117,14 @@ final class GatewayLink implements Connector.Listener {
         sendMessage(new ClientMessage.Ping());
     }
 
+    void setActive(boolean active) {
+        if (connection != null) {
+            connection.setActive(active);
+        }
+    }
+
     void sendRelease() {
+        setActive(false);
         welcomeAwaitedSinceNs = clock.nanoTime();
         sendMessage(new ClientMessage.Release());
     }
@@ -162,6 +171,11 @@ final class GatewayLink implements Connector.Listener {
             lastReceiveNs = clock.nanoTime();
             owner.onMessage(this, bytes, offset, length);
         }
+    }
+
+    @Override
+    public void onProgress() {
+        owner.onProgress(this);
     }
 
     @Override

@@ -140,6 +140,13 @@ final class LinkSelector implements GatewayLink.Owner {
     }
 
     @Override
+    public void onProgress(GatewayLink link) {
+        if (link == active) {
+            silence.restart(clock.nanoTime());
+        }
+    }
+
+    @Override
     public void onClosed(GatewayLink link, int code, String reason) {
         boolean endsSession = link == active
                 ? code >= CloseCode.LOGGED_OUT && code <= CloseCode.RATE_LIMITED
@@ -288,6 +295,7 @@ final class LinkSelector implements GatewayLink.Owner {
         // Standbys are replaced later, so that their handshakes do not compete with a wave of resumes.
         maintenanceDueNs = clock.nanoTime() + MAINTENANCE_INTERVAL_NS;
         owner.onActivated(link);
+        link.setActive(true);
         if (previous != null) {
             previous.sendRelease();
         }

@@ -87,6 +87,12 @@ record RunningGateway(
         counters.put("sessionThreads", (long) sessionThreads.size());
         for (SessionThread thread : sessionThreads) {
             ComponentLoop loop = thread.getLoop();
+            LoopCalls.callLoop(loop, thread.getDatagramServer()::getCounters)
+                    .forEach((name, value) -> counters.merge(name, value, Long::sum));
+            counters.merge(
+                    "udpSessions",
+                    LoopCalls.callLoop(loop, thread.getDatagramServer()::countUdpConnections),
+                    Long::sum);
             counters.merge(
                     "sessionCycleMaxMicros", LoopCalls.callLoop(loop, loop::getRecentMaxCycleNs) / 1000, Math::max);
             counters.merge("maxSessionsPerThread", (long) thread.getSessionCount(), Math::max);

@@ -14,6 +14,7 @@ import dev.throng.server.net.NetworkCounters;
 import dev.throng.server.net.PeerAddresses;
 import dev.throng.server.net.PeerNetwork;
 import dev.throng.server.net.Sockets;
+import dev.throng.server.net.UdpListener;
 import dev.throng.server.net.WebSocketServer;
 import dev.throng.server.registry.Coordination;
 import dev.throng.server.registry.NodeRegistry;
@@ -136,6 +137,10 @@ final class Server {
         network.startAccepting();
         RunningGateway gateway = running.findGateway();
         if (gateway != null) {
+            if (options.udpEnabled) {
+                var _ = UdpListener.bindSockets(
+                        gateway.sessionThreads(), sockets, getBindAddress(options.clientPort), options.getUdpAddress());
+            }
             var _ = new WebSocketServer(
                             gateway.sessionThreads(), counters, options.maxConnectionCount + SPARE_SOCKET_COUNT)
                     .bind(sockets, getBindAddress(options.clientPort));

@@ -1,6 +1,7 @@
 package dev.throng.server;
 
 import dev.throng.gateway.GatewayOptions;
+import dev.throng.gateway.datagram.DatagramServer;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.ShardIds;
@@ -8,6 +9,8 @@ import dev.throng.server.registry.Ensemble;
 import dev.throng.server.security.Credentials;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -45,7 +48,10 @@ abstract class ServerOptions {
     @Nullable
     String bindHost;
 
-    @Option(names = "--client-port", paramLabel = "PORT", description = "The WebSocket port.")
+    @Option(
+            names = "--client-port",
+            paramLabel = "PORT",
+            description = "The port for clients: TCP for WebSockets, and UDP.")
     int clientPort = 7400;
 
     @Option(names = "--admin-port", paramLabel = "PORT", description = "The HTTP port of the admin API and web pages.")
@@ -60,6 +66,17 @@ abstract class ServerOptions {
             description = "The public WebSocket URL of this server, if it differs from --host and --client-port.")
     @Nullable
     String clientUrl;
+
+    @Option(names = "--udp", arity = "1", paramLabel = "BOOLEAN", description = "Offers UDP to native clients.")
+    boolean udpEnabled = true;
+
+    @Option(
+            names = "--udp-address",
+            paramLabel = "HOST:PORT",
+            description =
+                    "The public UDP address of this server. Default: the host of --client-url or --host, and --client-port.")
+    @Nullable
+    String udpAddress;
 
     @Option(
             names = "--ensemble",
@@ -160,6 +177,20 @@ abstract class ServerOptions {
         if (clientUrl != null && !clientUrl.matches((isTlsEnabled() ? "wss" : "ws") + "://\\S{1,500}")) {
             throw new UsageException(
                     "--client-url=%s must start with wss://, or with ws:// without TLS".formatted(clientUrl));
+        }
+        var _ = getUdpAddress();
+    }
+
+    DatagramServer.PublicAddress getUdpAddress() {
+        if (udpAddress != null) {
+            URI address = Ensemble.parseAddress("--udp-address", udpAddress);
+            return new DatagramServer.PublicAddress(address.getHost(), address.getPort());
+        }
+        try {
+            String urlHost = clientUrl == null ? null : new URI(clientUrl).getHost();
+            return new DatagramServer.PublicAddress(Objects.requireNonNullElse(urlHost, host), clientPort);
+        } catch (URISyntaxException e) {
+            throw new UsageException("--client-url is not a URL: " + e.getMessage());
         }
     }
 

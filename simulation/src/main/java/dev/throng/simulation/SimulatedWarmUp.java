@@ -1,5 +1,6 @@
 package dev.throng.simulation;
 
+import dev.throng.client.ClientTransport;
 import dev.throng.loadtest.scenario.ScenarioSource;
 import dev.throng.server.WarmUp;
 import dev.throng.world.cluster.ReplicaPlacement;
@@ -20,9 +21,10 @@ public final class SimulatedWarmUp implements WarmUp {
     static SimulationSpec createSpec() {
         try (InputStream json = Objects.requireNonNull(SimulatedWarmUp.class.getResourceAsStream("warm-up.json"))) {
             return SimulationSpec.ofScenario(
-                    new ScenarioSource(json.readAllBytes(), 1, null).load(),
-                    ReplicaPlacement.REPLICA_COUNT,
-                    NODE_CAPACITY);
+                            new ScenarioSource(json.readAllBytes(), 1, null).load(),
+                            ReplicaPlacement.REPLICA_COUNT,
+                            NODE_CAPACITY)
+                    .withTransport(ClientTransport.UDP);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -55,6 +55,7 @@ public final class Simulation {
         this.spec = spec;
         random = new SplittableRandom(spec.scenario().seed());
         cluster = new SimulatedCluster(loop, spec.cluster(), random.split());
+        cluster.getClientNetwork().setLinks(spec.clientLinks());
     }
 
     /** Runs {@code spec}, and passes {@code progressListener} the cluster once per virtual second. */
@@ -100,7 +101,9 @@ public final class Simulation {
     }
 
     private HistoryRecorder openRecorder() {
-        int roundTripMs = (int) (2 * spec.cluster().clientLatency().minNs() / 1_000_000);
+        int roundTripMs = (int) (2
+                * (spec.cluster().clientLatency().minNs() + spec.clientLinks().delayNs())
+                / 1_000_000);
         RunPlan runPlan = RunPlans.create(spec.scenario(), 0, 1, roundTripMs, spec.timingChecked());
         return new HistoryRecorder(loop, loop.nanoTime(), runPlan, history);
     }
@@ -115,6 +118,8 @@ public final class Simulation {
         loop.schedulePeriodically(STATUS_PERIOD_NS, () -> recordStatuses(recorder));
         startBots(recorder);
         loop.runFor(durationNs);
+        // Under heavy loss some input is always overdue, so the bots would never settle.
+        cluster.getClientNetwork().setLinks(spec.clientLinks().withoutImpairments());
         return injector;
     }
 

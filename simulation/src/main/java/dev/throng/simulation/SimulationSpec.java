@@ -1,8 +1,10 @@
 package dev.throng.simulation;
 
+import dev.throng.client.ClientTransport;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.simulation.cluster.ClusterProfile;
 import dev.throng.simulation.fault.RandomFaults;
+import dev.throng.simulation.network.ClientLinks;
 import java.util.List;
 
 /**
@@ -16,8 +18,18 @@ public record SimulationSpec(
         ClusterProfile cluster,
         RandomFaults.Profile faults,
         boolean timingChecked,
-        int churnPopulationIndex) {
+        int churnPopulationIndex,
+        ClientLinks clientLinks) {
     static final int NO_POPULATION = -1;
+
+    public SimulationSpec(
+            Scenario scenario,
+            ClusterProfile cluster,
+            RandomFaults.Profile faults,
+            boolean timingChecked,
+            int churnPopulationIndex) {
+        this(scenario, cluster, faults, timingChecked, churnPopulationIndex, ClientLinks.CLEAN_WEBSOCKET);
+    }
 
     /** Returns a run of {@code scenario} with only its own faults, judged like a run on real processes. */
     public static SimulationSpec ofScenario(Scenario scenario, int nodeCount, int nodeCapacity) {
@@ -31,7 +43,12 @@ public record SimulationSpec(
 
     public SimulationSpec withGatewayCount(int gatewayCount) {
         return new SimulationSpec(
-                scenario, cluster.withGatewayCount(gatewayCount), faults, timingChecked, churnPopulationIndex);
+                scenario,
+                cluster.withGatewayCount(gatewayCount),
+                faults,
+                timingChecked,
+                churnPopulationIndex,
+                clientLinks);
     }
 
     public SimulationSpec withSessionCapacity(int sessionCapacity) {
@@ -40,7 +57,16 @@ public record SimulationSpec(
                 cluster.withGateways(cluster.gatewayCount(), sessionCapacity),
                 faults,
                 timingChecked,
-                churnPopulationIndex);
+                churnPopulationIndex,
+                clientLinks);
+    }
+
+    public SimulationSpec withClientLinks(ClientLinks links) {
+        return new SimulationSpec(scenario, cluster, faults, timingChecked, churnPopulationIndex, links);
+    }
+
+    public SimulationSpec withTransport(ClientTransport transport) {
+        return withClientLinks(clientLinks.withTransport(transport));
     }
 
     public SimulationSpec withoutFaults() {
@@ -51,6 +77,7 @@ public record SimulationSpec(
                 scenario.warmupSeconds(),
                 scenario.populations(),
                 List.of());
-        return new SimulationSpec(faultFree, cluster, RandomFaults.Profile.NONE, timingChecked, churnPopulationIndex);
+        return new SimulationSpec(
+                faultFree, cluster, RandomFaults.Profile.NONE, timingChecked, churnPopulationIndex, clientLinks);
     }
 }

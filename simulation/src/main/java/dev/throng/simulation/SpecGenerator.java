@@ -1,5 +1,6 @@
 package dev.throng.simulation;
 
+import dev.throng.client.ClientTransport;
 import dev.throng.gateway.GatewayOptions;
 import dev.throng.loadtest.scenario.ActionRates;
 import dev.throng.loadtest.scenario.Area;
@@ -11,6 +12,7 @@ import dev.throng.replication.ReplicationLimits;
 import dev.throng.simulation.cluster.ClusterProfile;
 import dev.throng.simulation.fault.FaultType;
 import dev.throng.simulation.fault.RandomFaults;
+import dev.throng.simulation.network.ClientLinks;
 import dev.throng.simulation.runtime.Latency;
 import dev.throng.world.cluster.ReplicaPlacement;
 import dev.throng.world.shard.WorldTiming;
@@ -48,6 +50,9 @@ public final class SpecGenerator {
     /** These shorten the least merge window from 70 s to between 7 s and 1 s, except in one seed in six. */
     private static final List<Integer> DEMAND_TIME_SPEEDUPS = List.of(1, 10, 20, 35, 70, 70);
 
+    private static final List<Double> LOSS_RATES = List.of(0.0, 0.01, 0.03, 0.1, 0.25);
+    private static final List<Integer> MAX_JITTERS_MS = List.of(0, 2, 20, 120);
+
     private final long seed;
     private final Random random;
 
@@ -61,7 +66,31 @@ public final class SpecGenerator {
         Workload workload = workloads.get(Math.floorMod(seed, workloads.size()));
         var generator = new SpecGenerator(seed);
         SimulationSpec spec = workload == Workload.RECOVERY ? generator.drawTimedSpec() : generator.drawSpec(workload);
-        return spec.withGatewayCount(generator.drawGatewayCount(spec.timingChecked()));
+        return spec.withGatewayCount(generator.drawGatewayCount(spec.timingChecked()))
+                .withClientLinks(generator.drawClientLinks(spec.timingChecked()));
+    }
+
+    /** Half of the seeds use UDP. The deadlines do not allow for heavy loss or a blocked path. */
+    private ClientLinks drawClientLinks(boolean timingChecked) {
+        if (random.nextBoolean()) {
+            return ClientLinks.CLEAN_WEBSOCKET;
+        }
+        if (timingChecked) {
+            return new ClientLinks(
+                    ClientTransport.UDP,
+                    0,
+                    random.nextDouble(0.001),
+                    random.nextDouble(0.05),
+                    TimeUnit.MILLISECONDS.toNanos(1),
+                    0);
+        }
+        return new ClientLinks(
+                ClientTransport.UDP,
+                TimeUnit.MILLISECONDS.toNanos(random.nextInt(40)),
+                drawElement(LOSS_RATES),
+                random.nextDouble(0.05),
+                TimeUnit.MILLISECONDS.toNanos(drawElement(MAX_JITTERS_MS)),
+                random.nextBoolean() ? 0 : TimeUnit.SECONDS.toNanos(random.nextInt(2, 30)));
     }
 
     /** Half of the seeds use dedicated gateways. Deadlines apply only while one of them survives the faults. */

@@ -1,6 +1,7 @@
 package dev.throng.client.netty;
 
 import dev.throng.client.ClientLoop;
+import dev.throng.client.ClientTransport;
 import dev.throng.client.netty.internal.ReadBufferAllocator;
 import dev.throng.protocol.game.Limits;
 import io.netty.bootstrap.Bootstrap;
@@ -33,6 +34,11 @@ public final class NettyClientGroup implements AutoCloseable {
 
     /** Starts the threads. {@code trustCertificate} is a PEM file for wss, or null for the JDK's trust store. */
     public NettyClientGroup(int threadCount, @Nullable Path trustCertificate) {
+        this(threadCount, trustCertificate, ClientTransport.DEFAULT);
+    }
+
+    /** As {@link #NettyClientGroup(int, Path)}, with the transport of all its clients. */
+    public NettyClientGroup(int threadCount, @Nullable Path trustCertificate, ClientTransport transport) {
         Limits.requireRange("threadCount", threadCount, 1, 1024);
         this.trustCertificate = trustCertificate;
         if (trustCertificate != null) {
@@ -55,7 +61,7 @@ public final class NettyClientGroup implements AutoCloseable {
                     .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
                     .option(ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator())
                     .option(ChannelOption.TCP_NODELAY, true);
-            loops.add(new NettyClientLoop(eventLoop, bootstrap, backlog, this::getSslContext));
+            loops.add(new NettyClientLoop(eventLoop, bootstrap, backlog, this::getSslContext, transport));
         }
     }
 

@@ -2,7 +2,9 @@ package dev.throng.client.netty;
 
 import dev.throng.client.ClientListener;
 import dev.throng.client.ClientLoop;
+import dev.throng.client.ClientTransport;
 import dev.throng.client.Connector;
+import dev.throng.client.DatagramConnector;
 import dev.throng.client.LoginOptions;
 import dev.throng.client.ThrongClient;
 import dev.throng.client.ThrongClients;
@@ -22,15 +24,25 @@ final class NettyClientLoop implements ClientLoop, Connector {
     private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
     private final FrameEncoder encoder = new FrameEncoder(true);
     private final TimerQueue timers;
+    private final Connector connector;
     private final ReadBacklog backlog;
     private byte[] messageBuffer = new byte[16 << 10];
 
-    NettyClientLoop(EventLoop eventLoop, Bootstrap bootstrap, ReadBacklog backlog, Supplier<SslContext> sslContext) {
+    NettyClientLoop(
+            EventLoop eventLoop,
+            Bootstrap bootstrap,
+            ReadBacklog backlog,
+            Supplier<SslContext> sslContext,
+            ClientTransport transport) {
         this.backlog = backlog;
         this.eventLoop = eventLoop;
         this.bootstrap = bootstrap;
         this.sslContext = sslContext;
         timers = new TimerQueue(eventLoop);
+        connector = transport == ClientTransport.UDP
+                ? new DatagramConnector(
+                        this, this, (host, port, receiver) -> new UdpSocket(eventLoop, host, port, receiver))
+                : this;
     }
 
     @Override
@@ -44,7 +56,7 @@ final class NettyClientLoop implements ClientLoop, Connector {
             throw new IllegalStateException("login must be called on the loop's thread; use schedule");
         }
         options.gatewayAddresses().forEach(WebSocketConnection::parseAddress);
-        return ThrongClients.login(this, this, random.split(), options, listener);
+        return ThrongClients.login(this, connector, random.split(), options, listener);
     }
 
     @Override

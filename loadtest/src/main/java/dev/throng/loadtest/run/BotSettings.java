@@ -1,5 +1,6 @@
 package dev.throng.loadtest.run;
 
+import dev.throng.client.ClientTransport;
 import dev.throng.loadtest.scenario.ScenarioSource;
 import dev.throng.server.security.Credentials;
 import java.nio.file.Path;
@@ -15,4 +16,5 @@ public record BotSettings(
         List<String> gatewayAddresses,
         Credentials credentials,
         Path historyDirectory,
-        int clientRoundTripMs) {}
+        int clientRoundTripMs,
+        ClientTransport transport) {}

@@ -94,7 +94,7 @@ public final class BotWorker {
         RunPlan runPlan = RunPlans.create(
                 scenario, assignment.shardIndex(), assignment.shardCount(), settings.clientRoundTripMs(), true);
         var clients = new NettyClientGroup(
-                assignment.threadCount(), settings.credentials().getAuthorityFile());
+                assignment.threadCount(), settings.credentials().getAuthorityFile(), settings.transport());
 
         output.println(READY_LINE);
         RunClock clock = RunClock.startingAt(Instant.parse(readLine(input)));
@@ -139,7 +139,7 @@ public final class BotWorker {
 
     private static void reserveDescriptors(int botCount) {
         long requiredCount =
-                (long) botCount * WorkerLayout.DESCRIPTORS_PER_BOT + WorkerLayout.RESERVED_DESCRIPTOR_COUNT;
+                (long) (botCount * WorkerLayout.DESCRIPTORS_PER_BOT) + WorkerLayout.RESERVED_DESCRIPTOR_COUNT;
         long limit = WorkerLayout.getDescriptorLimit();
         if (requiredCount > limit) {
             throw new UsageException(

@@ -1,5 +1,6 @@
 package dev.throng.loadtest.run;
 
+import dev.throng.client.ClientTransport;
 import dev.throng.loadtest.cluster.CpuList;
 import dev.throng.loadtest.cluster.Directories;
 import dev.throng.loadtest.cluster.LocalCluster;
@@ -22,12 +23,19 @@ public final class LocalRun {
 
     private final LocalCluster cluster;
     private final ScenarioSource source;
+    private final ClientTransport transport;
     private final @Nullable CpuList botCpus;
     private final PrintStream output;
 
-    public LocalRun(LocalCluster cluster, ScenarioSource source, @Nullable CpuList botCpus, PrintStream output) {
+    public LocalRun(
+            LocalCluster cluster,
+            ScenarioSource source,
+            ClientTransport transport,
+            @Nullable CpuList botCpus,
+            PrintStream output) {
         this.cluster = cluster;
         this.source = source;
+        this.transport = transport;
         this.botCpus = botCpus;
         this.output = output;
     }
@@ -96,6 +104,7 @@ public final class LocalRun {
     }
 
     private BotSettings createSettings(Path historyDirectory) {
-        return new BotSettings(source, cluster.getClientAddresses(), cluster.getCredentials(), historyDirectory, 0);
+        return new BotSettings(
+                source, cluster.getClientAddresses(), cluster.getCredentials(), historyDirectory, 0, transport);
     }
 }

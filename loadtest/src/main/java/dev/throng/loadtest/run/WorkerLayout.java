@@ -18,8 +18,8 @@ record WorkerLayout(
         int shardCount,
         int threadCount,
         @Nullable CpuList cpus) {
-    /** Three connections, and a fourth during a migration. */
-    static final int DESCRIPTORS_PER_BOT = 4;
+    /** A UDP socket and three connections, and a fourth connection while half of the bots migrate. */
+    static final double DESCRIPTORS_PER_BOT = 4.5;
 
     static final int RESERVED_DESCRIPTOR_COUNT = 400;
     private static final int MAX_BOTS_PER_PROCESS = 4_000;
@@ -30,7 +30,7 @@ record WorkerLayout(
     /** Plans all {@code avatarCount} bots on a machine that also runs the cluster. */
     static WorkerLayout planLocal(int avatarCount, @Nullable CpuList cpus, int coreCount, long descriptorLimit) {
         int botsPerProcess = Math.clamp(
-                (descriptorLimit - RESERVED_DESCRIPTOR_COUNT) / DESCRIPTORS_PER_BOT - Limits.MAX_GROUP_SIZE,
+                (long) ((descriptorLimit - RESERVED_DESCRIPTOR_COUNT) / DESCRIPTORS_PER_BOT) - Limits.MAX_GROUP_SIZE,
                 Limits.MAX_GROUP_SIZE,
                 MAX_BOTS_PER_PROCESS);
         int minProcessCount = Math.ceilDiv(avatarCount, botsPerProcess);

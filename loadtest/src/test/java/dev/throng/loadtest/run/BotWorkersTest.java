@@ -3,6 +3,7 @@ package dev.throng.loadtest.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.throng.client.ClientTransport;
 import dev.throng.loadtest.scenario.ScenarioSource;
 import dev.throng.server.UsageException;
 import dev.throng.server.security.Credentials;
@@ -59,6 +60,7 @@ class BotWorkersTest {
 
     private BotSettings createSettings(int port, Credentials credentials) {
         var source = new ScenarioSource(SCENARIO.getBytes(StandardCharsets.UTF_8), 1, null);
-        return new BotSettings(source, List.of("ws://127.0.0.1:" + port), credentials, directory, 0);
+        return new BotSettings(
+                source, List.of("ws://127.0.0.1:" + port), credentials, directory, 0, ClientTransport.DEFAULT);
     }
 }

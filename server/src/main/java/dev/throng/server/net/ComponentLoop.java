@@ -53,6 +53,7 @@ public final class ComponentLoop implements Executor, AutoCloseable {
     private final Runnable timerTask = this::onTimer;
     private @Nullable Component component;
     private LongSupplier flusher = () -> Long.MAX_VALUE;
+    private Runnable socketFlusher = () -> {};
     private @Nullable ScheduledFuture<?> timer;
     private long timerDeadlineNs;
     private long readDelayNs;
@@ -196,6 +197,11 @@ public final class ComponentLoop implements Executor, AutoCloseable {
         readDelayNs = delayNs;
     }
 
+    /** Runs {@code flush} at the end of each cycle. Call it on this thread. */
+    void setSocketFlusher(Runnable flush) {
+        socketFlusher = flush;
+    }
+
     void fail(Throwable cause) {
         component = null;
         failureHandler.accept(cause);
@@ -226,6 +232,7 @@ public final class ComponentLoop implements Executor, AutoCloseable {
             deliverLocalMessages(current);
             long deadlineNs = current.poll();
             deadlineNs = Math.min(deadlineNs, flusher.getAsLong());
+            socketFlusher.run();
             long cycleNs = System.nanoTime() - startNs;
             recordCycle(startNs, cycleNs);
             long nowNs = clock.nanoTime();

@@ -2,16 +2,24 @@ package dev.throng.server.net;
 
 import dev.throng.client.netty.internal.FrameEncoder;
 import dev.throng.gateway.ClientConnection;
+import dev.throng.gateway.datagram.DatagramServer;
 import dev.throng.protocol.client.SessionLimits;
 import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A thread that serves client connections, and the buffers that they share. */
 public final class SessionThread {
     /** Two thirds of the sockets are idle standbys. With this weight, sessions and sockets count equally in sum. */
     private static final int SESSION_WEIGHT = 3;
+
+    /** Inputs arrive at random phases; without this delay each one costs a wake-up. See journal/node-threads.md. */
+    private static final long READ_BATCH_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
     final ComponentLoop loop;
     final NetworkCounters counters;
@@ -23,6 +31,9 @@ public final class SessionThread {
 
     private final IntSupplier sessionCount;
     private final AtomicInteger socketCount = new AtomicInteger();
+    private final DatagramServer<InetSocketAddress> disabledDatagrams =
+            new DatagramServer<>(System::nanoTime, new SecureRandom(), 0, null, (_, _, _) -> {});
+    private volatile @Nullable UdpSocket udpSocket;
 
     /** {@code acceptor} runs on {@code loop}, and {@code sessionCount} on any thread. */
     public SessionThread(
@@ -32,7 +43,7 @@ public final class SessionThread {
             IntSupplier sessionCount) {
         this.loop = loop;
         this.counters = counters;
-        this.acceptor = acceptor;
+        this.acceptor = webSocket -> getDatagramServer().acceptConnection(webSocket, acceptor);
         this.sessionCount = sessionCount;
     }
 
@@ -42,6 +53,28 @@ public final class SessionThread {
 
     public int getSessionCount() {
         return sessionCount.getAsInt();
+    }
+
+    /** Use the result only on this thread. */
+    public DatagramServer<InetSocketAddress> getDatagramServer() {
+        UdpSocket socket = udpSocket;
+        return socket == null ? disabledDatagrams : socket.getServer();
+    }
+
+    @Nullable
+    UdpSocket findUdpSocket() {
+        return udpSocket;
+    }
+
+    void setUdpSocket(UdpSocket socket) {
+        udpSocket = socket;
+        loop.execute(() -> loop.setSocketFlusher(socket::flushDatagrams));
+    }
+
+    /** Requests a cycle for a message or a datagram that has been delivered. */
+    void onClientInput() {
+        loop.delayNextRead(READ_BATCH_NS);
+        loop.requestCycle();
     }
 
     /** Standbys count because a failover turns them into sessions. */

@@ -3,6 +3,7 @@ package dev.throng.server.net;
 import dev.throng.server.UsageException;
 import dev.throng.server.fault.NetworkPartition;
 import dev.throng.server.security.TlsContexts;
+import io.netty.bootstrap.AbstractBootstrap;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -83,7 +84,7 @@ public record Sockets(@Nullable TlsContexts tls, @Nullable NetworkPartition part
                 : bootstrap.channel(NioSocketChannel.class);
     }
 
-    static Channel bind(ServerBootstrap bootstrap, InetSocketAddress address, String optionName) {
+    static Channel bind(AbstractBootstrap<?, ?> bootstrap, InetSocketAddress address, String optionName) {
         ChannelFuture bound = bootstrap.bind(address).awaitUninterruptibly();
         if (!bound.isSuccess()) {
             throw new UsageException("%s: cannot bind %s: %s"

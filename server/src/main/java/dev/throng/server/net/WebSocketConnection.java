@@ -14,13 +14,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The gateway's end of one WebSocket. A message and those queued before it take one system call. */
 final class WebSocketConnection extends FrameDecoder implements ClientConnection {
-    /** Inputs arrive at random phases; without this delay each one costs a wake-up. See journal/node-threads.md. */
-    private static final long READ_BATCH_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private static final long CLOSE_TIMEOUT_SECONDS = 2;
     private static final int MAX_QUEUED_BYTES = 16 << 10;
@@ -164,8 +161,7 @@ final class WebSocketConnection extends FrameDecoder implements ClientConnection
             } catch (Throwable e) {
                 thread.loop.fail(e);
             }
-            thread.loop.delayNextRead(READ_BATCH_NS);
-            thread.loop.requestCycle();
+            thread.onClientInput();
         }
     }
 

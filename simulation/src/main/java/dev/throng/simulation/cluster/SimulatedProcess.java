@@ -62,6 +62,7 @@ public final class SimulatedProcess {
     private final Map<Integer, RoutedComponent> componentsById = new HashMap<>();
     private @Nullable WorldNode world;
     private @Nullable Gateway gateway;
+    private @Nullable GatewayPort clientPort;
 
     SimulatedProcess(SimulatedCluster cluster, SimulatedNode node, NodeDescriptor descriptor, SplittableRandom random) {
         this.cluster = cluster;
@@ -96,6 +97,11 @@ public final class SimulatedProcess {
         if (gateway != null) {
             gateway.getCounters().forEach((name, value) -> counters.put("gateway." + name, value));
             getComponent(true).router.getCounters().forEach((name, value) -> counters.put("gateway." + name, value));
+        }
+        if (clientPort != null) {
+            clientPort
+                    .listDatagramCounters()
+                    .forEach(values -> values.forEach((name, value) -> counters.merge(name, value, Long::sum)));
         }
         return counters;
     }
@@ -197,7 +203,7 @@ public final class SimulatedProcess {
                 cluster.getTokens(),
                 GatewayOptions.DEFAULTS.withSessionCapacity(cluster.getProfile().sessionCapacity()));
         startComponent(true, embedded, embedded.getGateway().getDirectory(), router);
-        port.startListening(List.of(new GatewayPort.Acceptor(getComponent(true).thread, embedded::acceptConnection)));
+        startListening(port, List.of(new GatewayPort.Acceptor(getComponent(true).thread, embedded::acceptConnection)));
         return embedded.getGateway();
     }
 
@@ -220,8 +226,13 @@ public final class SimulatedProcess {
                             startThread("session thread " + index, worker, () -> Long.MAX_VALUE),
                             worker::acceptConnection));
                 });
-        port.startListening(acceptors);
+        startListening(port, acceptors);
         return created;
+    }
+
+    private void startListening(GatewayPort port, List<GatewayPort.Acceptor> acceptors) {
+        clientPort = port;
+        port.startListening(acceptors, clock, new SplittableRandom(descriptor.bootNonce()));
     }
 
     private void startComponent(boolean forGateway, Component component, Directory directory, LinkRouter router) {

@@ -2,7 +2,10 @@ package dev.throng.simulation.network;
 
 import dev.throng.client.ClientListener;
 import dev.throng.client.ClientLoop;
+import dev.throng.client.ClientTransport;
 import dev.throng.client.Connector;
+import dev.throng.client.DatagramConnector;
+import dev.throng.client.DatagramSockets;
 import dev.throng.client.LoginOptions;
 import dev.throng.client.ThrongClient;
 import dev.throng.client.ThrongClients;
@@ -14,12 +17,14 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** The clients' thread, and their connections to the gateways. */
-public final class ClientNetwork implements ClientLoop, Connector {
+public final class ClientNetwork implements ClientLoop, Connector, DatagramSockets {
     private final EventLoop loop;
 
     private final RandomGenerator random;
     private final Latency latency;
     private final Map<String, GatewayPort> ports = new HashMap<>();
+    private final Connector datagramConnector = new DatagramConnector(this, this, this);
+    private ClientLinks links = ClientLinks.CLEAN_WEBSOCKET;
 
     public ClientNetwork(EventLoop loop, RandomGenerator random, Latency latency) {
         this.loop = loop;
@@ -29,7 +34,12 @@ public final class ClientNetwork implements ClientLoop, Connector {
 
     /** Returns the port with the URL {@code address}. It refuses connections until a gateway listens on it. */
     public GatewayPort getPort(String address) {
-        return ports.computeIfAbsent(address, _ -> new GatewayPort());
+        return ports.computeIfAbsent(address, _ -> new GatewayPort(address));
+    }
+
+    /** The transport and the delay apply to later logins and connections, and the impairments at once. */
+    public void setLinks(ClientLinks links) {
+        this.links = links;
     }
 
     @Override
@@ -39,7 +49,8 @@ public final class ClientNetwork implements ClientLoop, Connector {
 
     @Override
     public ThrongClient login(LoginOptions options, ClientListener listener) {
-        return ThrongClients.login(this, this, new SplittableRandom(random.nextLong()), options, listener);
+        Connector connector = links.transport() == ClientTransport.UDP ? datagramConnector : this;
+        return ThrongClients.login(this, connector, new SplittableRandom(random.nextLong()), options, listener);
     }
 
     @Override
@@ -49,8 +60,17 @@ public final class ClientNetwork implements ClientLoop, Connector {
 
     @Override
     public Connection connect(String address, Listener listener) {
-        var socket = new ClientSocket(loop, latency.drawNs(random), getPort(address), listener);
+        var socket = new ClientSocket(loop, drawDelayNs(), () -> links.drawLoss(random), getPort(address), listener);
         socket.startHandshake();
         return socket;
+    }
+
+    @Override
+    public DatagramSockets.Socket openSocket(String host, int port, DatagramSockets.Receiver receiver) {
+        return new ClientDatagramSocket(loop, random, () -> links, drawDelayNs(), getPort(host), receiver);
+    }
+
+    private long drawDelayNs() {
+        return latency.drawNs(random) + links.delayNs();
     }
 }

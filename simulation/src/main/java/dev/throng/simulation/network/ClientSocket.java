@@ -10,6 +10,7 @@ import dev.throng.simulation.runtime.SimulatedThread;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class ClientSocket implements Connector.Connection {
 
     private final EventLoop loop;
     private final long delayNs;
+    private final BooleanSupplier drawLoss;
     private final GatewayPort port;
     private final Connector.Listener listener;
     private final Pipe upstream;
@@ -31,9 +33,11 @@ final class ClientSocket implements Connector.Connection {
     private boolean clientClosed;
     private long unreadBytes;
 
-    ClientSocket(EventLoop loop, long delayNs, GatewayPort port, Connector.Listener listener) {
+    ClientSocket(
+            EventLoop loop, long delayNs, BooleanSupplier drawLoss, GatewayPort port, Connector.Listener listener) {
         this.loop = loop;
         this.delayNs = delayNs;
+        this.drawLoss = drawLoss;
         this.port = port;
         this.listener = listener;
         upstream = new Pipe(loop, port::isObstructed);
@@ -61,7 +65,7 @@ final class ClientSocket implements Connector.Connection {
     public void send(byte[] bytes, int offset, int length) {
         Limits.requireRange("clientMessageBytes", length, 0, SessionLimits.MAX_CLIENT_MESSAGE_BYTES);
         byte[] message = Arrays.copyOfRange(bytes, offset, offset + length);
-        upstream.send(delayNs, () -> notifyServer(handler -> handler.onMessage(message, 0, length)));
+        upstream.send(drawDelayNs(), () -> notifyServer(handler -> handler.onMessage(message, 0, length)));
     }
 
     @Override
@@ -96,6 +100,11 @@ final class ClientSocket implements Connector.Connection {
         downstream.resume();
     }
 
+    /** TCP repeats a lost segment when the acknowledgement of the next tick's segment reveals the gap. */
+    private long drawDelayNs() {
+        return drawLoss.getAsBoolean() ? Limits.TICK_NS + 3 * delayNs : delayNs;
+    }
+
     private void closeServerEnd() {
         notifyServer(ClientConnection.Handler::onClosed);
         serverEnd = null;
@@ -118,7 +127,7 @@ final class ClientSocket implements Connector.Connection {
 
     private void sendDownstream(Runnable event) {
         if (!clientClosed) {
-            downstream.send(delayNs + port.getSendDelayNs(), () -> {
+            downstream.send(drawDelayNs() + port.getSendDelayNs(), () -> {
                 if (!clientClosed) {
                     event.run();
                 }

@@ -1,11 +1,16 @@
 package dev.throng.simulation.network;
 
 import dev.throng.gateway.ClientConnection;
+import dev.throng.gateway.datagram.DatagramServer;
+import dev.throng.protocol.node.Clock;
 import dev.throng.simulation.runtime.SimulatedThread;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A node's client port and its open sockets. It outlives the node's processes. */
@@ -14,15 +19,37 @@ public final class GatewayPort {
     public record Acceptor(SimulatedThread thread, Function<ClientConnection, ClientConnection.Handler> accept) {}
 
     private final Set<ClientSocket> sockets = new LinkedHashSet<>();
+    private final String address;
     private List<Acceptor> acceptors = List.of();
+    private List<DatagramServer<ClientAddress>> datagramServers = List.of();
     private int acceptedCount;
     private int obstructionCount;
     private long sendDelayNs;
 
-    GatewayPort() {}
+    GatewayPort(String address) {
+        this.address = address;
+    }
 
-    public void startListening(List<Acceptor> newAcceptors) {
-        acceptors = List.copyOf(newAcceptors);
+    /** {@code keySource} generates the keys of the UDP transport. */
+    public void startListening(List<Acceptor> newAcceptors, Clock clock, RandomGenerator keySource) {
+        acceptors = new ArrayList<>();
+        datagramServers = new ArrayList<>();
+        for (Acceptor acceptor : newAcceptors) {
+            var server = new DatagramServer<ClientAddress>(
+                    clock,
+                    keySource,
+                    acceptors.size(),
+                    new DatagramServer.PublicAddress(address, 1),
+                    ClientAddress::sendDatagram);
+            datagramServers.add(server);
+            acceptors.add(new Acceptor(
+                    acceptor.thread(), webSocket -> server.acceptConnection(webSocket, acceptor.accept())));
+        }
+    }
+
+    /** Returns the UDP counters of each thread of the latest process. */
+    public List<Map<String, Long>> listDatagramCounters() {
+        return datagramServers.stream().map(DatagramServer::getCounters).toList();
     }
 
     /** Resets every connection and refuses new ones, as the kernel does when the process ends. */
@@ -48,6 +75,17 @@ public final class GatewayPort {
     public Runnable delaySends(long delayNs) {
         sendDelayNs += delayNs;
         return () -> sendDelayNs -= delayNs;
+    }
+
+    void receiveDatagram(ClientAddress source, byte[] datagram) {
+        int threadIndex = Byte.toUnsignedInt(datagram[0]);
+        if (threadIndex < acceptors.size() && !isObstructed()) {
+            DatagramServer<ClientAddress> server = datagramServers.get(threadIndex);
+            acceptors
+                    .get(threadIndex)
+                    .thread()
+                    .execute(() -> server.receiveDatagram(source, datagram, datagram.length));
+        }
     }
 
     long getSendDelayNs() {

@@ -1,0 +1,23 @@
+package dev.throng.client;
+
+import dev.throng.protocol.datagram.DatagramContext;
+
+/** Adds the UDP transport to the WebSocket connections of one {@link ClientLoop}. */
+public final class DatagramConnector implements Connector {
+    private final ClientLoop loop;
+    private final Connector webSockets;
+    private final DatagramSockets sockets;
+    private final DatagramContext context;
+
+    public DatagramConnector(ClientLoop loop, Connector webSockets, DatagramSockets sockets) {
+        this.loop = loop;
+        this.webSockets = webSockets;
+        this.sockets = sockets;
+        context = new DatagramContext(loop);
+    }
+
+    @Override
+    public Connector.Connection connect(String address, Connector.Listener listener) {
+        return new DatagramConnection(loop, context, sockets, listener, events -> webSockets.connect(address, events));
+    }
+}

@@ -1,0 +1,243 @@
+package dev.throng.gateway.datagram;
+
+import dev.throng.gateway.ClientConnection;
+import dev.throng.protocol.client.CloseCode;
+import dev.throng.protocol.client.SessionLimits;
+import dev.throng.protocol.codec.MalformedMessageException;
+import dev.throng.protocol.datagram.DatagramEndpoint;
+import dev.throng.protocol.datagram.DatagramFormat;
+import dev.throng.protocol.datagram.DatagramOffer;
+import dev.throng.protocol.datagram.PacketType;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateway's end of a connection that may use UDP. It passes messages through unchanged until the client asks for an offer,
+ * and through a {@link DatagramEndpoint} afterwards.
+ */
+final class DatagramConnection<A> implements ClientConnection, ClientConnection.Handler, DatagramEndpoint.Owner {
+    /** A client that is this far behind moves to the WebSocket, whose flow control decides whether it needs a reset. */
+    private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** How long UDP stays suspended after a stall. It doubles with each further one. */
+    private static final long MIN_SUSPENSION_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long MAX_SUSPENSION_NS = TimeUnit.SECONDS.toNanos(80);
+
+    /** Below the idle timeouts of common proxies. */
+    private static final long KEEPALIVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(25);
+
+    private static final int MAX_QUEUED_BYTES = 32 << 10;
+
+    private final DatagramServer<A> server;
+    private final ClientConnection webSocket;
+    private final AddressValidator<A> addresses;
+    private ClientConnection.@Nullable Handler handler;
+    private @Nullable DatagramEndpoint endpoint;
+
+    /** The source of the datagram that is being received. */
+    private @Nullable A currentSource;
+
+    private int connectionId;
+    private long keepaliveDueNs;
+    private long suspendedUntilNs = Long.MIN_VALUE;
+    private long suspensionNs = MIN_SUSPENSION_NS;
+
+    /** A gateway sends nothing before it has verified the client's token. */
+    private boolean authenticated;
+
+    private boolean closed;
+
+    DatagramConnection(DatagramServer<A> server, ClientConnection webSocket) {
+        this.server = server;
+        this.webSocket = webSocket;
+        addresses = new AddressValidator<>(server.random);
+    }
+
+    void setHandler(ClientConnection.Handler handler) {
+        this.handler = handler;
+    }
+
+    boolean isUdpActive() {
+        return endpoint != null && endpoint.isUdpActive();
+    }
+
+    @Override
+    public void send(byte[] bytes, int offset, int length) {
+        if (endpoint == null) {
+            authenticated = true;
+            webSocket.send(bytes, offset, length);
+        } else if (!closed) {
+            long nowNs = server.clock.nanoTime();
+            endpoint.queueMessage(bytes, offset, length);
+            endpoint.flushMessages(nowNs);
+            if (endpoint.isUdpActive()) {
+                checkTimeouts(endpoint, nowNs);
+            }
+        }
+    }
+
+    @Override
+    public void enqueue(byte[] message) {
+        if (endpoint == null) {
+            webSocket.enqueue(message);
+        } else if (endpoint.getQueuedBytes() + message.length >= MAX_QUEUED_BYTES / 2) {
+            // Messages that only wait for a flush must not make the connection unwritable, which would prevent that
+            // flush.
+            send(message, 0, message.length);
+        } else if (!closed) {
+            endpoint.queueMessage(message, 0, message.length);
+        }
+    }
+
+    @Override
+    public boolean isWritable() {
+        return webSocket.isWritable() && (endpoint == null || endpoint.getQueuedBytes() < MAX_QUEUED_BYTES);
+    }
+
+    @Override
+    public void close(int code, String reason) {
+        if (endpoint != null && !closed) {
+            // The close frame must not overtake a message.
+            endpoint.fallBack();
+            endpoint.flushMessages(server.clock.nanoTime());
+        }
+        markClosed();
+        webSocket.close(code, reason);
+    }
+
+    @Override
+    public void onMessage(byte[] bytes, int offset, int length) {
+        if (closed) {
+            return;
+        }
+        if (endpoint == null && authenticated && length == 1 && bytes[offset] == DatagramFormat.REQUEST_TAG) {
+            sendOffer();
+        } else if (endpoint != null && length > 0 && DatagramEndpoint.isStreamTag(bytes[offset])) {
+            try {
+                endpoint.receiveWebSocketMessage(bytes, offset, length);
+            } catch (MalformedMessageException e) {
+                closeMalformed(e);
+            }
+        } else {
+            deliverMessage(bytes, offset, length);
+        }
+    }
+
+    @Override
+    public void onDownlinkOverloaded() {
+        Objects.requireNonNull(handler).onDownlinkOverloaded();
+    }
+
+    @Override
+    public void onClosed() {
+        markClosed();
+        Objects.requireNonNull(handler).onClosed();
+    }
+
+    void receiveDatagram(A source, byte[] datagram, int length) {
+        currentSource = source;
+        try {
+            boolean newest =
+                    Objects.requireNonNull(endpoint).receiveDatagram(datagram, length, server.clock.nanoTime());
+            if (newest && !addresses.isVerified(source)) {
+                sendChallenge(DatagramEndpoint.MIN_PATH_DATAGRAM_BYTES, length);
+            }
+        } catch (MalformedMessageException e) {
+            closeMalformed(e);
+        }
+        currentSource = null;
+    }
+
+    @Override
+    public void sendDatagram(byte[] datagram, int length) {
+        server.sender.sendDatagram(addresses.getVerifiedAddress(), datagram, length);
+    }
+
+    @Override
+    public void sendWebSocketMessage(byte[] message, int length, boolean flush) {
+        if (flush) {
+            webSocket.send(message, 0, length);
+        } else {
+            webSocket.enqueue(Arrays.copyOf(message, length));
+        }
+    }
+
+    @Override
+    public void deliverMessage(byte[] bytes, int offset, int length) {
+        if (!closed) {
+            Objects.requireNonNull(handler).onMessage(bytes, offset, length);
+        }
+    }
+
+    @Override
+    public void onPathPacket(PacketType type, long token, int datagramBytes) {
+        if (type == PacketType.PROBE) {
+            sendChallenge(datagramBytes, datagramBytes);
+        } else if (type == PacketType.RESPONSE
+                && addresses.verifyResponse(Objects.requireNonNull(currentSource), token)) {
+            Objects.requireNonNull(endpoint).activateUdp();
+        }
+    }
+
+    @Override
+    public void onFallback() {
+        addresses.clearAddresses();
+    }
+
+    private void sendOffer() {
+        DatagramOffer offer = server.registerConnection(this);
+        if (offer != null) {
+            byte[] message = offer.encodeMessage();
+            webSocket.send(message, 0, message.length);
+            connectionId = offer.connectionId();
+            keepaliveDueNs = server.clock.nanoTime() + KEEPALIVE_INTERVAL_NS;
+            endpoint = new DatagramEndpoint(
+                    server.context,
+                    this,
+                    connectionId,
+                    offer.gatewayKey(),
+                    offer.clientKey(),
+                    SessionLimits.MAX_CLIENT_MESSAGE_BYTES);
+        }
+    }
+
+    /** A source address may be spoofed, so a datagram gets at most one reply, which is no larger than itself. */
+    private void sendChallenge(int challengeBytes, int requestBytes) {
+        A source = currentSource;
+        currentSource = null;
+        if (source != null
+                && !closed
+                && challengeBytes <= requestBytes
+                && server.clock.nanoTime() >= suspendedUntilNs) {
+            byte[] challenge = Objects.requireNonNull(endpoint)
+                    .createPathDatagram(PacketType.CHALLENGE, addresses.issueToken(source), challengeBytes);
+            server.sender.sendDatagram(source, challenge, challenge.length);
+        }
+    }
+
+    private void checkTimeouts(DatagramEndpoint active, long nowNs) {
+        if (active.isStalled(STALL_TIMEOUT_NS, nowNs)) {
+            suspendedUntilNs = nowNs + suspensionNs;
+            suspensionNs = Math.min(2 * suspensionNs, MAX_SUSPENSION_NS);
+            active.fallBack();
+        } else if (nowNs >= keepaliveDueNs) {
+            keepaliveDueNs = nowNs + KEEPALIVE_INTERVAL_NS;
+            active.sendKeepalive();
+        }
+    }
+
+    private void closeMalformed(MalformedMessageException cause) {
+        close(CloseCode.PROTOCOL_ERROR, String.valueOf(cause.getMessage()));
+        Objects.requireNonNull(handler).onClosed();
+    }
+
+    private void markClosed() {
+        if (!closed && endpoint != null) {
+            server.removeConnection(connectionId);
+        }
+        closed = true;
+    }
+}

@@ -1,0 +1,49 @@
+package dev.throng.protocol.datagram;
+
+import dev.throng.protocol.client.MessageFragments;
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.node.Clock;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The clock, buffers and counters that the endpoints of one thread share. */
+public final class DatagramContext {
+    final Clock clock;
+    final ByteWriter outgoingPacket = new ByteWriter(MessageFragments.MAX_FRAGMENT_BYTES);
+    final byte[] outgoingDatagram = new byte[DatagramFormat.MAX_DATAGRAM_BYTES];
+    final byte[] incomingPacket = new byte[DatagramFormat.MAX_DATAGRAM_BYTES];
+
+    long sentCount;
+    long sentBytes;
+    long receivedCount;
+    long rejectedCount;
+    long acknowledgementCount;
+    long parityCount;
+    long restoredCount;
+    long retransmissionCount;
+    long activationCount;
+    long fallbackCount;
+
+    public DatagramContext(Clock clock) {
+        this.clock = clock;
+    }
+
+    public void countRejectedDatagram() {
+        rejectedCount++;
+    }
+
+    /** Returns the totals, in order of name. */
+    public Map<String, Long> getCounters() {
+        return new TreeMap<>(Map.of(
+                "udpDatagramsSent", sentCount,
+                "udpBytesSent", sentBytes,
+                "udpDatagramsReceived", receivedCount,
+                "udpDatagramsRejected", rejectedCount,
+                "udpAcknowledgementsSent", acknowledgementCount,
+                "udpParitySent", parityCount,
+                "udpSegmentsRestored", restoredCount,
+                "udpRetransmissions", retransmissionCount,
+                "udpActivations", activationCount,
+                "udpFallbacks", fallbackCount));
+    }
+}

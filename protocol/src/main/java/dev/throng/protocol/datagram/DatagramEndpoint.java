@@ -1,0 +1,321 @@
+package dev.throng.protocol.datagram;
+
+import dev.throng.protocol.client.MessageFragments;
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.ByteWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One end of an ordered, reliable message stream whose segments travel over UDP or over a WebSocket. Both paths share the
+ * sequence numbers, so a change of path causes no gap and no duplicate. It does no I/O and has no timer. The methods that receive
+ * throw {@link MalformedMessageException} for authentic input that violates the format.
+ */
+public final class DatagramEndpoint {
+    /** The paths and the consumer of an endpoint. All bytes are valid during the call. */
+    public interface Owner {
+        void sendDatagram(byte[] datagram, int length);
+
+        /** Without {@code flush}, a further message follows at once. */
+        void sendWebSocketMessage(byte[] message, int length, boolean flush);
+
+        void deliverMessage(byte[] bytes, int offset, int length);
+
+        /** Receives a probe, a challenge or a response. */
+        void onPathPacket(PacketType type, long token, int datagramBytes);
+
+        /** Reports a new segment that cannot be delivered before an earlier one is repaired. */
+        default void onSegmentBuffered() {}
+
+        /** Reports that either end has fallen back, even if this one was not using UDP yet. */
+        void onFallback();
+    }
+
+    public static final int MIN_PATH_DATAGRAM_BYTES = PacketCipher.OVERHEAD_BYTES + 1 + Long.BYTES;
+
+    /** Exceeds the intervals of inputs and of view frames, so that those carry all acknowledgements on a clean link. */
+    private static final long ACKNOWLEDGEMENT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(120);
+
+    /** On a shorter path a retransmission is prompt, and the likely cause of loss is an overloaded receiver. */
+    private static final long MIN_PARITY_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** A segment up to this size gets its own parity at {@link LossLevel#LOW} too. */
+    private static final int SMALL_SEGMENT_BYTES = 400;
+
+    private static final int STALL_ROUND_TRIP_COUNT = 3;
+    private static final int MAX_WEBSOCKET_SEGMENT_BYTES = MessageFragments.MAX_PAYLOAD_BYTES - Long.BYTES;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final DatagramContext context;
+    private final Owner owner;
+    private final PacketWriter writer;
+    private final PacketCipher receiveCipher;
+    private final ReplayWindow replayWindow = new ReplayWindow();
+    private final LossEstimator lossEstimator = new LossEstimator();
+    private final SendQueue sendQueue = new SendQueue();
+    private final SendWindow sendWindow = new SendWindow();
+    private final ReceiveWindow receiveWindow;
+    private final List<Segment> parityGroup = new ArrayList<>();
+    private LossLevel peerLossLevel = LossLevel.NONE;
+    private boolean udpActive;
+    private long backlogSinceNs = NEVER;
+    private long acknowledgementDueNs = NEVER;
+    private int bytesToAcknowledge;
+
+    public DatagramEndpoint(
+            DatagramContext context,
+            Owner owner,
+            int connectionId,
+            byte[] sendKey,
+            byte[] receiveKey,
+            int maxMessageBytes) {
+        this.context = context;
+        this.owner = owner;
+        writer = new PacketWriter(context, connectionId, sendKey);
+        receiveCipher = new PacketCipher(receiveKey);
+        receiveWindow = new ReceiveWindow(new MessageAssembler(maxMessageBytes, owner::deliverMessage));
+    }
+
+    /** Returns whether a WebSocket message with this tag is for {@link #receiveWebSocketMessage}. */
+    public static boolean isStreamTag(byte tag) {
+        return tag >= DatagramFormat.SEGMENT_TAG && tag <= DatagramFormat.KEEPALIVE_TAG;
+    }
+
+    public boolean isUdpActive() {
+        return udpActive;
+    }
+
+    public int getQueuedBytes() {
+        return sendQueue.getSizeBytes();
+    }
+
+    /** Returns whether data has waited for the UDP path for {@code timeoutNs} more than its repair should take. */
+    public boolean isStalled(long timeoutNs, long nowNs) {
+        long waitingSinceNs = Math.min(backlogSinceNs, sendWindow.getOldestSentNs());
+        return waitingSinceNs < nowNs - timeoutNs - STALL_ROUND_TRIP_COUNT * sendWindow.getRoundTripNs();
+    }
+
+    /** Sends further segments over UDP. */
+    public void activateUdp() {
+        if (!udpActive) {
+            udpActive = true;
+            context.activationCount++;
+        }
+    }
+
+    /** Moves both directions to the WebSocket, and repeats there what the peer has not acknowledged. */
+    public void fallBack() {
+        if (udpActive) {
+            sendControlMessage(DatagramFormat.FALLBACK_TAG);
+            deactivateUdp();
+        }
+    }
+
+    /** Sends an empty segment over the WebSocket, so that no later segment overtakes the messages that preceded the stream. */
+    public void sendBarrier() {
+        sendOverWebSocket(sendQueue.removeSegment(MAX_WEBSOCKET_SEGMENT_BYTES), true);
+    }
+
+    /** Keeps proxies from closing the WebSocket as idle. */
+    public void sendKeepalive() {
+        sendControlMessage(DatagramFormat.KEEPALIVE_TAG);
+    }
+
+    /** Appends a message to the stream. It waits for {@link #flushMessages}. */
+    public void queueMessage(byte[] bytes, int offset, int length) {
+        sendQueue.addMessage(bytes, offset, length);
+    }
+
+    /** Sends the queued messages, as far as the congestion window allows. */
+    public void flushMessages(long nowNs) {
+        if (udpActive) {
+            flushOverUdp(nowNs);
+            return;
+        }
+        while (!sendQueue.isEmpty()) {
+            Segment segment = sendQueue.removeSegment(MAX_WEBSOCKET_SEGMENT_BYTES);
+            sendOverWebSocket(segment, sendQueue.isEmpty());
+        }
+    }
+
+    /** Returns a probe, a challenge or a response, padded to {@code datagramBytes}. */
+    public byte[] createPathDatagram(PacketType type, long token, int datagramBytes) {
+        ByteWriter packet = writer.startPacket(type);
+        byte[] body = ByteBuffer.allocate(Long.BYTES + datagramBytes - MIN_PATH_DATAGRAM_BYTES)
+                .putLong(token)
+                .array();
+        packet.writeRaw(body, 0, body.length);
+        return Arrays.copyOf(context.outgoingDatagram, writer.finishPacket());
+    }
+
+    public void receiveWebSocketMessage(byte[] bytes, int offset, int length) {
+        var reader = new ByteReader(bytes, offset, length);
+        byte tag = reader.readByte();
+        if (tag == DatagramFormat.SEGMENT_TAG) {
+            long sequence = DatagramFormat.readSequence(reader);
+            receiveWindow.addSegment(
+                    sequence, bytes, reader.position(), reader.remaining(), false, context.clock.nanoTime());
+            return;
+        }
+        reader.requireEnd();
+        if (tag == DatagramFormat.FALLBACK_TAG) {
+            deactivateUdp();
+        }
+    }
+
+    /**
+     * Returns whether the datagram is authentic and newer than all before it. A forged or replayed one has no effect. Once the
+     * send key is exhausted, every datagram is rejected, so the connection falls back permanently.
+     */
+    public boolean receiveDatagram(byte[] datagram, int length, long nowNs) {
+        long packetNumber = PacketCipher.isValidLength(length) ? PacketCipher.readPacketNumber(datagram) : 0;
+        int packetBytes = replayWindow.isFresh(packetNumber) && !writer.isKeyExhausted()
+                ? receiveCipher.decryptPacket(datagram, length, context.incomingPacket)
+                : -1;
+        if (packetBytes < 0) {
+            context.rejectedCount++;
+            return false;
+        }
+        context.receivedCount++;
+        lossEstimator.recordPacket(replayWindow.recordPacket(packetNumber));
+        var reader = new ByteReader(context.incomingPacket, 0, packetBytes);
+        PacketType type = PacketType.readType(reader);
+        switch (type) {
+            case ACKNOWLEDGEMENT, SEGMENT, PROTECTED_SEGMENT, PARITY -> receiveDataPacket(type, reader, nowNs);
+            case PROBE, CHALLENGE, RESPONSE -> {
+                int tokenOffset = reader.position();
+                reader.skip(Long.BYTES);
+                owner.onPathPacket(type, ByteBuffer.wrap(reader.array()).getLong(tokenOffset), length);
+            }
+        }
+        return packetNumber == replayWindow.getHighestNumber();
+    }
+
+    private void receiveDataPacket(PacketType type, ByteReader reader, long nowNs) {
+        Acknowledgement acknowledgement = Acknowledgement.readFrom(reader);
+        peerLossLevel = acknowledgement.lossLevel();
+        List<Segment> lost = sendWindow.applyAcknowledgement(acknowledgement, nowNs);
+        for (int index = 0; index < lost.size(); index++) {
+            context.retransmissionCount++;
+            sendOverUdp(PacketType.SEGMENT, lost.get(index), nowNs);
+        }
+        if (type == PacketType.PARITY) {
+            context.restoredCount += receiveWindow.applyParity(Parity.readFrom(reader), nowNs) ? 1 : 0;
+        } else if (type != PacketType.ACKNOWLEDGEMENT) {
+            receiveSegment(reader, type == PacketType.PROTECTED_SEGMENT, nowNs);
+        }
+        if (backlogSinceNs != NEVER) {
+            flushMessages(nowNs);
+        }
+        if (udpActive && nowNs >= acknowledgementDueNs) {
+            context.acknowledgementCount++;
+            startDataPacket(PacketType.ACKNOWLEDGEMENT, nowNs);
+            sendPacket();
+        }
+    }
+
+    private void receiveSegment(ByteReader reader, boolean retained, long nowNs) {
+        long sequence = DatagramFormat.readSequence(reader);
+        if (!receiveWindow.isMissing(sequence)) {
+            return;
+        }
+        // The first segment after a gap does not report it if parity, which usually closes the gap, is about to arrive.
+        boolean reportsGap = !retained || receiveWindow.hasGap();
+        bytesToAcknowledge += reader.remaining();
+        acknowledgementDueNs = Math.min(acknowledgementDueNs, nowNs + ACKNOWLEDGEMENT_DELAY_NS);
+        receiveWindow.addSegment(sequence, reader.array(), reader.position(), reader.remaining(), retained, nowNs);
+        if (receiveWindow.hasGap()) {
+            owner.onSegmentBuffered();
+        }
+        if ((reportsGap && receiveWindow.hasGap()) || bytesToAcknowledge >= CongestionWindow.MIN_BYTES / 2) {
+            acknowledgementDueNs = nowNs;
+        }
+    }
+
+    private void flushOverUdp(long nowNs) {
+        LossLevel level = selectParityLevel();
+        while (!sendQueue.isEmpty() && !sendWindow.isFull()) {
+            Segment segment = sendQueue.removeSegment(DatagramFormat.MAX_SEGMENT_BYTES);
+            sendWindow.addSegment(segment, nowNs);
+            if (level == LossLevel.NONE) {
+                parityGroup.clear();
+                sendOverUdp(PacketType.SEGMENT, segment, nowNs);
+                continue;
+            }
+            sendOverUdp(PacketType.PROTECTED_SEGMENT, segment, nowNs);
+            parityGroup.add(segment);
+            boolean deferred =
+                    level == LossLevel.LOW && parityGroup.size() == 1 && segment.length() > SMALL_SEGMENT_BYTES;
+            if (parityGroup.size() == DatagramFormat.MAX_PARITY_GROUP_SIZE || (sendQueue.isEmpty() && !deferred)) {
+                sendParity(nowNs);
+            }
+        }
+        backlogSinceNs = sendQueue.isEmpty() ? NEVER : Math.min(backlogSinceNs, nowNs);
+    }
+
+    /** Loss in one direction predicts loss in the other, and using both halves the time to detect a lossy link. */
+    private LossLevel selectParityLevel() {
+        LossLevel ownLevel = lossEstimator.getLevel();
+        LossLevel level = ownLevel.compareTo(peerLossLevel) > 0 ? ownLevel : peerLossLevel;
+        boolean congested = level == LossLevel.CONGESTED || backlogSinceNs != NEVER;
+        return congested || sendWindow.getRoundTripNs() < MIN_PARITY_ROUND_TRIP_NS ? LossLevel.NONE : level;
+    }
+
+    private void sendParity(long nowNs) {
+        context.parityCount++;
+        Parity.combineSegments(parityGroup).writeTo(startDataPacket(PacketType.PARITY, nowNs));
+        parityGroup.clear();
+        sendPacket();
+    }
+
+    private void sendOverUdp(PacketType type, Segment segment, long nowNs) {
+        writeSegment(startDataPacket(type, nowNs), segment);
+        sendPacket();
+    }
+
+    private ByteWriter startDataPacket(PacketType type, long nowNs) {
+        acknowledgementDueNs = NEVER;
+        bytesToAcknowledge = 0;
+        ByteWriter packet = writer.startPacket(type);
+        receiveWindow.createAcknowledgement(lossEstimator.getLevel(), nowNs).writeTo(packet);
+        return packet;
+    }
+
+    private void sendPacket() {
+        owner.sendDatagram(context.outgoingDatagram, writer.finishPacket());
+    }
+
+    private void deactivateUdp() {
+        context.fallbackCount += udpActive ? 1 : 0;
+        udpActive = false;
+        backlogSinceNs = NEVER;
+        parityGroup.clear();
+
+        List<Segment> segments = sendWindow.removeSegments();
+        for (int index = 0; index < segments.size(); index++) {
+            sendOverWebSocket(segments.get(index), index == segments.size() - 1);
+        }
+        flushMessages(context.clock.nanoTime());
+        owner.onFallback();
+    }
+
+    private void sendOverWebSocket(Segment segment, boolean flush) {
+        ByteWriter message = context.outgoingPacket;
+        message.clear();
+        message.writeByte(DatagramFormat.SEGMENT_TAG);
+        writeSegment(message, segment);
+        owner.sendWebSocketMessage(message.array(), message.size(), flush);
+    }
+
+    private void sendControlMessage(byte tag) {
+        owner.sendWebSocketMessage(new byte[] {tag}, 1, true);
+    }
+
+    private static void writeSegment(ByteWriter output, Segment segment) {
+        output.writeVarint(segment.sequence());
+        output.writeRaw(segment.bytes(), segment.offset(), segment.length());
+    }
+}

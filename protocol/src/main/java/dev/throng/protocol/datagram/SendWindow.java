@@ -1,0 +1,122 @@
+package dev.throng.protocol.datagram;
+
+import dev.throng.protocol.game.Limits;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The segments that were sent over UDP and await acknowledgement. A segment is lost once one that was sent clearly later has
+ * arrived. There is no retransmission timer: if nothing later arrives either, the connection falls back to the WebSocket.
+ */
+final class SendWindow {
+    private static final long INITIAL_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long MIN_REORDERING_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MAX_REORDERING_NS = Limits.TICK_NS / 2;
+    private static final int REORDERING_SEGMENT_COUNT = 3;
+
+    private static final class Transmission {
+        final Segment segment;
+        final long firstSentNs;
+        long lastSentNs;
+        boolean retransmitted;
+        boolean acknowledged;
+
+        Transmission(Segment segment, long nowNs) {
+            this.segment = segment;
+            firstSentNs = nowNs;
+            lastSentNs = nowNs;
+        }
+    }
+
+    private final ArrayDeque<Transmission> transmissions = new ArrayDeque<>();
+    private final CongestionWindow congestion = new CongestionWindow();
+    private int unacknowledgedBytes;
+    private long minRoundTripNs = Long.MAX_VALUE;
+
+    /** The latest time at which an acknowledged segment was first sent. */
+    private long acknowledgedSentNs = Long.MIN_VALUE;
+
+    boolean isFull() {
+        return transmissions.size() >= DatagramFormat.WINDOW_SEGMENT_COUNT
+                || unacknowledgedBytes >= congestion.getLimitBytes();
+    }
+
+    /** Returns the round trip without queueing. */
+    long getRoundTripNs() {
+        return minRoundTripNs == Long.MAX_VALUE ? INITIAL_ROUND_TRIP_NS : minRoundTripNs;
+    }
+
+    /** Returns when the oldest segment that the peer has not delivered was first sent, or {@link Long#MAX_VALUE}. */
+    long getOldestSentNs() {
+        return transmissions.isEmpty() ? Long.MAX_VALUE : transmissions.getFirst().firstSentNs;
+    }
+
+    void addSegment(Segment segment, long nowNs) {
+        transmissions.add(new Transmission(segment, nowNs));
+        unacknowledgedBytes += segment.length();
+    }
+
+    /** Returns the segments that the caller must retransmit now. */
+    List<Segment> applyAcknowledgement(Acknowledgement acknowledgement, long nowNs) {
+        boolean full = isFull();
+        int previousBytes = unacknowledgedBytes;
+        while (!transmissions.isEmpty()
+                && transmissions.getFirst().segment.sequence() < acknowledgement.nextSequence()) {
+            markAcknowledged(transmissions.removeFirst(), acknowledgement, nowNs);
+        }
+        List<Segment> lost = acknowledgement.receivedBits() == 0 ? List.of() : applyGaps(acknowledgement, nowNs);
+        if (full && lost.isEmpty()) {
+            congestion.increaseLimit(previousBytes - unacknowledgedBytes);
+        }
+        return lost;
+    }
+
+    /** Empties the window, and returns the segments that the peer may lack, in order. */
+    List<Segment> removeSegments() {
+        List<Segment> segments = transmissions.stream()
+                .filter(sent -> !sent.acknowledged)
+                .map(sent -> sent.segment)
+                .toList();
+        transmissions.clear();
+        unacknowledgedBytes = 0;
+        return segments;
+    }
+
+    private List<Segment> applyGaps(Acknowledgement acknowledgement, long nowNs) {
+        for (Transmission sent : transmissions) {
+            if (acknowledgement.coversSequence(sent.segment.sequence())) {
+                markAcknowledged(sent, acknowledgement, nowNs);
+            }
+        }
+        long reorderingNs = Math.clamp(getRoundTripNs() / 4, MIN_REORDERING_NS, MAX_REORDERING_NS);
+        long overtakenSequence = acknowledgement.getHighestSequence() - REORDERING_SEGMENT_COUNT;
+        List<Segment> lost = new ArrayList<>();
+        for (Transmission sent : transmissions) {
+            boolean overtaken = sent.lastSentNs + reorderingNs < acknowledgedSentNs
+                    || (!sent.retransmitted && sent.segment.sequence() <= overtakenSequence);
+            if (overtaken && !sent.acknowledged) {
+                congestion.onLoss(sent.lastSentNs, nowNs);
+                sent.lastSentNs = nowNs;
+                sent.retransmitted = true;
+                lost.add(sent.segment);
+            }
+        }
+        return lost;
+    }
+
+    private void markAcknowledged(Transmission sent, Acknowledgement acknowledgement, long nowNs) {
+        if (sent.acknowledged) {
+            return;
+        }
+        sent.acknowledged = true;
+        unacknowledgedBytes -= sent.segment.length();
+        acknowledgedSentNs = Math.max(acknowledgedSentNs, sent.firstSentNs);
+        if (sent.segment.sequence() == acknowledgement.getHighestSequence()) {
+            // A retransmission or a saturated delay only lengthens the sample, which the minimum ignores.
+            long sampleNs = nowNs - sent.firstSentNs - TimeUnit.MILLISECONDS.toNanos(acknowledgement.delayMs());
+            minRoundTripNs = Math.clamp(sampleNs, 0, minRoundTripNs);
+        }
+    }
+}
