@@ -54,6 +54,7 @@ public final class EntityRows {
     private static final int SAMPLE_VERSION_SHIFT = 52;
     private static final int MAX_ATTRIBUTE_AGE = 31;
     private static final long WRITE_IN_PROGRESS = 1;
+    private static final long POSE_BITS = PackedPosition.pack(0xFFFF, 0xFFFF, 0x7FFF);
 
     private static final EntityStatus[] STATUSES = EntityStatus.values();
     private static final long LIVE = (long) EntityStatus.LIVE.ordinal() << STATUS_SHIFT;
@@ -131,31 +132,12 @@ public final class EntityRows {
     static void applyStep(long[] rows, int handle, int step, long inputCount, long frameNumber, boolean plain) {
         int offset = getOffset(handle);
         long stamp = rows[offset + STAMP];
-        long previousHead = rows[offset + HEAD];
-        int previousStep = (int) rows[offset + STEP];
-        long version = (rows[offset + STEP] >> 32) + 1;
-        int stepCount = getStepCount(rows[offset + SAMPLE]);
-        int turn = StepCodes.getTurn(step, previousStep);
-        long stepCode = stepCount == 0
-                ? StepCodes.encodeUnpredicted(step)
-                : StepCodes.encodePredicted(step, previousStep, (int) (previousHead >> TURN_SHIFT));
-        long window = MotionWindow.addStep(rows[offset + WINDOW], stepCount, step, turn);
-        long position =
-                rows[offset + POSITION] + PackedPosition.pack(Step.getDx(step), Step.getDy(step), Step.getDz(step));
-        long sample = version << SAMPLE_VERSION_SHIFT
-                | (long) MotionWindow.getNextStepCount(stepCount) << STEP_COUNT_SHIFT
-                | encodeSample(position, Step.getHeading(step), window);
+        long latestStep = rows[offset + STEP];
+        long version = (latestStep >> 32) + 1;
         beginWrite(rows, handle);
-        rows[offset + WINDOW] = window;
-        FIELDS.setOpaque(rows, offset + POSITION, position);
         FIELDS.setOpaque(rows, offset + STEP, version << 32 | Integer.toUnsignedLong(step | 1));
-        FIELDS.setOpaque(rows, offset + SAMPLE, sample);
-        FIELDS.setOpaque(rows, offset + HEAD + 2, rows[offset + HEAD + 1]);
-        FIELDS.setOpaque(rows, offset + HEAD + 1, previousHead);
-        FIELDS.setOpaque(
-                rows,
-                offset + HEAD,
-                version << HEAD_VERSION_SHIFT | (long) turn << TURN_SHIFT | LIVE | (plain ? stepCode : 0));
+        advanceHeads(rows, offset, version, step, (int) latestStep, plain);
+        advanceSample(rows, offset, version, step);
         endWrite(rows, offset, (stamp >> 32) + inputCount, frameNumber, getAttributeAge(stamp) + 1);
     }
 
@@ -228,10 +210,29 @@ public final class EntityRows {
         return (int) stamp >> 7 & MAX_ATTRIBUTE_AGE;
     }
 
-    private static long encodeSample(long position, int heading, long window) {
-        long pose = Pose.pack(
-                PackedPosition.getX(position), PackedPosition.getY(position), PackedPosition.getZ(position), heading);
-        return PoseCode.SAMPLE.encodePose(pose, MotionWindow.getRanges(window));
+    private static void advanceHeads(long[] rows, int offset, long version, int step, int previousStep, boolean plain) {
+        long previousHead = rows[offset + HEAD];
+        FIELDS.setOpaque(rows, offset + HEAD + 2, rows[offset + HEAD + 1]);
+        FIELDS.setOpaque(rows, offset + HEAD + 1, previousHead);
+        long code = Step.getInputCount(previousStep) == 0
+                ? StepCodes.encodeUnpredicted(step)
+                : StepCodes.encodePredicted(step, previousStep, (int) (previousHead >> TURN_SHIFT));
+        long turn = StepCodes.getTurn(step, previousStep);
+        FIELDS.setOpaque(rows, offset + HEAD, version << HEAD_VERSION_SHIFT | turn << TURN_SHIFT | LIVE | (plain ? code : 0));
+    }
+
+    private static void advanceSample(long[] rows, int offset, long version, int step) {
+        long position =
+                rows[offset + POSITION] + PackedPosition.pack(Step.getDx(step), Step.getDy(step), Step.getDz(step));
+        FIELDS.setOpaque(rows, offset + POSITION, position);
+        int stepCount = getStepCount(rows[offset + SAMPLE]);
+        int turn = (int) (rows[offset + HEAD] >> TURN_SHIFT) & 0xFF;
+        long window = MotionWindow.addStep(rows[offset + WINDOW], stepCount, step, turn);
+        rows[offset + WINDOW] = window;
+        long pose = Long.compress(position, POSE_BITS) | Pose.pack(0, 0, 0, Step.getHeading(step));
+        long code = PoseCode.SAMPLE.encodePose(pose, MotionWindow.getSampleHeader(window));
+        long nextStepCount = MotionWindow.getNextStepCount(stepCount);
+        FIELDS.setOpaque(rows, offset + SAMPLE, version << SAMPLE_VERSION_SHIFT | nextStepCount << STEP_COUNT_SHIFT | code);
     }
 
     private static boolean hasSameAttributes(EntityState first, EntityState second) {

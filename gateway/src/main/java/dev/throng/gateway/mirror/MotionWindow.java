@@ -1,5 +1,6 @@
 package dev.throng.gateway.mirror;
 
+import dev.throng.protocol.client.PoseCode;
 import dev.throng.gateway.stream.Step;
 import dev.throng.protocol.client.Pose;
 
@@ -24,6 +25,12 @@ final class MotionWindow {
     /** Bit {@code n} says that a sum starts after {@code n} steps. */
     private static final int START_MASK = 1 << START_INTERVAL | 1 << 2 * START_INTERVAL | 1 << MAX_STEP_COUNT;
 
+    // A signed change needs one bit more than its distance.
+    private static final byte[] HORIZONTAL_HEADERS =
+            PoseCode.SAMPLE.createHeaderTable(1 << HORIZONTAL_BITS, distance -> Pose.pack(2 * distance, 0, 0, 0));
+    private static final byte[] Z_AND_HEADING_HEADERS = PoseCode.SAMPLE.createHeaderTable(
+            2 << VERTICAL_BITS, bits -> Pose.pack(0, 0, 2 * (bits % (1 << VERTICAL_BITS)), (bits >> VERTICAL_BITS) * 0xFF));
+
     private MotionWindow() {}
 
     /** Adds a step to a window of {@code stepCount} steps. It has no branch, since each entity is in its own phase. */
@@ -40,11 +47,10 @@ final class MotionWindow {
         return stepCount + 1 - (stepCount + 1) / (MAX_STEP_COUNT + 1) * START_INTERVAL;
     }
 
-    /** Returns a {@link Pose} whose fields are as wide as any signed change within the window. */
-    static long getRanges(long window) {
+    /** Returns the header of a sample that covers any change within the window. */
+    static int getSampleHeader(long window) {
         int sum = (int) (window >>> 2 * SUM_BITS);
-        int horizontal = sum & ((1 << HORIZONTAL_BITS) - 1);
-        int vertical = sum >> HORIZONTAL_BITS & ((1 << VERTICAL_BITS) - 1);
-        return Pose.pack(2 * horizontal, 0, 2 * vertical, (sum >> (SUM_BITS - 1) & 1) * 0xFF);
+        return HORIZONTAL_HEADERS[sum & (HORIZONTAL_HEADERS.length - 1)]
+                | Z_AND_HEADING_HEADERS[sum >> HORIZONTAL_BITS & (Z_AND_HEADING_HEADERS.length - 1)];
     }
 }

@@ -6,16 +6,26 @@ import dev.throng.protocol.client.PoseCode;
 
 /** Converts a region's {@link Step} to a view's {@link PoseCode#STEP}. */
 public final class StepCodes {
+    private static final long Z_AND_HEADING = PoseCode.STEP_MASK & Pose.pack(0, 0, -1, -1);
+    private static final long X_Y_AND_HEADING = PoseCode.STEP_MASK & Pose.pack(-1, -1, 0, -1);
+    private static final byte[] HORIZONTAL_HEADERS = PoseCode.STEP.createHeaderTable(1 << Byte.SIZE, range -> range);
+    private static final byte[] Z_AND_HEADING_HEADERS = PoseCode.STEP.createHeaderTable(
+            1 << Long.bitCount(Z_AND_HEADING), ranges -> Long.expand(ranges, Z_AND_HEADING));
+
     private StepCodes() {}
 
     /** Returns the code for a client that has {@code previousStep}, which changed the heading by {@code previousTurn}. */
     public static long encodePredicted(int step, int previousStep, int previousTurn) {
-        return PoseCode.encodeStep(toPose(step), toPose(previousStep) + Pose.pack(0, 0, 0, previousTurn));
+        long pose = toPose(step);
+        long ranges = PoseCode.getStepRanges(pose, toPose(previousStep + Step.encode(0, 0, 0, previousTurn)));
+        int header = HORIZONTAL_HEADERS[(int) (ranges | ranges >> Short.SIZE) & 0xFF]
+                | Z_AND_HEADING_HEADERS[(int) Long.compress(ranges, Z_AND_HEADING)];
+        return PoseCode.STEP.encodePose(pose, header);
     }
 
     /** Returns the code for any client. */
     public static long encodeUnpredicted(int step) {
-        return PoseCode.STEP.encodePose(toPose(step), PoseCode.STEP_MASK);
+        return PoseCode.STEP.encodePose(toPose(step), PoseCode.WIDEST_HEADER);
     }
 
     /** Returns the change of the heading, in 0..255. */
@@ -24,6 +34,6 @@ public final class StepCodes {
     }
 
     private static long toPose(int step) {
-        return Pose.pack(Step.getDx(step), Step.getDy(step), Step.getDz(step), Step.getHeading(step));
+        return Long.expand(step >>> Byte.SIZE, X_Y_AND_HEADING) | Pose.pack(0, 0, Step.getDz(step), 0);
     }
 }

@@ -1,5 +1,6 @@
 package dev.throng.protocol.client;
 
+import java.util.function.IntToLongFunction;
 import dev.throng.protocol.codec.BitWriter;
 import java.util.Arrays;
 
@@ -10,6 +11,7 @@ import java.util.Arrays;
  */
 public final class PoseCode {
     public static final int HEADER_BITS = 6;
+    public static final int WIDEST_HEADER = (1 << HEADER_BITS) - 1;
 
     /** A displacement and the heading after it. The reference is what the previous step predicts. */
     public static final PoseCode STEP = new PoseCode(
@@ -29,27 +31,18 @@ public final class PoseCode {
     /** Set in a minuend, these bits keep a field from borrowing from the next. */
     private static final long GUARD_BITS = 0x8000_8000_8000_8000L;
 
+    private final int firstHeader;
     private final long[] masksByHeader = new long[HEADER_COUNT];
     private final byte[] lengthsByHeader = new byte[HEADER_COUNT];
 
-    /** The header of the shortest code, by the required widths of x and y, of z and of the heading, in four bits each. */
-    private final byte[] headersByWidths = new byte[1 << 12];
-
     private PoseCode(int[] horizontalWidths, int[] zWidths, int[] headingWidths) {
-        int firstHeader = HEADER_COUNT - horizontalWidths.length * zWidths.length;
-        Arrays.fill(headersByWidths, (byte) (HEADER_COUNT - 1));
-        for (int header = HEADER_COUNT - 1; header >= firstHeader; header--) {
+        firstHeader = HEADER_COUNT - horizontalWidths.length * zWidths.length;
+        for (int header = firstHeader; header < HEADER_COUNT; header++) {
             int column = header % zWidths.length;
             long mask = createMask(
                     horizontalWidths[(header - firstHeader) / zWidths.length], zWidths[column], headingWidths[column]);
             masksByHeader[header] = mask;
             lengthsByHeader[header] = (byte) (HEADER_BITS + Long.bitCount(mask));
-            for (int widths = 0; widths < headersByWidths.length; widths++) {
-                boolean fits = (createMask(widths >> 8, widths >> 4 & 15, widths & 15) & ~mask) == 0;
-                if (fits && getLength(header) < getLength(headersByWidths[widths])) {
-                    headersByWidths[widths] = (byte) header;
-                }
-            }
         }
     }
 
@@ -57,19 +50,32 @@ public final class PoseCode {
         return (int) code & (HEADER_COUNT - 1);
     }
 
-    /** Returns the shortest code of {@code step} for a decoder whose reference is {@code predictedStep}. */
-    public static long encodeStep(long step, long predictedStep) {
+    /** Returns the pose whose fields are as wide as a step's code needs for a decoder whose reference is {@code predictedStep}. */
+    public static long getStepRanges(long step, long predictedStep) {
         long error = ((step | GUARD_BITS) - (predictedStep & STEP_MASK)) & STEP_MASK;
         // The highest bit that differs from the one below it is the sign bit of the shortest two's complement form.
-        return STEP.encodePose(step, (error ^ error << 1) & STEP_MASK);
+        return (error ^ error << 1) & STEP_MASK;
     }
 
-    /** Returns the shortest code in which each field is at least as wide as that field of {@code ranges}. */
-    public long encodePose(long pose, long ranges) {
-        int header = headersByWidths[
-                BitWriter.getWidth(Pose.getX(ranges) | Pose.getY(ranges)) << 8
-                        | BitWriter.getWidth(Pose.getZ(ranges)) << 4
-                        | BitWriter.getWidth(Pose.getHeading(ranges))];
+    /**
+     * Returns, for each index, the header of the shortest code whose fields are at least as wide as those of its ranges. The header
+     * for x and y alone and the header for z and the heading alone combine by OR.
+     */
+    public byte[] createHeaderTable(int size, IntToLongFunction rangesByIndex) {
+        var headers = new byte[size];
+        for (int index = 0; index < size; index++) {
+            long ranges = rangesByIndex.applyAsLong(index);
+            headers[index] = WIDEST_HEADER;
+            for (int header = firstHeader; header < HEADER_COUNT; header++) {
+                if ((ranges & ~masksByHeader[header]) == 0 && getLength(header) < getLength(headers[index])) {
+                    headers[index] = (byte) header;
+                }
+            }
+        }
+        return headers;
+    }
+
+    public long encodePose(long pose, int header) {
         return Long.compress(pose, masksByHeader[header]) << HEADER_BITS | header;
     }
 
