@@ -28,6 +28,12 @@ final class FrameEncoder {
     private final Long2LongHashMap slotsById = new Long2LongHashMap(NO_SLOT);
     private final BitSet usedSlots = new BitSet();
     private long[] fields = new long[0];
+    private long[] idsBySlot = new long[1];
+
+    /** For each slot, the one that was encoded after it last time. Ticks mostly repeat that order, which saves a map lookup. */
+    private int[] nextSlots = new int[1];
+
+    private int previousSlot;
     private long layoutId;
 
     /** Memory that all encoders of one thread share. */
@@ -61,7 +67,7 @@ final class FrameEncoder {
         for (int index = 0; index < changedEntities.size(); index++) {
             encodeEntity(changedEntities.get(index), buffers);
         }
-        buffers.departedIds.forEachOrderedLong(entityId -> usedSlots.clear((int) slotsById.remove(entityId)));
+        buffers.departedIds.forEachOrderedLong(this::releaseSlot);
         RegionFrame.write(
                 buffers.frame,
                 frameNumber,
@@ -97,12 +103,15 @@ final class FrameEncoder {
     }
 
     private void encodeEntity(PublishedEntity entity, Buffers buffers) {
-        int slot = getSlot(entity);
+        int predictedSlot = nextSlots[previousSlot];
+        int slot = idsBySlot[predictedSlot] == entity.id() ? predictedSlot : getSlot(entity);
         boolean first = slot == NO_SLOT;
         if (first) {
             slot = usedSlots.nextClearBit(0);
             assignSlot(entity, slot);
         }
+        nextSlots[previousSlot] = slot;
+        previousSlot = slot;
         buffers.changedSlots.set(slot);
         buffers.wordsBySlot[slot] = encodeVersion(entity, slot * FIELD_COUNT, first, buffers.records);
         storeFields(entity, slot * FIELD_COUNT);
@@ -141,9 +150,19 @@ final class FrameEncoder {
         slotsById.put(entity.id(), slot);
         usedSlots.set(slot);
         if (fields.length <= slot * FIELD_COUNT) {
-            fields = Arrays.copyOf(fields, (slot + slot / 2 + 1) * FIELD_COUNT);
+            int capacity = slot + slot / 2 + 1;
+            fields = Arrays.copyOf(fields, capacity * FIELD_COUNT);
+            idsBySlot = Arrays.copyOf(idsBySlot, capacity);
+            nextSlots = Arrays.copyOf(nextSlots, capacity);
         }
+        idsBySlot[slot] = entity.id();
         storeFields(entity, slot * FIELD_COUNT);
+    }
+
+    private void releaseSlot(long entityId) {
+        int slot = (int) slotsById.remove(entityId);
+        usedSlots.clear(slot);
+        idsBySlot[slot] = 0;
     }
 
     private void storeFields(PublishedEntity entity, int offset) {
