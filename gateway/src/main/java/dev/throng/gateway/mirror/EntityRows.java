@@ -12,12 +12,13 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /**
- * The layout of the mirror's rows: one cache line for each handle, with one writer and any number of readers.
+ * The layout of the mirror's rows, with one writer and any number of readers. Views mostly read HEAD and SAMPLE, so those pairs
+ * fill the array from its start, where a crowd's fit a core's cache. The other fields fill it from its end.
  *
  * <pre>
  * HEAD      version (low 18 bits) | turn (8) | {@link EntityStatus} (2) | the {@link PoseCode#STEP} that leads to it, or 0 (36)
- *           It is followed by the heads of the two previous versions.
  * SAMPLE    version (low 12 bits) | steps in the window (4) | {@link PoseCode#SAMPLE} (48)
+ * EARLIER   the heads of the two previous versions
  * STEP      version (low 32 bits) | the {@link Step} that leads to it, or only a heading, with an input count of 0
  * WINDOW    {@link MotionWindow}
  * POSITION  performer (1) | avatar (1) | {@link PackedPosition}
@@ -36,15 +37,15 @@ public final class EntityRows {
     static final long PERFORMER = AVATAR << 1;
 
     private static final int HEAD = 0;
-    private static final int SAMPLE = 3;
-    private static final int STEP = 4;
-    private static final int WINDOW = 5;
-    private static final int POSITION = 6;
-    private static final int STAMP = 7;
-    private static final int FIELD_COUNT = 8;
+    private static final int SAMPLE = 1;
+    private static final int PAIR_LENGTH = 2;
 
-    /** A large array starts at a page boundary, so this padding and the 16-byte header align the rows to cache lines. */
-    private static final int PADDING_COUNT = 6;
+    private static final int EARLIER = 0;
+    private static final int STEP = 2;
+    private static final int WINDOW = 3;
+    private static final int POSITION = 4;
+    private static final int STAMP = 5;
+    private static final int FIELD_COUNT = 6;
 
     private static final int STATUS_SHIFT = 36;
     private static final int TURN_SHIFT = 38;
@@ -63,22 +64,37 @@ public final class EntityRows {
 
     private EntityRows() {}
 
-    /** Returns the index of a row's first field, which is also the length of an array for all lower handles. */
-    static int getOffset(int handle) {
-        return PADDING_COUNT + handle * FIELD_COUNT;
+    /** Returns a copy of {@code rows} for {@code capacity} handles. */
+    static long[] growRows(long[] rows, int capacity) {
+        int oldCapacity = rows.length / (PAIR_LENGTH + FIELD_COUNT);
+        var grown = new long[capacity * (PAIR_LENGTH + FIELD_COUNT)];
+        System.arraycopy(rows, 0, grown, 0, oldCapacity * PAIR_LENGTH);
+        System.arraycopy(
+                rows,
+                getOffset(rows, oldCapacity - 1),
+                grown,
+                getOffset(grown, oldCapacity - 1),
+                oldCapacity * FIELD_COUNT);
+        return grown;
+    }
+
+    /** Loads a row into the cache, and returns a value without meaning. */
+    static long prefetchRow(long[] rows, int handle) {
+        int offset = getOffset(rows, handle);
+        return rows[handle * PAIR_LENGTH] + rows[offset + EARLIER] + rows[offset + STAMP];
     }
 
     public static long getHead(long[] rows, int handle) {
-        return getField(rows, handle, HEAD);
+        return (long) FIELDS.getOpaque(rows, handle * PAIR_LENGTH + HEAD);
     }
 
-    /** Returns the head of {@code age} versions ago, if that is below {@link #HEAD_COUNT}. The caller checks its version. */
+    /** Returns the head of {@code age} versions ago, which is below {@link #HEAD_COUNT}. The caller checks its version. */
     public static long getEarlierHead(long[] rows, int handle, int age) {
-        return getField(rows, handle, HEAD + age);
+        return age == 0 ? getHead(rows, handle) : getField(rows, handle, EARLIER + age - 1);
     }
 
     public static long getSample(long[] rows, int handle) {
-        return getField(rows, handle, SAMPLE);
+        return (long) FIELDS.getOpaque(rows, handle * PAIR_LENGTH + SAMPLE);
     }
 
     /** Returns a field whose low 32 bits are a {@link Step}, if {@link #isStepTo} says so. */
@@ -130,19 +146,19 @@ public final class EntityRows {
 
     /** Applies the next version. Unless it is {@code plain}, views take it from the frame, which has its events. */
     static void applyStep(long[] rows, int handle, int step, long inputCount, long frameNumber, boolean plain) {
-        int offset = getOffset(handle);
+        int offset = getOffset(rows, handle);
         long stamp = rows[offset + STAMP];
         long latestStep = rows[offset + STEP];
         long version = (latestStep >> 32) + 1;
         beginWrite(rows, handle);
         FIELDS.setOpaque(rows, offset + STEP, version << 32 | Integer.toUnsignedLong(step | 1));
-        advanceHeads(rows, offset, version, step, (int) latestStep, plain);
-        advanceSample(rows, offset, version, step);
+        advanceHeads(rows, handle, version, step, (int) latestStep, plain);
+        advanceSample(rows, handle, version, step);
         endWrite(rows, offset, (stamp >> 32) + inputCount, frameNumber, getAttributeAge(stamp) + 1);
     }
 
     static void beginWrite(long[] rows, int handle) {
-        int offset = getOffset(handle) + STAMP;
+        int offset = getOffset(rows, handle) + STAMP;
         FIELDS.setOpaque(rows, offset, rows[offset] | WRITE_IN_PROGRESS);
         VarHandle.storeStoreFence();
     }
@@ -150,7 +166,7 @@ public final class EntityRows {
     /** Completes a write that {@link #beginWrite} has begun. {@code previous} is the state that {@code state} replaces. */
     static void writeState(
             long[] rows, int handle, EntityState previous, EntityState state, EntityStatus status, long frameNumber) {
-        int offset = getOffset(handle);
+        int offset = getOffset(rows, handle);
         long version = state.version();
         boolean keepsAttributes = version == extendBits(previous.version(), (int) (rows[offset + STEP] >> 32)) + 1
                 && hasSameAttributes(previous, state);
@@ -158,23 +174,24 @@ public final class EntityRows {
         FIELDS.setOpaque(rows, offset + POSITION, flags | PackedPosition.pack(state.x(), state.y(), state.z()));
         FIELDS.setOpaque(
                 rows, offset + STEP, version << 32 | Integer.toUnsignedLong(Step.encode(0, 0, 0, state.heading())));
-        FIELDS.setOpaque(rows, offset + SAMPLE, version << SAMPLE_VERSION_SHIFT);
-        for (int age = HEAD_COUNT - 1; age >= 0; age--) {
-            FIELDS.setOpaque(rows, offset + HEAD + age, createHead(version, status));
-        }
+        FIELDS.setOpaque(rows, handle * PAIR_LENGTH + SAMPLE, version << SAMPLE_VERSION_SHIFT);
+        long head = createHead(version, status);
+        FIELDS.setOpaque(rows, offset + EARLIER + 1, head);
+        FIELDS.setOpaque(rows, offset + EARLIER, head);
+        FIELDS.setOpaque(rows, handle * PAIR_LENGTH + HEAD, head);
         int attributeAge = keepsAttributes ? getAttributeAge(rows[offset + STAMP]) + 1 : 0;
         rows[offset + WINDOW] = MotionWindow.EMPTY;
         endWrite(rows, offset, state.lastInputSequence(), frameNumber, attributeAge);
     }
 
     static void markUnknown(long[] rows, int handle) {
-        int offset = getOffset(handle) + HEAD;
+        int offset = handle * PAIR_LENGTH + HEAD;
         FIELDS.setOpaque(rows, offset, createHead(rows[offset] >>> HEAD_VERSION_SHIFT, EntityStatus.UNKNOWN));
     }
 
     /** Copies a row and its state, and returns false if a write interfered. */
     static boolean tryRead(long[] rows, EntityState[] states, int handle, EntitySnapshot snapshot) {
-        long stamp = (long) FIELDS.getAcquire(rows, getOffset(handle) + STAMP);
+        long stamp = (long) FIELDS.getAcquire(rows, getOffset(rows, handle) + STAMP);
         long head = getHead(rows, handle);
         long latestStep = getLatestStep(rows, handle);
         long position = getPosition(rows, handle);
@@ -194,8 +211,12 @@ public final class EntityRows {
         return true;
     }
 
+    private static int getOffset(long[] rows, int handle) {
+        return rows.length - (handle + 1) * FIELD_COUNT;
+    }
+
     private static long getField(long[] rows, int handle, int field) {
-        return (long) FIELDS.getOpaque(rows, getOffset(handle) + field);
+        return (long) FIELDS.getOpaque(rows, getOffset(rows, handle) + field);
     }
 
     private static long createHead(long version, EntityStatus status) {
@@ -210,29 +231,37 @@ public final class EntityRows {
         return (int) stamp >> 7 & MAX_ATTRIBUTE_AGE;
     }
 
-    private static void advanceHeads(long[] rows, int offset, long version, int step, int previousStep, boolean plain) {
-        long previousHead = rows[offset + HEAD];
-        FIELDS.setOpaque(rows, offset + HEAD + 2, rows[offset + HEAD + 1]);
-        FIELDS.setOpaque(rows, offset + HEAD + 1, previousHead);
+    private static void advanceHeads(long[] rows, int handle, long version, int step, int previousStep, boolean plain) {
+        int offset = getOffset(rows, handle);
+        long previousHead = rows[handle * PAIR_LENGTH + HEAD];
+        FIELDS.setOpaque(rows, offset + EARLIER + 1, rows[offset + EARLIER]);
+        FIELDS.setOpaque(rows, offset + EARLIER, previousHead);
         long code = Step.getInputCount(previousStep) == 0
                 ? StepCodes.encodeUnpredicted(step)
                 : StepCodes.encodePredicted(step, previousStep, (int) (previousHead >> TURN_SHIFT));
         long turn = StepCodes.getTurn(step, previousStep);
-        FIELDS.setOpaque(rows, offset + HEAD, version << HEAD_VERSION_SHIFT | turn << TURN_SHIFT | LIVE | (plain ? code : 0));
+        FIELDS.setOpaque(
+                rows,
+                handle * PAIR_LENGTH + HEAD,
+                version << HEAD_VERSION_SHIFT | turn << TURN_SHIFT | LIVE | (plain ? code : 0));
     }
 
-    private static void advanceSample(long[] rows, int offset, long version, int step) {
+    private static void advanceSample(long[] rows, int handle, long version, int step) {
+        int offset = getOffset(rows, handle);
         long position =
                 rows[offset + POSITION] + PackedPosition.pack(Step.getDx(step), Step.getDy(step), Step.getDz(step));
         FIELDS.setOpaque(rows, offset + POSITION, position);
-        int stepCount = getStepCount(rows[offset + SAMPLE]);
-        int turn = (int) (rows[offset + HEAD] >> TURN_SHIFT) & 0xFF;
+        int stepCount = getStepCount(rows[handle * PAIR_LENGTH + SAMPLE]);
+        int turn = (int) (rows[handle * PAIR_LENGTH + HEAD] >> TURN_SHIFT) & 0xFF;
         long window = MotionWindow.addStep(rows[offset + WINDOW], stepCount, step, turn);
         rows[offset + WINDOW] = window;
         long pose = Long.compress(position, POSE_BITS) | Pose.pack(0, 0, 0, Step.getHeading(step));
         long code = PoseCode.SAMPLE.encodePose(pose, MotionWindow.getSampleHeader(window));
         long nextStepCount = MotionWindow.getNextStepCount(stepCount);
-        FIELDS.setOpaque(rows, offset + SAMPLE, version << SAMPLE_VERSION_SHIFT | nextStepCount << STEP_COUNT_SHIFT | code);
+        FIELDS.setOpaque(
+                rows,
+                handle * PAIR_LENGTH + SAMPLE,
+                version << SAMPLE_VERSION_SHIFT | nextStepCount << STEP_COUNT_SHIFT | code);
     }
 
     private static boolean hasSameAttributes(EntityState first, EntityState second) {

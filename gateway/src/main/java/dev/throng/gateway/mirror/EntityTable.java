@@ -28,7 +28,7 @@ public final class EntityTable {
 
     private final HandleMap handlesById = new HandleMap();
     private final AtomicInteger versionJumpCount = new AtomicInteger();
-    private volatile Storage storage = new Storage(new long[EntityRows.getOffset(1)], new EntityState[] {NO_STATE});
+    private volatile Storage storage = new Storage(EntityRows.growRows(new long[0], 1), new EntityState[] {NO_STATE});
 
     /** Returns the {@link EntityRows} of all handles that exist now. Growth replaces the array, so use it for one loop only. */
     public long[] getRows() {
@@ -69,13 +69,18 @@ public final class EntityTable {
 
     /** Loads the entities' cold memory in a short loop, where the cache misses overlap. It leaves {@code scratch} invalid. */
     public void prefetchEntities(int[] handles, int fromIndex, int toIndex, EntitySnapshot scratch) {
-        Storage current = storage;
         long checksum = 0;
         for (int index = fromIndex; index < toIndex; index++) {
-            EntityState state = current.states[handles[index]];
-            checksum += current.rows[EntityRows.getOffset(handles[index])] + state.id() + state.targetShardId();
+            checksum += prefetchEntity(handles[index]);
         }
         scratch.position = checksum;
+    }
+
+    /** Loads an entity's row and state into the cache, and returns a value without meaning. */
+    public long prefetchEntity(int handle) {
+        Storage current = storage;
+        EntityState state = current.states[handle];
+        return EntityRows.prefetchRow(current.rows, handle) + state.id() + state.targetShardId();
     }
 
     /** Call it before an entity's version advances by {@code versionCount} at once. */
@@ -93,9 +98,7 @@ public final class EntityTable {
         Storage current = storage;
         if (handle >= current.states.length) {
             int capacity = handle + handle / 2 + 64;
-            storage = new Storage(
-                    Arrays.copyOf(current.rows, EntityRows.getOffset(capacity)),
-                    Arrays.copyOf(current.states, capacity));
+            storage = new Storage(EntityRows.growRows(current.rows, capacity), Arrays.copyOf(current.states, capacity));
         }
         setState(handle, state, status, frameNumber);
         handlesById.setHandle(state.id(), handle);

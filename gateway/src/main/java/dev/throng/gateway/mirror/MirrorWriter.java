@@ -146,7 +146,7 @@ final class MirrorWriter {
         // The rows are cold, and in this short loop their cache misses overlap.
         long checksum = 0;
         for (long mask = frame.getMask(block); mask != 0; mask &= mask - 1) {
-            checksum += rows[EntityRows.getOffset(handles[block * Long.SIZE + Long.numberOfTrailingZeros(mask)])];
+            checksum += EntityRows.prefetchRow(rows, handles[block * Long.SIZE + Long.numberOfTrailingZeros(mask)]);
         }
         prefetchChecksum = checksum;
         int wordIndex = firstWordIndex;

@@ -1,8 +1,8 @@
 package dev.throng.gateway.mirror;
 
-import dev.throng.protocol.client.PoseCode;
 import dev.throng.gateway.stream.Step;
 import dev.throng.protocol.client.Pose;
+import dev.throng.protocol.client.PoseCode;
 
 /**
  * Bounds how far an entity has moved in its latest 11 to 15 steps, which decides the widths of its sample. A {@code long} holds three
@@ -29,7 +29,8 @@ final class MotionWindow {
     private static final byte[] HORIZONTAL_HEADERS =
             PoseCode.SAMPLE.createHeaderTable(1 << HORIZONTAL_BITS, distance -> Pose.pack(2 * distance, 0, 0, 0));
     private static final byte[] Z_AND_HEADING_HEADERS = PoseCode.SAMPLE.createHeaderTable(
-            2 << VERTICAL_BITS, bits -> Pose.pack(0, 0, 2 * (bits % (1 << VERTICAL_BITS)), (bits >> VERTICAL_BITS) * 0xFF));
+            2 << VERTICAL_BITS,
+            bits -> Pose.pack(0, 0, 2 * (bits % (1 << VERTICAL_BITS)), (bits >> VERTICAL_BITS) * 0xFF));
 
     private MotionWindow() {}
 
@@ -50,7 +51,8 @@ final class MotionWindow {
     /** Returns the header of a sample that covers any change within the window. */
     static int getSampleHeader(long window) {
         int sum = (int) (window >>> 2 * SUM_BITS);
-        return HORIZONTAL_HEADERS[sum & (HORIZONTAL_HEADERS.length - 1)]
-                | Z_AND_HEADING_HEADERS[sum >> HORIZONTAL_BITS & (Z_AND_HEADING_HEADERS.length - 1)];
+        return PoseCode.combineHeaders(
+                HORIZONTAL_HEADERS[sum & (HORIZONTAL_HEADERS.length - 1)],
+                Z_AND_HEADING_HEADERS[sum >> HORIZONTAL_BITS & (Z_AND_HEADING_HEADERS.length - 1)]);
     }
 }

@@ -18,8 +18,9 @@ public final class StepCodes {
     public static long encodePredicted(int step, int previousStep, int previousTurn) {
         long pose = toPose(step);
         long ranges = PoseCode.getStepRanges(pose, toPose(previousStep + Step.encode(0, 0, 0, previousTurn)));
-        int header = HORIZONTAL_HEADERS[(int) (ranges | ranges >> Short.SIZE) & 0xFF]
-                | Z_AND_HEADING_HEADERS[(int) Long.compress(ranges, Z_AND_HEADING)];
+        int header = PoseCode.combineHeaders(
+                HORIZONTAL_HEADERS[(int) (ranges | ranges >> Short.SIZE) & 0xFF],
+                Z_AND_HEADING_HEADERS[(int) Long.compress(ranges, Z_AND_HEADING)]);
         return PoseCode.STEP.encodePose(pose, header);
     }
 

@@ -182,7 +182,7 @@ public final class ClientView {
     /** Reads the objects that the next frame starts from, and returns a sum of the values. */
     long prefetchObjects() {
         EntryList nextList = lists.getList(secondTier.getNextListIndex());
-        return own.base.version()
+        return own.version
                 + (interests.isChanged() ? 1 : 0)
                 + (firstTier.isResetRequired() ? 1 : 0)
                 + marks.getRegions().length
@@ -196,7 +196,8 @@ public final class ClientView {
 
     /** Reads the lists that the next frame scans, and returns a sum of the values. */
     long prefetchLists(long nowMs) {
-        long checksum = (long) lists.first.prefetchEntries()
+        long checksum = context.table.prefetchEntity(ownHandle)
+                + lists.first.prefetchEntries()
                 + lists.getList(secondTier.getNextListIndex()).prefetchEntries();
         if (selection.isPeriodOver(nowMs)) {
             for (int listIndex = 1; listIndex <= SecondTierSchedule.LIST_COUNT; listIndex++) {

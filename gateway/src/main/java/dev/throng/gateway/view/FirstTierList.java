@@ -85,6 +85,11 @@ final class FirstTierList extends EntryList {
     }
 
     @Override
+    int prefetchEntries() {
+        return super.prefetchEntries() + flags[0] + flags[flags.length / 2] + flags[flags.length - 1];
+    }
+
+    @Override
     void grow(int capacity) {
         super.grow(capacity);
         entityIds = Arrays.copyOf(entityIds, capacity);

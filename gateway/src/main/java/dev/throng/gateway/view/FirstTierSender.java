@@ -83,11 +83,9 @@ final class FirstTierSender {
         if (!tryWriteOwnStep(own)) {
             writeEntry(0, nowMs);
         }
-        long[] rows = context.table.getRows();
-        for (int index = 1; index < list.size; index++) {
-            if (!EntryEncoding.tryWriteSteps(bits, rows, list, index)) {
-                writeEntry(index, nowMs);
-            }
+        for (int index = 0;
+                (index = context.entries.writeSteps(context.table.getRows(), list, index + 1)) < list.size; ) {
+            writeEntry(index, nowMs);
         }
         bits.alignToByte();
     }
@@ -103,7 +101,7 @@ final class FirstTierSender {
             return false;
         }
         list.sentVersions[0] = version;
-        EntryEncoding.writeStep(bits, EntityRows.getStepCode(head));
+        context.entries.writeStep(EntityRows.getStepCode(head));
         bits.writeNumber(own.lastInputSequence);
         return true;
     }
@@ -119,7 +117,7 @@ final class FirstTierSender {
         }
         hasUnresolvedEntry |= list.handles[index] == EntityTable.NO_HANDLE;
         if (list.sentVersions[index] == sentVersion) {
-            EntryEncoding.writeHeader(bits, ViewFormat.UNCHANGED);
+            context.entries.writeHeader(ViewFormat.UNCHANGED);
         }
     }
 

@@ -55,7 +55,8 @@ final class VersionWriter {
         HistoryReader history = context.history;
         EntitySnapshot latest = context.snapshot;
         if (count > 1) {
-            EntryEncoding.writeRunHeader(bits, count);
+            context.entries.writeHeader(ViewFormat.RUN);
+            bits.writeNumber(count);
         }
         // A prediction needs the previous turn, and so two consecutive steps.
         int stepCount = 0;
@@ -64,7 +65,7 @@ final class VersionWriter {
         for (int age = versionCount - 1; age >= versionCount - count; age--) {
             VersionRecord record = history.findRecord(age);
             if (record != null) {
-                writeEvents(bits, record.reader, latest.version - age, interests, own);
+                writeEvents(context, record.reader, latest.version - age, interests, own);
             }
             EntityState state = record == null ? null : record.state;
             if (state == null) {
@@ -72,11 +73,11 @@ final class VersionWriter {
                 long code = stepCount++ < 2
                         ? StepCodes.encodeUnpredicted(step)
                         : StepCodes.encodePredicted(step, previousStep, previousTurn);
-                EntryEncoding.writeStep(bits, code);
+                context.entries.writeStep(code);
                 previousTurn = StepCodes.getTurn(step, previousStep);
                 previousStep = step;
             } else {
-                EntryEncoding.writeHeader(bits, ViewFormat.STATE);
+                context.entries.writeHeader(ViewFormat.STATE);
                 long position = PackedPosition.pack(state.x(), state.y(), state.z());
                 context.states.writeState(state, position, state.heading(), own || !latest.hasSameAttributes(age + 1));
                 stepCount = 0;
@@ -108,15 +109,16 @@ final class VersionWriter {
         return positions.toLongArray();
     }
 
-    private static void writeEvents(BitWriter bits, ByteReader events, long version, Interests interests, boolean own) {
+    private static void writeEvents(
+            ViewContext context, ByteReader events, long version, Interests interests, boolean own) {
         for (int remaining = events.readLength(); remaining > 0; remaining--) {
             long audience = events.readSigned();
             int length = events.readLength();
             if (own
                     || audience == VersionRecord.AUDIENCE_ALL
                     || audience == interests.getRoster().groupId()) {
-                EntryEncoding.writeHeader(bits, ViewFormat.EVENT);
-                bits.alignToByte().writeRaw(events.array(), events.position(), length);
+                context.entries.writeHeader(ViewFormat.EVENT);
+                context.bits.alignToByte().writeRaw(events.array(), events.position(), length);
             }
             if (own && audience == VersionRecord.AUDIENCE_OWN_CLIENT) {
                 interests.onOwnEvent(

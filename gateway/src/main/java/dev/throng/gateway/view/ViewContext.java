@@ -31,6 +31,7 @@ final class ViewContext {
     final CrowdSummaries summaries = new CrowdSummaries();
     final ByteWriter writer = new ByteWriter();
     final BitWriter bits = new BitWriter(writer);
+    final EntryWriter entries = new EntryWriter(bits);
     final StateEncoder states = new StateEncoder(bits);
     final EntitySnapshot snapshot = new EntitySnapshot();
 

@@ -163,7 +163,7 @@ final class ViewLists {
         writeCommand(ViewFormat.UPDATE, listIndex);
         for (int index = 0; index < list.size; index++) {
             if (samplesValid) {
-                index = EntryEncoding.writeSamples(bits, context.table.getRows(), list, index);
+                index = context.entries.writeSamples(context.table.getRows(), list, index);
             }
             if (index < list.size) {
                 writeSecondTierSnapshot(list, index);
@@ -179,11 +179,11 @@ final class ViewLists {
     private void writeSecondTierSnapshot(EntryList list, int index) {
         context.table.readEntity(list.handles[index], entity);
         if ((int) entity.version - list.sentVersions[index] > 0 && interests.isVisible(entity.base, entity.position)) {
-            EntryEncoding.writeGap(bits, ViewFormat.SNAPSHOT);
+            context.entries.writeGap(ViewFormat.SNAPSHOT);
             context.states.writeNextSnapshot(entity, list.sentVersions[index]);
             list.sentVersions[index] = (int) entity.version;
         } else {
-            EntryEncoding.writeGap(bits, 0);
+            context.entries.writeGap(0);
         }
     }
 

@@ -1,8 +1,6 @@
 package dev.throng.protocol.client;
 
 import java.util.function.IntToLongFunction;
-import dev.throng.protocol.codec.BitWriter;
-import java.util.Arrays;
 
 /**
  * Encodes a {@link Pose} as a header and the low bits of each field. The header selects the widths, and the decoder takes the
@@ -57,10 +55,12 @@ public final class PoseCode {
         return (error ^ error << 1) & STEP_MASK;
     }
 
-    /**
-     * Returns, for each index, the header of the shortest code whose fields are at least as wide as those of its ranges. The header
-     * for x and y alone and the header for z and the heading alone combine by OR.
-     */
+    /** Combines the header that x and y alone need with the one that z and the heading alone need. */
+    public static int combineHeaders(int horizontalHeader, int zAndHeadingHeader) {
+        return horizontalHeader | (zAndHeadingHeader & 7);
+    }
+
+    /** Returns, for each index, the header of the shortest code whose fields are at least as wide as those of its ranges. */
     public byte[] createHeaderTable(int size, IntToLongFunction rangesByIndex) {
         var headers = new byte[size];
         for (int index = 0; index < size; index++) {

@@ -59,20 +59,25 @@ final class UpdateDecoder {
         long[] motions = list.getMotions();
         // The own avatar's versions have an extra field.
         int endIndex = fromIndex == 0 ? 0 : Math.min(list.size(), fromIndex + UpdateBatch.MAX_SIZE);
+        byte[] bytes = bits.getArray();
+        int position = bits.getBitPosition();
+        int maxPosition = bits.getMaxLoadPosition();
         long mask = 0;
         int index = fromIndex;
-        for (; index < endIndex; index++) {
-            long code = bits.peekBits();
+        for (; index < endIndex && position <= maxPosition; index++) {
+            long code = BitReader.getBits(bytes, position);
             int header = PoseCode.getHeader(code);
             if (header >= ViewFormat.MIN_STEP_HEADER && isReported(fields, index)) {
+                position += PoseCode.STEP.getLength(code);
                 applyStep(fields, motions, index, code);
                 mask |= 1L << (index - fromIndex);
             } else if (header == ViewFormat.UNCHANGED) {
-                bits.skipBits(PoseCode.HEADER_BITS);
+                position += PoseCode.HEADER_BITS;
             } else {
                 break;
             }
         }
+        bits.skipBits(position - bits.getBitPosition());
         changedMask = mask;
         return index;
     }
@@ -81,20 +86,25 @@ final class UpdateDecoder {
     private int applySamples(EntityRows list, int fromIndex) {
         long[] fields = list.fields;
         int endIndex = Math.min(list.size(), fromIndex + UpdateBatch.MAX_SIZE);
+        byte[] bytes = bits.getArray();
+        int position = bits.getBitPosition();
+        int maxPosition = bits.getMaxLoadPosition();
         long mask = 0;
         int index = fromIndex;
-        for (; index < endIndex; index++) {
-            long entry = bits.peekBits();
+        for (; index < endIndex && position <= maxPosition; index++) {
+            long entry = BitReader.getBits(bytes, position);
             int gap = getGap(entry);
             if (gap == 0) {
-                bits.skipBits(ViewFormat.getGapLength(entry));
+                position += getGapLength(entry);
             } else if (gap != ViewFormat.SNAPSHOT && isReported(fields, index)) {
+                position += getSampleLength(entry);
                 applySample(fields, index, entry);
                 mask |= 1L << (index - fromIndex);
             } else {
                 break;
             }
         }
+        bits.skipBits(position - bits.getBitPosition());
         changedMask = mask;
         return index;
     }
@@ -115,9 +125,15 @@ final class UpdateDecoder {
         return (entry & 1) == 1 ? ViewFormat.DEFAULT_GAP : (int) entry >> 1 & ((1 << ViewFormat.GAP_BITS) - 1);
     }
 
-    /** Consumes and applies the step with which {@code code}, the reader's next bits, starts. */
-    private void applyStep(long[] fields, long[] motions, int index, long code) {
-        bits.skipBits(PoseCode.STEP.getLength(code));
+    private static int getGapLength(long entry) {
+        return (entry & 1) == 1 ? 1 : 1 + ViewFormat.GAP_BITS;
+    }
+
+    private static int getSampleLength(long entry) {
+        return getGapLength(entry) + PoseCode.SAMPLE.getLength(entry >>> getGapLength(entry));
+    }
+
+    private static void applyStep(long[] fields, long[] motions, int index, long code) {
         int offset = index * EntityRows.FIELD_COUNT;
         long heading = Pose.pack(0, 0, 0, (int) fields[offset + EntityRows.STATUS]);
         long error = PoseCode.STEP.decodeDifference(code, motions[index] + heading);
@@ -128,11 +144,8 @@ final class UpdateDecoder {
         EntityRows.applyChange(fields, offset, 1, displacement, Pose.getHeading(motion + heading));
     }
 
-    /** As {@link #applyStep}, for a gap and its sample. */
-    private void applySample(long[] fields, int index, long entry) {
-        int gapLength = ViewFormat.getGapLength(entry);
-        long code = entry >>> gapLength;
-        bits.skipBits(gapLength + PoseCode.SAMPLE.getLength(code));
+    private static void applySample(long[] fields, int index, long entry) {
+        long code = entry >>> getGapLength(entry);
         int offset = index * EntityRows.FIELD_COUNT;
         long pose = EntityRows.getPose(fields, offset);
         long change = PoseCode.SAMPLE.decodeDifference(code, pose);
@@ -151,13 +164,17 @@ final class UpdateDecoder {
         }
     }
 
-    /** Decodes a snapshot, or a sample of an entity that is not reported. */
     private void decodeSecondTierEntry() {
         long entry = bits.peekBits();
+        if (getGap(entry) == 0) {
+            bits.skipBits(getGapLength(entry));
+            return;
+        }
         if (getGap(entry) == ViewFormat.SNAPSHOT) {
-            bits.skipBits(ViewFormat.getGapLength(entry));
+            bits.skipBits(getGapLength(entry));
             states.readSnapshot(cursor, states.readVersion(cursor.version()));
         } else {
+            bits.skipBits(getSampleLength(entry));
             applySample(cursor.rows.fields, cursor.index, entry);
         }
         reportUpdate(List.of());
@@ -167,6 +184,7 @@ final class UpdateDecoder {
         List<EntityEvent> events = skipHeader(ViewFormat.EVENT) ? readEvents() : List.of();
         long code = bits.peekBits();
         if (PoseCode.getHeader(code) >= ViewFormat.MIN_STEP_HEADER) {
+            bits.skipBits(PoseCode.STEP.getLength(code));
             applyStep(cursor.rows.fields, cursor.rows.getMotions(), cursor.index, code);
         } else if (skipHeader(ViewFormat.STATE)) {
             states.readState(cursor);

@@ -47,9 +47,4 @@ public final class ViewFormat {
     public static final int POSITION_WIDTH_BITS = 5;
 
     private ViewFormat() {}
-
-    /** Returns the number of bits of the gap that starts at the lowest bit of {@code bits}. */
-    public static int getGapLength(long bits) {
-        return 1 + (~(int) bits & 1) * GAP_BITS;
-    }
 }

@@ -27,6 +27,24 @@ public final class BitReader {
         return reader.peekLong() >>> bitOffset;
     }
 
+    /** Loads at least {@link BitWriter#MAX_BIT_COUNT} bits of {@link #getArray}, for a loop that calls {@link #skipBits} when it ends. */
+    public static long getBits(byte[] array, int bitPosition) {
+        return ByteReader.getLong(array, bitPosition >>> 3) >>> (bitPosition & 7);
+    }
+
+    public byte[] getArray() {
+        return reader.array();
+    }
+
+    public int getBitPosition() {
+        return reader.position() * Byte.SIZE + bitOffset;
+    }
+
+    /** Returns the greatest position at which {@link #getBits} stays within the message. */
+    public int getMaxLoadPosition() {
+        return (reader.position() + reader.remaining() - Long.BYTES) * Byte.SIZE;
+    }
+
     public void skipBits(int bitCount) {
         int endOffset = bitOffset + bitCount;
         reader.require((endOffset + 7) >>> 3);

@@ -27,15 +27,52 @@ public final class BitWriter {
         pendingCount = mergedCount & 7;
     }
 
+    /** Writes the first {@code count} results of {@link #createField}, faster than {@link #writeBits} would. */
+    public void writeFields(long[] fields, int count) {
+        writer.reserve((count + 1) * Long.BYTES);
+        byte[] bytes = writer.array();
+        int size = writer.size();
+        long bits = pendingBits;
+        int bitCount = pendingCount;
+        for (int index = 0; index < count; index++) {
+            bits |= fields[index] >>> Byte.SIZE << bitCount;
+            bitCount += (byte) fields[index];
+            ByteWriter.putLong(bytes, size, bits);
+            size += bitCount >>> 3;
+            bits >>>= bitCount & ~7;
+            bitCount &= 7;
+        }
+        writer.setSize(size);
+        pendingBits = bits;
+        pendingCount = bitCount;
+    }
+
+    /** Packs the arguments of {@link #writeBits}. */
+    public static long createField(long bits, int bitCount) {
+        return bits << Byte.SIZE | bitCount;
+    }
+
+    /** Returns the bits that {@link #writeNumber} writes for a value below 2^50. */
+    public static long encodeNumber(long value) {
+        return value << NUMBER_WIDTH_BITS | getWidth(value);
+    }
+
+    public static int getNumberLength(long value) {
+        return NUMBER_WIDTH_BITS + getWidth(value);
+    }
+
     public void writeFlag(boolean flag) {
         writeBits(flag ? 1 : 0, 1);
     }
 
     /** Writes the width of a value below 2^53, and then the value. */
     public void writeNumber(long value) {
-        int width = getWidth(value);
-        writeBits(width, NUMBER_WIDTH_BITS);
-        writeBits(value, width);
+        if (getNumberLength(value) <= MAX_BIT_COUNT) {
+            writeBits(encodeNumber(value), getNumberLength(value));
+        } else {
+            writeBits(getWidth(value), NUMBER_WIDTH_BITS);
+            writeBits(value, getWidth(value));
+        }
     }
 
     /** Pads the last byte with zeros, and returns the byte writer. */
