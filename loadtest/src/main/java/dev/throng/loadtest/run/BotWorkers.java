@@ -160,9 +160,6 @@ final class BotWorkers implements AutoCloseable {
                 "-Xmx%dm".formatted(heapMegabytes),
                 "-XX:+AlwaysPreTouch",
                 "-XX:+UseTransparentHugePages",
-                // The first failure would otherwise deoptimize the hot paths of every bot at once.
-                "-XX:PerMethodTrapLimit=0",
-                "-XX:PerBytecodeTrapLimit=0",
                 "-XX:Tier3DelayOn=1",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
