@@ -55,6 +55,7 @@ final class ClientChannel implements ClientConnection.Handler {
     private @Nullable List<byte[]> deferredMessages;
 
     private int unreadAnswerBytes;
+    private int sessionStartCount;
     private boolean reportedConnected = true;
     private volatile boolean closed;
 
@@ -274,7 +275,7 @@ final class ClientChannel implements ClientConnection.Handler {
                 requireIdle();
                 if (nowNs - openedNs > LOGIN_WINDOW_NS) {
                     closeTimedOut("Login needs a new connection");
-                } else if (charge(messageBudget, SESSION_START_COST - 1, nowNs)) {
+                } else if (chargeSessionStart(nowNs)) {
                     startSession(claims, login.sessionId()).login(login);
                 }
             }
@@ -283,7 +284,7 @@ final class ClientChannel implements ClientConnection.Handler {
                     endSession();
                 }
                 requireIdle();
-                if (charge(messageBudget, SESSION_START_COST - 1, nowNs)) {
+                if (chargeSessionStart(nowNs)) {
                     startSession(claims, resume.sessionId()).resume(resume);
                 }
             }
@@ -294,9 +295,7 @@ final class ClientChannel implements ClientConnection.Handler {
             }
             case ClientMessage.Prepare _ -> {
                 requireIdle();
-                context.cluster()
-                        .tasks()
-                        .execute(() -> context.cluster().migrations().admitMigration(this));
+                prepareMigration(nowNs);
             }
             case ClientMessage.Ping _ -> {
                 context.counters().increment(Counter.PINGS);
@@ -313,6 +312,23 @@ final class ClientChannel implements ClientConnection.Handler {
             }
             case ClientMessage.Voice voice -> requireSession().onVoice(voice);
         }
+    }
+
+    /** A client leaves a connection whose last health report is negative. It would return to the gateway that redirects it, in a loop. */
+    private void prepareMigration(long nowNs) {
+        if (!context.cluster().health().isDisconnected(nowNs)) {
+            if (!reportedConnected) {
+                sendHealth(true);
+            }
+            context.cluster()
+                    .tasks()
+                    .execute(() -> context.cluster().migrations().admitMigration(this));
+        }
+    }
+
+    private boolean chargeSessionStart(long nowNs) {
+        sessionStartCount++;
+        return charge(messageBudget, SESSION_START_COST - 1, nowNs);
     }
 
     private Session startSession(Identity claims, long sessionId) {
@@ -352,6 +368,12 @@ final class ClientChannel implements ClientConnection.Handler {
         context.counters().increment(Counter.RATE_LIMIT_CLOSURES);
         if (verdict == SendRateLimit.Verdict.BACKLOG_EXCEEDED) {
             close(CloseCode.UNAVAILABLE, "backlog exceeds the rate limit of maxDelaySeconds=" + IDLE_TIMEOUT_SECONDS);
+        } else if (sessionStartCount > 1) {
+            // Failovers, redirects and resets set the rate of a client's resumes, and each resume retransmits its
+            // inputs.
+            close(
+                    CloseCode.UNAVAILABLE,
+                    "traffic with sessionStartCount=%d exceeds the rate limit".formatted(sessionStartCount));
         } else {
             close(
                     CloseCode.RATE_LIMITED,

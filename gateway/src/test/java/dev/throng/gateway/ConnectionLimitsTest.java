@@ -6,12 +6,16 @@ import dev.throng.client.ClientListener.CloseReason;
 import dev.throng.client.Connector;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
+import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.client.InputQueue;
+import dev.throng.protocol.client.MessageFragments;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -25,6 +29,8 @@ class ConnectionLimitsTest {
 
     private final class RawClient implements Connector.Listener {
         final FakeSocket socket = cluster.connect("1", this);
+        final List<GatewayMessage> messages = new ArrayList<>();
+        final MessageFragments fragments = new MessageFragments();
         int closeCode;
         String closeReason;
 
@@ -57,7 +63,24 @@ class ConnectionLimitsTest {
         public void onOpen() {}
 
         @Override
-        public void onMessage(byte[] bytes, int offset, int length) {}
+        public void onMessage(byte[] bytes, int offset, int length) {
+            if (MessageFragments.isFragmentTag(bytes[offset])) {
+                var whole = fragments.addFragment(bytes, offset, length);
+                if (whole != null) {
+                    onMessage(whole.array(), 0, whole.size());
+                }
+            } else if (bytes[offset] != GatewayMessage.VIEW_FRAME_TAG) {
+                messages.add(GatewayMessage.CODEC.decode(Arrays.copyOfRange(bytes, offset, offset + length)));
+            }
+        }
+
+        boolean isReportedConnected() {
+            return messages.stream()
+                    .filter(GatewayMessage.Health.class::isInstance)
+                    .map(message -> ((GatewayMessage.Health) message).connected())
+                    .toList()
+                    .getLast();
+        }
 
         @Override
         public void onClosed(int code, String reason) {
@@ -160,6 +183,35 @@ class ConnectionLimitsTest {
         pending.send(new ClientMessage.Ping());
         cluster.runFor(500);
         assertThat(later.closeReason).isEqualTo(CloseReason.FENCED);
+    }
+
+    @Test
+    void migrationTargetIsReadyOnlyAfterAPositiveHealthReport() {
+        RawClient client = new RawClient().login(1);
+        new RawClient().login(2);
+        cluster.getNode(1).setHealth(FakeCluster.Health.PARTITIONED);
+        cluster.runFor(1000);
+        client.send(new ClientMessage.Release()).send(new ClientMessage.Prepare());
+        cluster.runFor(100);
+        assertThat(client.isReportedConnected()).isFalse();
+        assertThat(client.messages).doesNotContain(new GatewayMessage.Ready());
+
+        cluster.getNode(1).setHealth(FakeCluster.Health.UP);
+        cluster.runFor(1000);
+        client.send(new ClientMessage.Prepare());
+        cluster.runFor(100);
+        assertThat(client.isReportedConnected()).isTrue();
+        assertThat(client.messages).endsWith(new GatewayMessage.Ready());
+    }
+
+    @Test
+    void repeatedResumesCostOnlyTheConnection() {
+        RawClient client = new RawClient().login(1);
+        for (int count = 0; count < 25; count++) {
+            client.send(new ClientMessage.Release())
+                    .send(new ClientMessage.Resume(1, 1, 0, 0, 0, List.of(), new byte[0]));
+        }
+        client.assertClosed(CloseCode.UNAVAILABLE, "exceeds the rate limit");
     }
 
     @Test
