@@ -5,7 +5,10 @@ import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.Rectangle;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 
 /** Subscribes to the regions whose crowd or performers a viewer can see, by the tiles of the viewers and the regions' advertisements. */
@@ -20,6 +23,7 @@ final class AreaPlanner {
     private final Subscriptions subscriptions;
     private final Map<Integer, Long> demandTimesNsByTile = new HashMap<>();
     private final BitSet tiles = new BitSet();
+    private final RegionGrid grid = new RegionGrid();
     private boolean tilesChanged;
 
     /** The tiles all of whose regions are in the spatial index. The set is never mutated. */
@@ -36,33 +40,36 @@ final class AreaPlanner {
     }
 
     void addTiles(IntHashSet demandedTiles, long runningNs) {
-        int previousCount = demandTimesNsByTile.size();
+        var addedTiles = new BitSet();
         demandedTiles.forEachInt(tile -> {
-            demandTimesNsByTile.put(tile, runningNs);
-            tiles.set(tile);
-        });
-        if (demandTimesNsByTile.size() > previousCount) {
-            tilesChanged = true;
-            for (Advertisement.Shard shard : directory.getShards()) {
-                if (!subscriptions.isInArea(shard.shardId())) {
-                    planRegion(shard);
-                }
+            if (demandTimesNsByTile.put(tile, runningNs) == null) {
+                addedTiles.set(tile);
             }
+        });
+        if (!addedTiles.isEmpty()) {
+            tilesChanged = true;
+            tiles.or(addedTiles);
+            planRegionsNear(addedTiles);
         }
     }
 
     void planRegion(Advertisement.Shard shard) {
-        subscriptions.setInArea(shard.shardId(), isVisible(shard));
+        List<Rectangle> areas = listViewerAreas(shard);
+        grid.setAreas(shard.shardId(), areas);
+        subscriptions.setInArea(shard.shardId(), areas.stream().anyMatch(area -> Tiles.intersects(tiles, area)));
     }
 
     void expireTiles(long runningNs) {
-        if (demandTimesNsByTile.values().removeIf(timeNs -> runningNs - timeNs > Subscriptions.DEMAND_LEASE_NS)) {
-            tiles.clear();
-            demandTimesNsByTile.keySet().forEach(tiles::set);
+        var expiredTiles = new BitSet();
+        demandTimesNsByTile.forEach(
+                (tile, timeNs) -> expiredTiles.set(tile, runningNs - timeNs > Subscriptions.DEMAND_LEASE_NS));
+        if (!expiredTiles.isEmpty()) {
+            expiredTiles.stream().forEach(demandTimesNsByTile::remove);
+            tiles.andNot(expiredTiles);
             var remainingTiles = (BitSet) coveredTiles.clone();
             remainingTiles.and(tiles);
             coveredTiles = remainingTiles;
-            directory.getShards().forEach(this::planRegion);
+            planRegionsNear(expiredTiles);
         }
     }
 
@@ -74,18 +81,17 @@ final class AreaPlanner {
         }
     }
 
-    private boolean isVisible(Advertisement.Shard shard) {
-        for (Rectangle covered : shard.coverage()) {
-            if (Tiles.intersects(tiles, covered.expand(CROWD_RANGE))) {
-                return true;
-            }
-        }
-        for (Advertisement.Performer performer : shard.performers()) {
-            if (Tiles.intersects(
-                    tiles, Rectangle.ofPoint(performer.x(), performer.y()).expand(PERFORMER_RANGE))) {
-                return true;
-            }
-        }
-        return false;
+    private void planRegionsNear(BitSet changedTiles) {
+        grid.findRegionIds(changedTiles.stream().mapToObj(Tiles::getOrigin).toList())
+                .forEachInt(regionId -> planRegion(Objects.requireNonNull(directory.findShard(regionId))));
+    }
+
+    private static List<Rectangle> listViewerAreas(Advertisement.Shard shard) {
+        return Stream.concat(
+                        shard.coverage().stream().map(covered -> covered.expand(CROWD_RANGE)),
+                        shard.performers().stream()
+                                .map(performer -> Rectangle.ofPoint(performer.x(), performer.y())
+                                        .expand(PERFORMER_RANGE)))
+                .toList();
     }
 }

@@ -16,6 +16,11 @@ final class Tiles {
         return toIndex(PackedPosition.getY(position)) * COLUMN_COUNT + toIndex(PackedPosition.getX(position));
     }
 
+    /** Returns the tile's first point. A tile lies in one cell of the {@link RegionGrid}. */
+    static Rectangle getOrigin(int tile) {
+        return Rectangle.ofPoint((tile % COLUMN_COUNT) << SIZE_BITS, (tile / COLUMN_COUNT) << SIZE_BITS);
+    }
+
     static boolean intersects(BitSet tiles, Rectangle bounds) {
         int firstColumn = toIndex(bounds.minX());
         int lastColumn = toIndex(bounds.maxX());
