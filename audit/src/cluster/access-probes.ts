@@ -18,6 +18,7 @@ const ADMIN_ROUTES = [
   "POST /api/decommission",
   "POST /api/recommission",
   "GET /api/peer/identity",
+  "GET /api/peer/map",
   "POST /api/peer/fence",
   "POST /api/items",
   "POST /api/tokens",

@@ -2,6 +2,7 @@ package dev.throng.server;
 
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.telemetry.CpuAllocation;
 import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.server.admin.AdminMessages;
 import dev.throng.server.admin.ApiException;
@@ -56,11 +57,14 @@ record RunningNodeControl(
                                 .orElse(Duration.ZERO)
                                 .toMillis()
                         / 1e3,
-                readResidentBytes(),
+                Long.parseLong(readProcessStatus("VmRSS:")) << 10,
                 ManagementFactory.getRuntimeMXBean().getUptime() / 1e3,
                 coordination.isLeader(),
                 counters,
-                TELEMETRY_PROBE.read(running.listStages().toArray(StageRecorder[]::new)));
+                TELEMETRY_PROBE.read(running.listStages().toArray(StageRecorder[]::new)),
+                new CpuAllocation(
+                        readProcessStatus("Cpus_allowed:").replace(",", ""),
+                        Runtime.getRuntime().availableProcessors()));
     }
 
     @Override
@@ -126,13 +130,14 @@ record RunningNodeControl(
         return running;
     }
 
-    private static long readResidentBytes() {
+    private static String readProcessStatus(String key) {
         try (Stream<String> lines = Files.lines(PROCESS_STATUS_FILE)) {
-            return lines.filter(line -> line.startsWith("VmRSS:"))
-                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
-                    .sum();
+            return lines.filter(line -> line.startsWith(key))
+                    .map(line -> line.split("\\s+", -1)[1])
+                    .findFirst()
+                    .orElse("0");
         } catch (IOException e) {
-            return 0;
+            return "0";
         }
     }
 }

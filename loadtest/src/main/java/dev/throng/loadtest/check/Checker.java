@@ -24,6 +24,7 @@ public final class Checker {
     private final ArrivalTimes arrivals;
     private final StageBreakdown stages;
     private final ItemCheck items;
+    private final ServerCheck servers;
     private final List<Check> checks;
     private final ArrayDeque<Entry> unjudgedEntries = new ArrayDeque<>();
     private long nextSlot;
@@ -37,6 +38,7 @@ public final class Checker {
         arrivals = new ArrivalTimes(run);
         stages = new StageBreakdown(run);
         items = new ItemCheck(run, load::isComplete);
+        servers = new ServerCheck(run);
         checks = List.of(
                 load,
                 arrivals,
@@ -51,7 +53,7 @@ public final class Checker {
                 new PickupCheck(run),
                 new GroupCheck(run),
                 admission,
-                new ServerCheck(run),
+                servers,
                 partition,
                 latency,
                 new InjectionCheck(run),
@@ -108,6 +110,7 @@ public final class Checker {
         TimeSeries series = run.series;
         Verdict verdict = findings.getVerdict();
         long refusedGroups = series.getTotal(Metric.REFUSED_GROUPS);
+        int coreCount = servers.countCores();
         return new Report(
                 Report.FORMAT_VERSION,
                 run.plan.name(),
@@ -142,6 +145,8 @@ public final class Checker {
                 arrivals.getTeleportToView(),
                 arrivals.getReconnect(),
                 TimeSeries.round(series.sum(Metric.SERVER_CPU_SECONDS, 0, Integer.MAX_VALUE)),
+                coreCount,
+                coreCount == 0 ? 0 : TimeSeries.round(series.getMax(Metric.AVATARS) / coreCount),
                 (long) series.getMax(Metric.MAX_RESIDENT_BYTES),
                 load.getBytesPerClientPerSecond(),
                 load.getWorstLateFraction(),

@@ -48,6 +48,8 @@ public record Report(
         Distribution teleportToViewMs,
         Distribution reconnectMs,
         double serverCpuSeconds,
+        int serverCores,
+        double avatarsPerServerCore,
         long maxResidentBytes,
         double bytesPerClientPerSecond,
         double worstWindowLateInputFraction,
@@ -153,6 +155,13 @@ public record Report(
                 refusedGroups,
                 bytesPerClientPerSecond * 8 / 1000,
                 latencyMs.worstWindowBotLagP99));
+        if (serverCores > 0) {
+            lines.add(String.format(
+                    Locale.ROOT,
+                    "cost        %.0f avatars per provisioned server core; cores: %d",
+                    avatarsPerServerCore,
+                    serverCores));
+        }
         lines.add("partition   %d splits, %d merges, %d handoffs; %d regions at peak, %d at the end"
                 .formatted(splits, merges, handoffs, peakRegions, finalRegions));
         lines.add(String.format(

@@ -1,12 +1,15 @@
 package dev.throng.loadtest.check;
 
+import dev.throng.loadtest.history.HistoryRecord.ServerCpus;
 import dev.throng.loadtest.history.HistoryRecord.ServerSample;
 import dev.throng.loadtest.history.Promise;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.telemetry.CpuAllocation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Totals the servers' own reports, and checks tick durations (P7) and neighbour skew (P8). */
@@ -19,13 +22,27 @@ final class ServerCheck implements Check {
 
     private final Run run;
     private final Map<Integer, TimedSample> previousSamples = new HashMap<>();
+    private final Map<Integer, ServerCpus> cpusByServerId = new HashMap<>();
 
     ServerCheck(Run run) {
         this.run = run;
     }
 
+    /** Returns the cores that the sampled servers may use, or 0 if that is unknown. */
+    int countCores() {
+        return cpusByServerId.values().stream()
+                .collect(Collectors.toMap(ServerCpus::host, ServerCpus::cpus, CpuAllocation::plus))
+                .values()
+                .stream()
+                .mapToInt(CpuAllocation::countCores)
+                .sum();
+    }
+
     @Override
     public void onEntry(Entry entry) {
+        if (entry.record() instanceof ServerCpus cpus) {
+            cpusByServerId.put(cpus.serverId(), cpus);
+        }
         if (!(entry.record() instanceof ServerSample sample)) {
             return;
         }

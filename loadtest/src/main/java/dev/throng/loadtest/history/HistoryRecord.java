@@ -12,6 +12,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.telemetry.CpuAllocation;
 import dev.throng.protocol.telemetry.Telemetry;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -61,6 +62,10 @@ public sealed interface HistoryRecord {
     /** The session capacity of a dedicated or embedded gateway; 0 while it drains. */
     @Tag(45)
     record GatewayCapacity(int gatewayId, int sessionCapacity) implements HistoryRecord {}
+
+    /** The CPUs of a server. Servers with one {@code host} share a machine. */
+    @Tag(52)
+    record ServerCpus(int serverId, String host, CpuAllocation cpus) implements HistoryRecord {}
 
     /** A region that a node leads; {@code area} is empty for a spare. */
     record RegionArea(int regionId, List<Rectangle> area) {}

@@ -5,6 +5,7 @@ import dev.throng.loadtest.history.HistoryRecord.ServerSample;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.telemetry.CpuAllocation;
 import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.protocol.telemetry.Telemetry;
 import java.util.List;
@@ -112,6 +113,11 @@ public final class HistoryRecorder implements AutoCloseable {
     /** Records the session capacity of a server, or 0 if it takes no sessions. Call it about every second. */
     public void recordGatewayCapacity(int serverId, int sessionCapacity) {
         append(new HistoryRecord.GatewayCapacity(serverId, sessionCapacity));
+    }
+
+    /** Records the CPUs of a server. Call it about every second. */
+    public void recordServerCpus(int serverId, String peerAddress, CpuAllocation cpus) {
+        append(new HistoryRecord.ServerCpus(serverId, peerAddress.replaceFirst(":\\d+$", ""), cpus));
     }
 
     /** Records the cumulative telemetry of a node or a dedicated gateway. Call it about every second. */

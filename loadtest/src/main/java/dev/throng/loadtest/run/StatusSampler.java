@@ -60,6 +60,7 @@ final class StatusSampler implements AutoCloseable {
                             : status.counters()
                                     .getOrDefault(NodeStatus.SESSION_CAPACITY, 0L)
                                     .intValue());
+            recorder.recordServerCpus(server.nodeId(), server.peerAddress(), status.cpus());
             recorder.recordTelemetry(server.nodeId(), server.bootNonce(), status.telemetry());
         } catch (IOException _) {
             statusesByAddress.remove(address);

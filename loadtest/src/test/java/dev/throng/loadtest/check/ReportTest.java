@@ -10,6 +10,7 @@ import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.telemetry.CpuAllocation;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -185,6 +186,19 @@ class ReportTest extends SyntheticRunTestBase {
                         "P5 at 90.000 s: late by 135.0 ms");
         assertThat(findings.listKinds().getFirst().formatLine())
                 .endsWith("P5: 8 in seconds 1 to 90, 2 of them in second 70: late by # ms");
+    }
+
+    @Test
+    void countsSharedCoresOnceAndAppliesContainerLimits() {
+        run.schedule(1_000, () -> {
+            run.recorders.getFirst().recordServerCpus(1, "first:7001", new CpuAllocation("0f", 4));
+            run.recorders.getFirst().recordServerCpus(2, "first:7011", new CpuAllocation("3c", 4));
+            run.recorders.getFirst().recordServerCpus(3, "second:7001", new CpuAllocation("ff", 2));
+        });
+
+        Report report = run.check();
+        assertThat(report.serverCores()).isEqualTo(8);
+        assertThat(report.avatarsPerServerCore()).isEqualTo(0.5);
     }
 
     private void delayBots() {

@@ -92,7 +92,7 @@ final class SyntheticRun {
 
     final Map<Integer, FakeClient> clients = new TreeMap<>();
     final List<MemoryHistory> histories = new ArrayList<>();
-    private final List<HistoryRecorder> recorders = new ArrayList<>();
+    final List<HistoryRecorder> recorders = new ArrayList<>();
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::timeMs).thenComparingInt(Task::order));
     private final Map<List<Integer>, Action> actions = new HashMap<>();

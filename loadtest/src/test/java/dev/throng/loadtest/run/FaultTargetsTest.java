@@ -7,6 +7,7 @@ import dev.throng.loadtest.scenario.Fault;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.telemetry.CpuAllocation;
 import dev.throng.protocol.telemetry.Telemetry;
 import dev.throng.server.admin.NodeStatus;
 import java.util.List;
@@ -61,7 +62,17 @@ class FaultTargetsTest {
                     var world =
                             new WorldStatus(server, true, false, 0, List.of(), Map.of(), 0, 0, List.of(), List.of());
                     return new NodeStatus(
-                            world, serverId == 1002 ? 1 : 0, false, false, 0, 0, 0, false, Map.of(), Telemetry.EMPTY);
+                            world,
+                            serverId == 1002 ? 1 : 0,
+                            false,
+                            false,
+                            0,
+                            0,
+                            0,
+                            false,
+                            Map.of(),
+                            Telemetry.EMPTY,
+                            CpuAllocation.UNKNOWN);
                 })
                 .toList();
         Function<Fault, List<Integer>> select =
@@ -103,6 +114,17 @@ class FaultTargetsTest {
                 ShardIds.of(nodeId, 1), false, List.of(), List.of(), List.of(), avatarCount, 0, replicas, replicas);
         var node = new NodeDescriptor(nodeId, 1, "domain", "peer", "client", "admin", 1000);
         var world = new WorldStatus(node, true, false, 0, List.of(home, region), Map.of(), 0, 0, List.of(), List.of());
-        return new NodeStatus(world, 100 - nodeId, false, false, 0, 0, 0, nodeId == 4, Map.of(), Telemetry.EMPTY);
+        return new NodeStatus(
+                world,
+                100 - nodeId,
+                false,
+                false,
+                0,
+                0,
+                0,
+                nodeId == 4,
+                Map.of(),
+                Telemetry.EMPTY,
+                CpuAllocation.UNKNOWN);
     }
 }

@@ -29,6 +29,7 @@ public final class AdminApi {
     private final DuplicateProcessGuard guard;
     private final JwtTokens tokens;
     private final ClusterStatusCache clusterStatus;
+    private final WorldMapCache worldMap;
     private @Nullable Metrics metrics;
 
     public AdminApi(NodeControl node, DuplicateProcessGuard guard, JwtTokens tokens, Credentials credentials) {
@@ -36,6 +37,7 @@ public final class AdminApi {
         this.guard = guard;
         this.tokens = tokens;
         clusterStatus = new ClusterStatusCache(node, credentials);
+        worldMap = new WorldMapCache(node, clusterStatus);
     }
 
     public Map<String, AdminServer.Route> createRoutes(boolean faultInjection) {
@@ -46,7 +48,8 @@ public final class AdminApi {
         routes.put("GET /metrics", _ -> getMetrics().scrape());
         routes.put("GET /api/status", _ -> Response.ofJson(node.getStatus()));
         routes.put("GET /api/cluster", _ -> clusterStatus.get().status());
-        routes.put(AdminServer.MAP_ROUTE, _ -> clusterStatus.get().map());
+        routes.put(AdminServer.MAP_ROUTE, _ -> worldMap.getMap());
+        routes.put("GET /api/peer/map", _ -> clusterStatus.get().map());
         routes.put("POST /api/drain", _ -> run(() -> node.setDraining(true)));
         routes.put("POST /api/undrain", _ -> run(() -> node.setDraining(false)));
         routes.put("POST /api/decommission", _ -> run(() -> node.setDecommissioning(true)));

@@ -91,6 +91,10 @@ public final class AdminClient implements AutoCloseable {
                 send(createRequest(address, "/api/peer/identity").timeout(STATUS_TIMEOUT)), ProcessIdentity.class);
     }
 
+    AdminMessages.WorldMap fetchMap(String address) throws IOException {
+        return Json.MAPPER.readValue(send(createRequest(address, "/api/peer/map")), AdminMessages.WorldMap.class);
+    }
+
     void fenceProcess(String address, ProcessIdentity survivor) throws IOException {
         post(address, "/api/peer/fence", survivor);
     }

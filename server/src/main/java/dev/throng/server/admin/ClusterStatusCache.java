@@ -24,6 +24,7 @@ final class ClusterStatusCache {
 
     private final NodeControl node;
     private final Credentials credentials;
+    private final Object clientLock = new Object();
     private @Nullable AdminClient client;
     private @Nullable Responses responses;
     private long expiryNs;
@@ -33,20 +34,30 @@ final class ClusterStatusCache {
         this.credentials = credentials;
     }
 
+    AdminClient getClient() {
+        synchronized (clientLock) {
+            if (client == null) {
+                client = new AdminClient(credentials);
+            }
+            return client;
+        }
+    }
+
     synchronized Responses get() throws IOException {
         if (responses != null && System.nanoTime() - expiryNs < 0) {
             return responses;
         }
-        if (client == null) {
-            client = new AdminClient(credentials);
-        }
+
         NodeControl.GossipView view = node.getGossipView();
         List<NodeDescriptor> known = node.listKnownNodes().stream()
                 .filter(other -> !view.removedNodeIds().contains(other.nodeId()))
                 .filter(other -> other.hasWorld() || view.gatewayIds().contains(other.nodeId()))
                 .toList();
-        List<NodeStatus> statuses = client.fetchStatuses(
-                known.stream().map(NodeDescriptor::adminAddress).distinct().toList());
+        List<NodeStatus> statuses = getClient()
+                .fetchStatuses(known.stream()
+                        .map(NodeDescriptor::adminAddress)
+                        .distinct()
+                        .toList());
         Set<Integer> answeredIds =
                 statuses.stream().map(status -> status.world().node().nodeId()).collect(Collectors.toSet());
         List<NodeDescriptor> unreachable = known.stream()

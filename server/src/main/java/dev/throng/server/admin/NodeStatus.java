@@ -1,6 +1,7 @@
 package dev.throng.server.admin;
 
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.telemetry.CpuAllocation;
 import dev.throng.protocol.telemetry.Telemetry;
 import java.util.Map;
 
@@ -23,7 +24,8 @@ public record NodeStatus(
         double uptimeSeconds,
         boolean zooKeeperLeader,
         Map<String, Long> counters,
-        Telemetry telemetry) {
+        Telemetry telemetry,
+        CpuAllocation cpus) {
     /** The key in {@code counters} of the gateway's capacity. */
     public static final String SESSION_CAPACITY = "sessionCapacity";
 

@@ -56,6 +56,9 @@ public final class NodeRegistry implements AutoCloseable {
     public interface Member {
         RegistryEntry createEntry();
 
+        /** Returns whether the server has joined a running world, even if some shards have no leader. */
+        boolean isServing();
+
         Set<Integer> listLiveNodeIds();
 
         void addPeer(NodeDescriptor peer);
@@ -156,7 +159,7 @@ public final class NodeRegistry implements AutoCloseable {
         }
     }
 
-    /** Returns whether the node is registered and ready. */
+    /** Returns whether the node is registered and serving. Until then it looks for peers every second. */
     private boolean trySynchronize(CuratorFramework client) throws InterruptedException {
         try {
             return synchronize(client);
@@ -190,7 +193,7 @@ public final class NodeRegistry implements AutoCloseable {
             logState("Registered in ZooKeeper");
             discoverPeers(client, running);
         }
-        return entry.ready();
+        return entry.ready() || (running != null && running.isServing());
     }
 
     private void publishDefinition(CuratorFramework client, ClusterDefinition own) throws Exception {

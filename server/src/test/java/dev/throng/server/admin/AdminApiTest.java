@@ -1,6 +1,7 @@
 package dev.throng.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.throng.gateway.token.JwtTokens;
@@ -9,6 +10,7 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.UnavailableShard;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.telemetry.CpuAllocation;
 import dev.throng.protocol.telemetry.Telemetry;
 import dev.throng.server.FreePorts;
 import dev.throng.server.Json;
@@ -29,6 +31,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -51,6 +56,7 @@ class AdminApiTest {
     private static final class RecordingControl implements NodeControl {
         final List<String> calls = new CopyOnWriteArrayList<>();
         volatile List<NodeDescriptor> knownNodes = List.of();
+        volatile List<NodeDescriptor> gateways = List.of(NODE);
         volatile boolean draining;
         volatile GossipView view = new GossipView(List.of(), List.of(), List.of());
         volatile boolean serving = true;
@@ -75,7 +81,18 @@ class AdminApiTest {
                                     .toList(),
                             0),
                     null);
-            return new NodeStatus(world, 4, false, false, 1, 2, 3, false, Map.of("peerConnects", 5L), Telemetry.EMPTY);
+            return new NodeStatus(
+                    world,
+                    4,
+                    false,
+                    false,
+                    1,
+                    2,
+                    3,
+                    false,
+                    Map.of("peerConnects", 5L),
+                    Telemetry.EMPTY,
+                    CpuAllocation.UNKNOWN);
         }
 
         @Override
@@ -98,7 +115,7 @@ class AdminApiTest {
 
         @Override
         public List<NodeDescriptor> listAvailableGateways() {
-            return List.of(NODE);
+            return gateways;
         }
 
         @Override
@@ -168,10 +185,44 @@ class AdminApiTest {
     }
 
     @Test
+    void copiesMapFromCollectorAndServesItDuringRefresh() throws Exception {
+        var requestCount = new AtomicInteger();
+        var permits = new Semaphore(1);
+        AdminServer.Route route = _ -> {
+            int count = requestCount.incrementAndGet();
+            permits.acquireUninterruptibly();
+            return Response.ofJson(new AdminMessages.WorldMap(List.of("map-" + count), List.of()));
+        };
+        try (var collector = AdminServer.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                TlsContexts.create(credentials).admin(),
+                credentials.readAdminToken(),
+                tokens,
+                Map.of("GET /api/peer/map", route))) {
+            control.gateways = List.of(
+                    NODE, new NodeDescriptor(9, 1, "domain", "", "", "https://127.0.0.1:" + collector.getPort(), 0));
+            var refresh = new FutureTask<Object>(
+                    () -> await().atMost(Duration.ofSeconds(30))
+                            .until(() -> send("GET /api/map", credentials.readAdminToken(), "")
+                                    .body()
+                                    .contains("map-2")),
+                    true);
+            Thread.ofVirtual().start(refresh);
+            await().until(() -> requestCount.get() == 2);
+
+            assertThat(send("GET /api/map", credentials.readAdminToken(), "").body())
+                    .contains("map-1");
+            permits.release();
+            refresh.get();
+        }
+    }
+
+    @Test
     void loginTokenOpensOnlyTheMap() throws Exception {
         var identity = new Identity(9, true, Roster.NONE);
         String token = tokens.issueToken(identity, Duration.ofHours(1));
         control.knownNodes = List.of(new NodeDescriptor(1, 1, "domain", "", "", getAddress(), 3000));
+        control.gateways = control.knownNodes;
         for (String route : routes.keySet()) {
             int expectedStatus = List.of("GET /health", "GET /health/cluster", "GET /ready", "GET /api/map")
                             .contains(route)

@@ -10,9 +10,12 @@ import dev.throng.server.FreePorts;
 import dev.throng.server.UsageException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.curator.test.InstanceSpec;
 import org.apache.curator.test.TestingServer;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +75,36 @@ class NodeRegistryTest {
         assertThatThrownBy(registries.getFirst()::waitForDefinition)
                 .isInstanceOf(UsageException.class)
                 .hasMessageContaining("4 distinct --failure-domain");
+    }
+
+    @Test
+    void onlyNodeThatIsNotServingPollsWhileShardsHaveNoLeader() {
+        var stored = new ClusterDefinition(42, List.of(createDescriptor(1, "domain-1")));
+        var serving = new CountingMember(1, true, new AtomicInteger());
+        startRegistry(1, "domain-1", stored).setMember(serving);
+        await().until(() -> serving.listingCount.get() > 0);
+        var joining = new CountingMember(2, false, new AtomicInteger());
+        startRegistry(2, "domain-2", stored).setMember(joining);
+
+        await().atMost(Duration.ofSeconds(25)).until(() -> joining.listingCount.get() >= 5);
+        assertThat(serving.listingCount).hasValueLessThanOrEqualTo(2);
+    }
+
+    private record CountingMember(int nodeId, boolean isServing, AtomicInteger listingCount)
+            implements NodeRegistry.Member {
+        @Override
+        public RegistryEntry createEntry() {
+            return RegistryEntry.ofStartingNode(createDescriptor(nodeId, "domain-" + nodeId));
+        }
+
+        @Override
+        public Set<Integer> listLiveNodeIds() {
+            listingCount.incrementAndGet();
+            return Set.of(1, 2);
+        }
+
+        @Override
+        public void addPeer(NodeDescriptor peer) {}
     }
 
     private NodeRegistry startRegistry(int nodeId, String failureDomain, @Nullable ClusterDefinition stored) {
