@@ -11,6 +11,7 @@ import dev.throng.simulation.runtime.EventLoop;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,10 @@ final class CrowdRun {
         crowd = new SyntheticCrowd(loop, Plan.create(scenario));
         cluster = new WorldCluster(
                 loop, nodeCount, nodeCapacity, scenario.seed(), crowd.createStreams(), crowd::onNotice);
+        SyntheticGateways.startGateways(
+                cluster,
+                Integer.getInteger("gateways", 0),
+                () -> samples.isEmpty() ? 0 : samples.getLast().getAvatarCount());
         loop.runFor(TimeUnit.SECONDS.toNanos(4));
         if (!cluster.listStatuses().stream().allMatch(WorldStatus::ready)) {
             throw new IllegalStateException(
@@ -109,7 +114,8 @@ final class CrowdRun {
         int intervalSeconds = Integer.getInteger("intervalSeconds", 10);
         for (int second = intervalSeconds; second <= endSecond; second += intervalSeconds) {
             run.resetMeters();
-            System.out.println(run.formatProgress(run.runUntil(second), intervalSeconds));
+            System.out.println(run.formatProgress(run.runUntil(second), intervalSeconds)
+                    + run.formatControlTraffic(intervalSeconds));
         }
         System.out.println(run.formatSummary());
     }
@@ -160,6 +166,8 @@ final class CrowdRun {
             node.peerIds.clear();
             node.sentMessageCount = 0;
             node.sentBytes = 0;
+            node.sentControlBytes = 0;
+            node.sentControlMessageCount = 0;
             node.computeNs = 0;
             node.maxTickComputeNs = 0;
         }
@@ -230,6 +238,22 @@ final class CrowdRun {
                                         .max()
                                         .orElseThrow()
                                 / 1e6);
+    }
+
+    private String formatControlTraffic(int intervalSeconds) {
+        List<WorldCluster.Node> nodes = cluster.listRunningNodes();
+        DoubleSummaryStatistics rates = nodes.stream()
+                .mapToDouble(node -> node.sentControlBytes / 1e3 / intervalSeconds)
+                .summaryStatistics();
+        return " | control: kB/s=%.1f maxKB/s=%.1f messages/s=%.0f"
+                .formatted(
+                        rates.getAverage(),
+                        rates.getMax(),
+                        nodes.stream()
+                                        .mapToLong(node -> node.sentControlMessageCount)
+                                        .average()
+                                        .orElseThrow()
+                                / intervalSeconds);
     }
 
     private String formatSummary() {

@@ -1,5 +1,6 @@
 package dev.throng.simulation.crowd;
 
+import dev.throng.protocol.codec.Tag;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.link.ComponentIds;
 import dev.throng.protocol.link.Packet;
@@ -24,6 +25,7 @@ import dev.throng.simulation.runtime.Latency;
 import dev.throng.simulation.runtime.SimulatedThread;
 import dev.throng.world.WorldNode;
 import dev.throng.world.shard.VersionedRules;
+import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldTiming;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -31,11 +33,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
@@ -57,6 +61,11 @@ final class WorldCluster {
         final IntHashSet peerIds = new IntHashSet();
         long sentMessageCount;
         long sentBytes;
+
+        /** Gossip, clock samples and the directory feed to gateways, with the packet header. */
+        long sentControlBytes;
+
+        long sentControlMessageCount;
         long computeNs;
         /** The most real time that the node has computed between two of its ticks. */
         long maxTickComputeNs;
@@ -186,6 +195,14 @@ final class WorldCluster {
         }
 
         private void sendMessage(int targetNodeId, Service service, byte[] message) {
+            boolean toSyntheticGateway = targetNodeId >= SyntheticGateways.FIRST_ID;
+            if (toSyntheticGateway || (service == Service.WORLD && GOSSIP_TAGS.contains((int) message[0]))) {
+                sentControlBytes += PACKET_HEADER_BYTES + message.length;
+                sentControlMessageCount++;
+            }
+            if (toSyntheticGateway) {
+                return;
+            }
             if (targetNodeId != nodeId && !service.isGatewayService()) {
                 peerIds.add(targetNodeId);
                 sentMessageCount++;
@@ -197,7 +214,7 @@ final class WorldCluster {
             }
         }
 
-        private void receiveMessage(int senderNodeId, Service service, byte[] message) {
+        void receiveMessage(int senderNodeId, Service service, byte[] message) {
             if (running && service == Service.WORLD_NOTICE) {
                 noticeListener.accept(WorldNotice.CODEC.decode(message));
             } else if (running) {
@@ -208,6 +225,11 @@ final class WorldCluster {
 
     private static final ReplicationLimits REPLICATION_LIMITS = new ReplicationLimits(1 << 20, 256 << 10, 256 << 10);
     private static final byte LOGIN_REFUSED_TAG = WorldNotice.CODEC.encode(new WorldNotice.LoginRefused(1))[0];
+
+    private static final int PACKET_HEADER_BYTES = 28;
+    private static final Set<Integer> GOSSIP_TAGS = Stream.of(WorldMessage.ForGossip.class.getPermittedSubclasses())
+            .map(type -> type.getAnnotation(Tag.class).value())
+            .collect(Collectors.toSet());
 
     final EventLoop loop;
     final PeerNetwork network;
@@ -280,7 +302,7 @@ final class WorldCluster {
         return totals;
     }
 
-    private NodeDescriptor createDescriptor(int nodeId) {
+    NodeDescriptor createDescriptor(int nodeId) {
         String host = "node-%d.invalid".formatted(nodeId);
         return new NodeDescriptor(
                 nodeId,
