@@ -21,7 +21,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Fuzzes every {@link RecordCodec} of the product: the messages of clients and peers, log entries and snapshots. */
 class CodecFuzzTest {
-    private static final int INPUT_COUNT = 5_000;
+    private static final int MIN_INPUT_COUNT = 5_000;
+
+    /** A codec with strict validation accepts few inputs, so it gets more, until this many have been decoded. */
+    private static final int MIN_DECODED_COUNT = 5;
+
+    private static final int MAX_INPUT_COUNT = 1_000_000;
     private static final int MAX_INPUT_BYTES = 256;
 
     static Stream<Named<Field>> listCodecFields() {
@@ -38,13 +43,13 @@ class CodecFuzzTest {
     @MethodSource("listCodecFields")
     void decodesOrThrowsMalformedMessageException(Field field) throws IllegalAccessException {
         field.setAccessible(true);
-        assertThat(countDecodedInputs((RecordCodec<?>) field.get(null))).isPositive();
+        assertThat(countDecodedInputs((RecordCodec<?>) field.get(null))).isGreaterThanOrEqualTo(MIN_DECODED_COUNT);
     }
 
     private static <T> int countDecodedInputs(RecordCodec<T> codec) {
         var random = new SplittableRandom(1);
         int decodedCount = 0;
-        for (int index = 0; index < INPUT_COUNT; index++) {
+        for (int index = 0; index < (decodedCount < MIN_DECODED_COUNT ? MAX_INPUT_COUNT : MIN_INPUT_COUNT); index++) {
             byte[] input = createInput(random);
             T value;
             try {
