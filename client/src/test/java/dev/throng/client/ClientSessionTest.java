@@ -118,6 +118,21 @@ class ClientSessionTest implements ClientLoop, ClientListener {
         assertThat(resumeCount).isOne();
     }
 
+    @Test
+    void fragmentsOnAFastLinkDoNotDelayTheNextFailover() {
+        FakeConnection active = connections.getFirst();
+        active.responsive = false;
+        byte[] message = GatewayMessage.CODEC.encode(new GatewayMessage.Health(true, new byte[60_000]));
+        for (int offset = 0; offset < message.length; offset += MessageFragments.MAX_PAYLOAD_BYTES) {
+            runFor(100);
+            active.deliverBytes(MessageFragments.encodeFragment(message, offset, message.length - offset));
+        }
+        assertThat(resumeCount).isZero();
+
+        runFor(300);
+        assertThat(resumeCount).isOne();
+    }
+
     @Override
     public ThrongClient login(LoginOptions options, ClientListener listener) {
         return ThrongClients.login(this, FakeConnection::new, new SplittableRandom(1), options, listener);

@@ -39,6 +39,22 @@ class SessionFailoverTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"KILLED", "PAUSED", "PARTITIONED"})
+    void clientsRecoverWithin500MsBeforeTheirStandbysHaveOpened(Health fault) {
+        var cluster = new FakeCluster(1);
+        List<Player> players = Player.loginMany(cluster, 200, WEST_X);
+        assertThat(cluster.sockets).hasSizeLessThan(2 * players.size());
+
+        cluster.getNode(1).setHealth(fault);
+        cluster.getNode(4).setHealth(fault);
+        cluster.runFor(4000);
+
+        assertThat(players).extracting(player -> player.maxInputDelayMs).allMatch(delayMs -> delayMs <= 500);
+        assertThat(players).allMatch(player -> player.resetCount == 0);
+        Player.assertConverged(cluster, players);
+    }
+
     @Test
     void standbysOnUnlistedNodesAreReplacedWithoutBurstOfConnections() {
         var cluster = new FakeCluster(1);
