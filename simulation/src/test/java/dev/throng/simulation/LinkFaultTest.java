@@ -21,16 +21,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LinkFaultTest {
-    private static final String SCENARIO = """
-            {"name": "market", "seed": 1, "durationSeconds": %d, "warmupSeconds": 10,
-             "populations": [{"name": "traders", "count": 80, "joinDurationSeconds": 3, "voiceFraction": 0.05,
-               "spawn": {"shape": "rectangle", "x": 32000, "y": 32000, "width": 30, "height": 30},
-               "groupSizes": [{"size": 1, "weight": 1}, {"size": 4, "weight": 1}],
-               "actionsPerMinute": {"chat": 6, "trade": 20, "push": 20, "drop": 3, "pickup": 3},
-               "steps": [{"atSeconds": 3, "action": "wander", "speed": 3}]}],
-             "faults": [{"atSeconds": 15, "action": "%s", "target": "busiest", "count": %d, "durationSeconds": %d}]}
-            """;
-
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void keepsEveryDeadlineWhileLinkOfBusiestNodeIsCut(int targetCount) {
@@ -96,7 +86,15 @@ class LinkFaultTest {
     }
 
     private static SeedResult runScenario(Fault.Kind kind, int targetCount, int faultSeconds) {
-        String json = SCENARIO.formatted(faultSeconds + 25, Fault.formatName(kind), targetCount, faultSeconds);
+        String json = """
+                {"name": "market", "seed": 1, "durationSeconds": %d, "warmupSeconds": 10,
+                 "populations": [{"name": "traders", "count": 80, "joinDurationSeconds": 3, "voiceFraction": 0.05,
+                   "spawn": {"shape": "rectangle", "x": 32000, "y": 32000, "width": 30, "height": 30},
+                   "groupSizes": [{"size": 1, "weight": 1}, {"size": 4, "weight": 1}],
+                   "actionsPerMinute": {"chat": 6, "trade": 20, "push": 20, "drop": 3, "pickup": 3},
+                   "steps": [{"atSeconds": 3, "action": "wander", "speed": 3}]}],
+                 "faults": [{"atSeconds": 15, "action": "%s", "target": "busiest", "count": %d, "durationSeconds": %d}]}
+                """.formatted(faultSeconds + 25, Fault.formatName(kind), targetCount, faultSeconds);
         return Simulation.runSpec(SimulationSpec.ofScenario(ScenarioReader.parse(json), 5, 60), _ -> {});
     }
 }

@@ -42,6 +42,8 @@ public final class ViewBenchmark {
         long byteCount;
         long frameCount;
         long updateCount;
+
+        @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
         long checksum;
 
         Client(FakeEntity avatar) {

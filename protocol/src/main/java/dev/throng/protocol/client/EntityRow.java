@@ -181,6 +181,7 @@ sealed class EntityRow implements EntityView permits DecodedEntity, UpdatedRows 
 
     /** The cursor equals the entity that it is at, so that it finds a map entry whose key is that entity. */
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public final boolean equals(@Nullable Object other) {
         return other instanceof EntityRow row && row.getEntity() == getEntity();
     }
