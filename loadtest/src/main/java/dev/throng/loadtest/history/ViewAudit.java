@@ -139,6 +139,8 @@ final class ViewAudit {
                 comparedCount += sampling.isCompared(updates.id(), updates.version()) ? 1 : 0;
             } else if (first || attachment != NOT_FOLLOWED) {
                 onUpdate(updates, List.of(), nowUs);
+            } else {
+                updates.skipEntitiesWith(NOT_FOLLOWED);
             }
         }
         table.prefetchComparisons(comparedIndexes, comparedCount);

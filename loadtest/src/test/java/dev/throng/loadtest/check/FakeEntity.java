@@ -140,6 +140,9 @@ final class FakeEntity implements UpdateBatch {
     }
 
     @Override
+    public void skipEntitiesWith(Object skipped) {}
+
+    @Override
     public void discardUpdates() {
         throw new UnsupportedOperationException();
     }

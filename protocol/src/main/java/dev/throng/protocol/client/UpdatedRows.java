@@ -45,6 +45,17 @@ final class UpdatedRows extends EntityRow implements UpdateBatch {
         remainingMask = 0;
     }
 
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public void skipEntitiesWith(Object attachment) {
+        var attachments = rows.attachments;
+        long mask = 0;
+        for (int bit = Long.SIZE - 1 - Long.numberOfLeadingZeros(remainingMask); bit >= 0; bit--) {
+            mask = 2 * mask + (attachments[firstIndex + bit] == attachment ? 0 : 1);
+        }
+        remainingMask &= mask;
+    }
+
     void selectRows(int fromIndex, long mask) {
         index = NO_INDEX;
         firstIndex = fromIndex;
