@@ -96,7 +96,32 @@ behaviour, gave the same lag and cost 72 µs against 63, in one run each. It was
 
 The heap was at first touched only up to its initial size, which was not enough ([soak-lag.md](soak-lag.md)).
 
+## Over TLS, with dedicated gateways
+
+The goal was 40 µs. With 1,400 dancers on three threads, a bot cost 65 µs on a shared Xeon virtual machine, whose load average
+was 30 to 90 in all runs below. Decoding and auditing views was 55% of the profile, and the kernel 14%.
+
+Successive runs differed by more than any change, so the variants ran at the same time. "Real" is one process of about 350 bots per variant
+against one cluster. "Replay" decodes and audits recorded frames of 700 bots, with all variants time-sliced on one core.
+
+| Change | Method | µs per bot-tick before | After |
+| --- | --- | --- | --- |
+| [Direct TLS path](tls-path.md) | two clusters | 77.6, 75.0, 78.6 | 75.7, 68.9, 75.1 |
+| `onUpdates`: one listener call per block, and a scan for silent avatars only when one can be overdue | real, still compiling | 77.3 | 66.4 |
+| `onUpdates` alone | replay, heap not touched | 27.9, 28.2 | 23.6 to 24.8 |
+| A reused fragment buffer and no list per latency probe, which were 44% of the allocation; no virtual field access | real | 61.5 | 60.4 |
+| Uncommon traps allowed again | real | 66.4, 60.4, 57.7, 55.4 | 57.8, 53.0, 51.5, 51.7 |
+| The same | replay | 27.7, 28.0 | 22.2, 22.6 |
+| Unsampled second-tier entities skipped by a mask | replay | 22.2, 22.6 | 21.2, 21.6 |
+
+**The goal of 40 µs was not reached on that machine.**
+
+- Traps had been disabled for failovers, before the bots had a warm-up. After two of five nodes were killed, the next second cost 59 and 64 µs
+  with traps, and 64 and 65 without (per 350 bots). The loss of a gateway was not tried.
+- Without `AlwaysPreTouch`, equal replays gave 17 or 25 µs. The first guess was the compiler's inlining; with it, equal replays agreed within 2%.
+- The serial collector, which has no read barrier, saved 4 to 9 µs without traps, but paused for 59 to 265 ms.
+
 ## Not tried
 
-- Reading plain sockets without Netty's pipeline, at most 7% of the profile. Runs between machines use TLS and would not gain.
+- Storing the versions around a change of owner by column. Every process that sees a handoff records them.
 - Prefetching across the bots of a wheel slot.
