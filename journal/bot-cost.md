@@ -114,7 +114,8 @@ against one cluster. "Replay" decodes and audits recorded frames of 700 bots, wi
 | The same | replay | 27.7, 28.0 | 22.2, 22.6 |
 | Unsampled second-tier entities skipped by a mask | replay | 22.2, 22.6 | 21.2, 21.6 |
 
-**The goal of 40 µs was not reached on that machine.**
+**The goal of 40 µs was not reached on that machine.** With all changes, and with packed frames, the 1,400 dancers cost 47 µs against the first 65.
+Each is one run, in which the bots fell behind because other work used their cores.
 
 - Traps had been disabled for failovers, before the bots had a warm-up. After two of five nodes were killed, the next second cost 59 and 64 µs
   with traps, and 64 and 65 without (per 350 bots). The loss of a gateway was not tried.

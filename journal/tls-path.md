@@ -36,7 +36,7 @@ inflate them with wake-ups.
 | Gateway's sessions | 36.6, 33.7, 38.1 | 36.8, 29.5, 34.6 |
 | Bots | 77.6, 75.0, 78.6 | 75.7, 68.9, 75.1 |
 
-That is about 2.5 µs in the gateway, with no gain in one pair, and about 4 µs in a bot. What remains is mostly the kernel and the engine.
+That is about 2.5 µs in the gateway, with no gain in one pair, and about 4 µs in a bot. What remains of the socket path is mostly the kernel and the engine.
 
 ## What failed
 
