@@ -86,6 +86,7 @@ public final class RunPlans {
                         population.joinStartSeconds() + population.joinDurationSeconds());
                 if (step.command() instanceof Step.Oscillate oscillate && startSeconds < endSeconds) {
                     oscillations.add(new RunPlan.Oscillation(
+                            population.name(),
                             toMillis(startSeconds),
                             toMillis(endSeconds),
                             toMillis(oscillate.periodSeconds()),

@@ -135,6 +135,17 @@ final class Avatar {
                                 && serverIds.contains(route.gatewayNodeId));
     }
 
+    /** Returns how often {@code nodeId} can have handed the avatar off in {@code interval}, as far as its client can tell. */
+    int countPossibleHandoffs(int nodeId, Interval interval) {
+        int firstOwnerNodeId = findOwnerNodeId(interval.startUs());
+        boolean unknown = firstOwnerNodeId < 0 || slowReader || !sawAllVersions(interval.startUs(), interval.startUs());
+        return (unknown || firstOwnerNodeId == nodeId ? 1 : 0)
+                + (int) routes.reversed().stream()
+                        .takeWhile(route -> route.startUs > interval.startUs())
+                        .filter(route -> route.startUs <= interval.endUs() && route.ownerNodeId == nodeId)
+                        .count();
+    }
+
     /** Returns the owner that the client knew at {@code timeUs}, or -1. */
     int findOwnerNodeId(long timeUs) {
         return findRoute(timeUs).ownerNodeId;

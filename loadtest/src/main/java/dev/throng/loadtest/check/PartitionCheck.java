@@ -7,12 +7,14 @@ import dev.throng.loadtest.history.RunPlan;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldStatus.TreeChange;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Checks the split tree's history (P7): no thrashing, few repartition moves, and servers given back. */
@@ -26,7 +28,14 @@ final class PartitionCheck implements Check {
 
     private record Leadership(int nodeId, RegionArea region) {}
 
+    /** The repartition moves of one report that can have affected the crowd of {@code oscillation}. */
+    private record CrowdMoves(RunPlan.Oscillation oscillation, int second, long count) {}
+
+    private record TimedSample(long timeUs, ServerSample sample) {}
+
     private final Run run;
+    private final Map<Integer, TimedSample> previousSamples = new HashMap<>();
+    private final List<CrowdMoves> crowdMoves = new ArrayList<>();
     private final List<VenueTracker> venues;
     private final List<TimedChange> changes = new ArrayList<>();
     private final Map<List<Long>, Long> nextChangeIndexes = new HashMap<>();
@@ -57,6 +66,7 @@ final class PartitionCheck implements Check {
         if (!(entry.record() instanceof ServerSample sample)) {
             return;
         }
+        attributeMoves(entry.timeUs(), sample);
         leaderships.values().removeIf(leadership -> leadership.nodeId == sample.nodeId());
         for (RegionArea region : sample.regions()) {
             leaderships.compute(
@@ -78,8 +88,11 @@ final class PartitionCheck implements Check {
         if (snapshot.isStartOfSecond()) {
             int second = Run.toSecond(snapshot.getTimeUs());
             run.series.set(Metric.REGIONS, second, leaderships.size());
-            run.series.set(Metric.ACTIVE_NODES, second, countNodes(Rectangle.WORLD));
-            venues.forEach(venue -> venue.onSecond(snapshot, countNodes(venue.getBounds())));
+            run.series.set(
+                    Metric.ACTIVE_NODES,
+                    second,
+                    listLeavesByNode(Rectangle.WORLD).size());
+            venues.forEach(venue -> venue.onSecond(snapshot, listLeavesByNode(venue.getBounds())));
         }
     }
 
@@ -95,12 +108,39 @@ final class PartitionCheck implements Check {
         run.plan.oscillations().forEach(this::checkMoves);
     }
 
-    private int countNodes(Rectangle bounds) {
-        return (int) leaderships.values().stream()
-                .filter(leadership -> leadership.region.area().stream().anyMatch(bounds::intersects))
-                .mapToInt(Leadership::nodeId)
-                .distinct()
-                .count();
+    /** Returns the leaves that overlap {@code bounds}, for each node that has any. */
+    private Collection<List<Rectangle>> listLeavesByNode(Rectangle bounds) {
+        Map<Integer, List<Rectangle>> leavesByNodeId = new TreeMap<>();
+        for (Leadership leadership : leaderships.values()) {
+            leadership.region.area().stream()
+                    .filter(bounds::intersects)
+                    .forEach(leaf -> leavesByNodeId
+                            .computeIfAbsent(leadership.nodeId, _ -> new ArrayList<>())
+                            .add(leaf));
+        }
+        return leavesByNodeId.values();
+    }
+
+    /** Charges a drifting crowd with all of a node's moves, except those that exceed what the node owned of that crowd. */
+    private void attributeMoves(long timeUs, ServerSample sample) {
+        TimedSample previous = previousSamples.put(sample.nodeId(), new TimedSample(timeUs, sample));
+        if (previous == null) {
+            return;
+        }
+        long moveCount = sample.repartitionMoveCount()
+                - (previous.sample.bootNonce() == sample.bootNonce() ? previous.sample.repartitionMoveCount() : 0);
+        if (moveCount == 0) {
+            return;
+        }
+        // A report and a client's route are each up to a second late.
+        var interval = new Interval(previous.timeUs - Run.SECOND_US, timeUs + Run.SECOND_US);
+        for (RunPlan.Oscillation oscillation : run.plan.oscillations()) {
+            long possibleCount = run.avatars.getAll().stream()
+                    .filter(avatar -> avatar.population.equals(oscillation.population()))
+                    .mapToLong(avatar -> avatar.countPossibleHandoffs(sample.nodeId(), interval))
+                    .sum();
+            crowdMoves.add(new CrowdMoves(oscillation, Run.toSecond(timeUs), Math.min(moveCount, possibleCount)));
+        }
     }
 
     /** Looks for the split that the merge undid, and for a later split that gives part of the same area away again. */
@@ -108,7 +148,8 @@ final class PartitionCheck implements Check {
         TimedChange merge = changes.get(mergeIndex);
         Optional<TimedChange> split = changes.subList(0, mergeIndex).reversed().stream()
                 .takeWhile(earlier -> earlier.timeUs >= merge.timeUs - MIN_CYCLE_US)
-                .filter(earlier -> !earlier.change.merge() && earlier.change.childId() == merge.change.childId())
+                .filter(earlier ->
+                        !earlier.change.merge() && earlier.change.bounds().intersects(merge.change.bounds()))
                 .findFirst();
         split.ifPresent(first -> changes.subList(mergeIndex + 1, changes.size()).stream()
                 .takeWhile(later -> later.timeUs <= first.timeUs + MIN_CYCLE_US)
@@ -131,11 +172,14 @@ final class PartitionCheck implements Check {
         int settledSecond =
                 (int) Math.ceilDiv(oscillation.startMs() + Math.max(MIN_SETTLING_MS, 2 * oscillation.periodMs()), 1000);
         int endSecond = (int) Math.min(run.endSecond, oscillation.endMs() / 1000);
+        Map<Integer, Long> moveCountBySecond = crowdMoves.stream()
+                .filter(moves -> moves.oscillation.equals(oscillation))
+                .collect(Collectors.toMap(CrowdMoves::second, CrowdMoves::count, Long::sum));
         for (int start = settledSecond; start + MINUTE_SECONDS <= endSecond; start++) {
             double moveCount = IntStream.range(start, start + MINUTE_SECONDS)
                     .filter(second -> !run.excuses.isRepartitionExcused(
                             Interval.at(second * Run.SECOND_US).extendBy(Run.SECOND_US)))
-                    .mapToDouble(second -> run.series.sum(Metric.REPARTITION_MOVES, second, second + 1))
+                    .mapToDouble(second -> moveCountBySecond.getOrDefault(second, 0L))
                     .sum();
             long endUs = (start + MINUTE_SECONDS) * Run.SECOND_US;
             if (moveCount > 0

@@ -3,6 +3,8 @@ package dev.throng.loadtest.check;
 import dev.throng.loadtest.history.Promise;
 import dev.throng.loadtest.history.RunPlan;
 import dev.throng.protocol.node.Rectangle;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -12,6 +14,9 @@ final class VenueTracker {
     private static final double MAX_EMPTY_FRACTION = 0.02;
     private static final double MAX_KEPT_FRACTION = 0.2;
     private static final int MAX_RELEASE_SECONDS = 120;
+
+    /** Leaves serve another crowd if they hold this fraction of the mean load that the venue gave a node at its peak. */
+    private static final double MIN_OTHER_CROWD_FRACTION = 0.25;
 
     private final Run run;
     private final RunPlan.Venue venue;
@@ -52,11 +57,12 @@ final class VenueTracker {
         return peakAvatarCount / ((double) (bounds.maxX() - bounds.minX()) * (bounds.maxY() - bounds.minY()));
     }
 
-    void onSecond(Snapshot snapshot, int servingNodeCount) {
+    /** {@code leavesByNode} has the leaves that overlap the venue. */
+    void onSecond(Snapshot snapshot, Collection<List<Rectangle>> leavesByNode) {
         long timeUs = snapshot.getTimeUs();
         int second = Run.toSecond(timeUs);
         int avatarCount = snapshot.countInside(getBounds());
-        nodeCount = servingNodeCount;
+        nodeCount = leavesByNode.size();
         if (avatarCount > peakAvatarCount) {
             peakAvatarCount = avatarCount;
             peakOwnedCounts = countByOwner(snapshot);
@@ -71,24 +77,45 @@ final class VenueTracker {
             emptySecondCount = 0;
             return;
         }
-        int allowedNodeCount = Math.max(baselineNodeCount, (int) (MAX_KEPT_FRACTION * visitNodeCount));
+
         boolean overdue = !run.excuses.isOutage(Interval.at(timeUs))
                 && emptySecondCount++ >= MAX_RELEASE_SECONDS
                 && run.excuses.isTimed(Interval.at(timeUs));
-        if (overdue && nodeCount > allowedNodeCount) {
+        if (overdue) {
+            checkRelease(timeUs, (int) leavesByNode.stream()
+                    .filter(leaves -> servesOtherCrowd(snapshot, leaves))
+                    .count());
+        }
+        if (overdue || nodeCount <= getAllowedNodeCount(visitNodeCount)) {
+            visitAvatarCount = 0;
+            visitNodeCount = 0;
+        }
+    }
+
+    /** A node that has passed to another crowd counts neither as kept nor as given back. */
+    private void checkRelease(long timeUs, int reusedNodeCount) {
+        int allowedNodeCount = getAllowedNodeCount(visitNodeCount - reusedNodeCount);
+        if (nodeCount - reusedNodeCount > allowedNodeCount) {
             run.findings.reportTiming(
                     Promise.P7,
                     timeUs,
                     "venue %s has been empty for 120 s, but %d of its %d nodes still serve it; the limit is %d",
                     venue.name(),
-                    nodeCount,
-                    visitNodeCount,
+                    nodeCount - reusedNodeCount,
+                    visitNodeCount - reusedNodeCount,
                     allowedNodeCount);
         }
-        if (overdue || nodeCount <= allowedNodeCount) {
-            visitAvatarCount = 0;
-            visitNodeCount = 0;
-        }
+    }
+
+    private int getAllowedNodeCount(int formerNodeCount) {
+        return Math.max(baselineNodeCount, (int) (MAX_KEPT_FRACTION * formerNodeCount));
+    }
+
+    private boolean servesOtherCrowd(Snapshot snapshot, List<Rectangle> leaves) {
+        var outsideCount = new int[1];
+        leaves.forEach(leaf -> snapshot.forEachInside(
+                leaf, (x, y) -> outsideCount[0] += getBounds().contains(x, y) ? 0 : 1));
+        return outsideCount[0] >= MIN_OTHER_CROWD_FRACTION * visitAvatarCount / visitNodeCount;
     }
 
     /** A snapshot holds an avatar from the start of the second of its login, so that one counts with its first owner. */

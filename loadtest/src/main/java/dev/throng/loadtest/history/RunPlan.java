@@ -43,6 +43,6 @@ public record RunPlan(
     /** An area that a crowd may fill and leave. */
     public record Venue(String name, Rectangle bounds) {}
 
-    /** An interval in which {@code avatarCount} avatars drift back and forth. */
-    public record Oscillation(long startMs, long endMs, long periodMs, int avatarCount) {}
+    /** An interval in which the {@code avatarCount} avatars of {@code population} drift back and forth. */
+    public record Oscillation(String population, long startMs, long endMs, long periodMs, int avatarCount) {}
 }

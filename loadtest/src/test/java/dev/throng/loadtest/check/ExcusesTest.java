@@ -414,10 +414,11 @@ class ExcusesTest extends SyntheticRunTestBase {
     @CsvSource({"80, false", "81, true", "110, false", "111, true"})
     void failureExcusesRepartitionMovesForTenSecondsAtEachEnd(int moveSecond, boolean violated) {
         run.durationSeconds = 130;
-        run.oscillations = List.of(new RunPlan.Oscillation(0, 130_000, 10_000, 100));
+        run.avatarCount = 7;
+        run.oscillations = List.of(new RunPlan.Oscillation("strangers", 0, 130_000, 10_000, 100));
         run.injectFault(FaultKind.PARTITION, 70_000, 100_000, 5);
-        run.statusDoctorBySecond =
-                (second, status) -> status.counters.put(WorldStatus.REPARTITION_MOVES, second >= moveSecond ? 1L : 0);
+        run.statusDoctorBySecond = (second, status) ->
+                status.counters.put(WorldStatus.REPARTITION_MOVES, second >= moveSecond && status.nodeId == 2 ? 5L : 0);
         assertFinding(violated, Promise.P7, "repartitioning moved");
     }
 

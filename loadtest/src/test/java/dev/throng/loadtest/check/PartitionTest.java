@@ -43,14 +43,33 @@ class PartitionTest extends SyntheticRunTestBase {
 
     @Test
     void rejectsRepartitionMovesOfSettledCrowd() {
-        repartitionAt(100);
+        repartitionAt(100, 2);
         assertViolates(Promise.P7, "repartitioning moved 5 avatars");
     }
 
     @Test
     void acceptsRepartitionMovesBeforeCrowdSettles() {
-        repartitionAt(50);
+        repartitionAt(50, 2);
         assertThat(assertPasses().repartitionMoves()).isEqualTo(5);
+    }
+
+    @Test
+    void acceptsRepartitionMovesOfAnotherCrowd() {
+        repartitionAt(100, 1);
+        assertThat(assertPasses().repartitionMoves()).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 4 of its 4 nodes", "false, 5 of its 5 nodes"})
+    void exemptsOnlyNodeWhoseLeafAtTheVenueServesAnotherCrowd(boolean sameLeaf, String expectedText) {
+        emptyVenue(135);
+        var otherLeaf = new Rectangle(sameLeaf ? VENUE.minX() : VENUE.maxX(), VENUE.minY(), 2_100_000, VENUE.maxY());
+        run.statusDoctorBySecond = run.statusDoctorBySecond.andThen((second, status) -> {
+            if (second >= 3 && status.nodeId == 2) {
+                status.area = sameLeaf ? List.of(otherLeaf) : List.of(VENUE, otherLeaf);
+            }
+        });
+        assertViolates(Promise.P7, expectedText);
     }
 
     @Test
@@ -96,17 +115,19 @@ class PartitionTest extends SyntheticRunTestBase {
         run.durationSeconds = 70;
         run.statusDoctorBySecond = (second, status) -> {
             for (int index = 0; status.nodeId == 1 && index < seconds.length && seconds[index] <= second; index++) {
-                status.changes.add(
-                        new TreeChange(index, (second - seconds[index]) * 1000L, index == 1, 65, 129, VENUE, "load"));
+                status.changes.add(new TreeChange(
+                        index, (second - seconds[index]) * 1000L, index == 1, 65, 129 + 64 * index, VENUE, "load"));
             }
         };
     }
 
-    private void repartitionAt(int moveSecond) {
+    /** Node 2 owns five avatars of the drifting crowd, and node 1 none. */
+    private void repartitionAt(int moveSecond, int nodeId) {
+        run.avatarCount = 7;
         run.durationSeconds = 130;
-        run.oscillations = List.of(new RunPlan.Oscillation(0, 130_000, 10_000, 100));
-        run.statusDoctorBySecond =
-                (second, status) -> status.counters.put(WorldStatus.REPARTITION_MOVES, second >= moveSecond ? 1L : 0);
+        run.oscillations = List.of(new RunPlan.Oscillation("strangers", 0, 130_000, 10_000, 100));
+        run.statusDoctorBySecond = (second, status) -> status.counters.put(
+                WorldStatus.REPARTITION_MOVES, second >= moveSecond && status.nodeId == nodeId ? 5L : 0);
     }
 
     /** The only visitor leaves after 10 s; all five nodes serve the venue from 3 s until {@code releaseSecond}. */
