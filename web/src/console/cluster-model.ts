@@ -139,8 +139,9 @@ export class ClusterModel {
       [Boolean(status.decommission?.blockedReason), "decommission blocked", "critical"],
       [Boolean(status.decommission), "decommissioning", "warning"],
       [status.draining, "draining", "warning"],
+      [status.counters.avoided === 1, "slow, avoided", "warning"],
       [!status.health.serving, "not ready", "warning"],
-      [load > node.capacity * BUSY_LOAD_FRACTION, "full", "warning"],
+      [load > (status.counters.usableCapacity ?? node.capacity) * BUSY_LOAD_FRACTION, "full", "warning"],
     ];
     const [, state, severity] = problems.find(([present]) => present) ?? [true, "up", "healthy"];
     return {

@@ -19,9 +19,9 @@ import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -37,9 +37,9 @@ public final class SpecGenerator {
     private static final List<Fault.Target> TIMED_FAULT_TARGETS =
             List.of(Fault.Target.BUSIEST, Fault.Target.BUSIEST_AND_REPLICA, Fault.Target.RANDOM, Fault.Target.GATEWAY);
 
-    /** The cluster does not move load off a slow server, so those faults would miss their deadline. */
-    private static final List<Fault.Kind> TIMED_FAULT_KINDS =
-            List.copyOf(EnumSet.complementOf(EnumSet.of(Fault.Kind.SLOW_CPU, Fault.Kind.SLOW_NETWORK)));
+    private static final Set<Fault.Kind> SLOW_FAULT_KINDS = Set.of(Fault.Kind.SLOW_CPU, Fault.Kind.SLOW_NETWORK);
+    private static final List<Fault.Target> NODE_TARGETS =
+            List.of(Fault.Target.BUSIEST, Fault.Target.BUSIEST_AND_REPLICA);
 
     /** The smallest cluster with two home shards. */
     private static final int LARGE_NODE_COUNT = 16;
@@ -66,7 +66,7 @@ public final class SpecGenerator {
         Workload workload = workloads.get(Math.floorMod(seed, workloads.size()));
         var generator = new SpecGenerator(seed);
         SimulationSpec spec = workload == Workload.RECOVERY ? generator.drawTimedSpec() : generator.drawSpec(workload);
-        return spec.withGatewayCount(generator.drawGatewayCount(spec.timingChecked()))
+        return spec.withGatewayCount(generator.drawGatewayCount(spec))
                 .withClientLinks(generator.drawClientLinks(spec.timingChecked()));
     }
 
@@ -94,9 +94,12 @@ public final class SpecGenerator {
     }
 
     /** Half of the seeds use dedicated gateways. Deadlines apply only while one of them survives the faults. */
-    private int drawGatewayCount(boolean timingChecked) {
-        int minCount = timingChecked ? RandomFaults.TOLERATED_FAILURE_COUNT + 1 : 1;
-        return random.nextBoolean() ? 0 : random.nextInt(minCount, MAX_GATEWAY_COUNT + 1);
+    private int drawGatewayCount(SimulationSpec spec) {
+        // A slow gateway keeps its sessions, so a slow node must not embed one.
+        boolean hasSlowNode =
+                spec.scenario().faults().stream().anyMatch(fault -> SLOW_FAULT_KINDS.contains(fault.action()));
+        int minCount = spec.timingChecked() ? RandomFaults.TOLERATED_FAILURE_COUNT + 1 : 1;
+        return random.nextBoolean() && !hasSlowNode ? 0 : random.nextInt(minCount, MAX_GATEWAY_COUNT + 1);
     }
 
     private SimulationSpec drawSpec(Workload workload) {
@@ -131,10 +134,11 @@ public final class SpecGenerator {
         List<Fault> faults = new ArrayList<>();
         double at = WARMUP_SECONDS;
         while (faults.size() < TIMED_FAULT_COUNT) {
+            Fault.Kind kind = drawElement(List.of(Fault.Kind.values()));
             var fault = new Fault(
                     at + random.nextDouble(),
-                    drawElement(TIMED_FAULT_KINDS),
-                    drawElement(TIMED_FAULT_TARGETS),
+                    kind,
+                    drawElement(SLOW_FAULT_KINDS.contains(kind) ? NODE_TARGETS : TIMED_FAULT_TARGETS),
                     random.nextInt(1, RandomFaults.TOLERATED_FAILURE_COUNT + 1),
                     random.nextInt(TIMED_FAULTS_PER_LONG_ONE) == 0
                             ? random.nextDouble(20, 26)

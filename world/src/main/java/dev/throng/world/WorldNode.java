@@ -69,6 +69,7 @@ public final class WorldNode implements Component {
 
     private boolean plannersDue;
     private long lastTickNs;
+    private long pollDueNs;
 
     public WorldNode(
             NodeEnvironment environment,
@@ -90,6 +91,7 @@ public final class WorldNode implements Component {
         this.itemGrants = new ItemGrants(context);
         this.backgroundWindow = new BackgroundWindow(context.nanoTime());
         this.lastTickNs = context.nanoTime() - Limits.TICK_NS;
+        this.pollDueNs = context.nanoTime();
         cluster.founders().forEach(gossip::addPeer);
         advertiser.advertiseNode();
         this.host = hostFactory.start(environment, node, context.getDirectory(), this::createStateMachine);
@@ -100,6 +102,20 @@ public final class WorldNode implements Component {
 
     @Override
     public void onMessage(int senderNodeId, Service service, byte[] message) {
+        context.getSlowness().onWake(context.nanoTime());
+        dispatchMessage(senderNodeId, service, message);
+        context.getSlowness().onReturn(context.nanoTime(), pollDueNs);
+    }
+
+    @Override
+    public long poll() {
+        context.getSlowness().onWake(context.nanoTime());
+        pollDueNs = runDueWork();
+        context.getSlowness().onReturn(context.nanoTime(), pollDueNs);
+        return pollDueNs;
+    }
+
+    private void dispatchMessage(int senderNodeId, Service service, byte[] message) {
         switch (service) {
             case REPLICATION -> host.onMessage(senderNodeId, service, message);
             case STREAM -> streams.onMessage(senderNodeId, service, message);
@@ -116,8 +132,7 @@ public final class WorldNode implements Component {
         }
     }
 
-    @Override
-    public long poll() {
+    private long runDueWork() {
         // A poll that commits a tick starts outside the window, so its frames are written before any background work.
         boolean inBackground = tryEnterBackgroundWindow();
         host.setBackgroundWorkAllowed(inBackground);
@@ -232,6 +247,8 @@ public final class WorldNode implements Component {
                 nodeLoad.getLeaders().stream()
                         .mapToLong(RegionLeader::countHints)
                         .sum());
+        counters.put("usableCapacity", (long) context.getUsableCapacity());
+        counters.put("avoided", advertiser.describeNode().avoided() ? 1L : 0);
         counters.putAll(host.getCounters());
         return counters;
     }

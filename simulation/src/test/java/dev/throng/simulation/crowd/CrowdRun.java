@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 
 /**
  * A scenario on world components alone, sampled once a second: an instrument for placement policy that is about a hundred
- * times as fast as the whole simulator. The scenario's faults are not injected.
+ * times as fast as the whole simulator. {@link CrowdFaults} injects the faults.
  */
 final class CrowdRun {
     /** The cluster at one second of the scenario. {@code avatarCounts} has one element for each running node. */
@@ -99,6 +99,7 @@ final class CrowdRun {
                     "the cluster with nodeCount=%d is not ready after 4 s".formatted(nodeCount));
         }
         crowd.start(cluster);
+        scenario.faults().forEach(new CrowdFaults(cluster, scenario.seed())::scheduleFault);
         samples.add(takeSample(0));
     }
 

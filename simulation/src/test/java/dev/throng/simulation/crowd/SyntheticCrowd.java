@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Plays a scenario's logins, movement, teleports and action rates without clients, gateways or views. It reads the
- * regions' committed frames, and sends each owner the next input of each avatar that moves. Every action is an emote.
+ * regions' committed frames, and sends each owner the next input of each avatar that moves. All actions are the same.
  */
 final class SyntheticCrowd {
     private static final int LOGIN_REPEAT_TICKS = 5;
@@ -119,6 +119,8 @@ final class SyntheticCrowd {
 
     /** An avatar sends an input once it is this many centimetres behind its path: every tick at 0, like a dancer. */
     int minStep = 1;
+
+    Action repeatedAction = new Action.Emote(1);
 
     private final EventLoop loop;
     private final Plan plan;
@@ -389,6 +391,6 @@ final class SyntheticCrowd {
             boolean due = !group.teleportAccepted && group.onlineCount == group.members.size();
             return due ? new Action.Teleport(group.destination, true) : null;
         }
-        return random.nextDouble() < group.actionsPerMinute * Limits.TICK_MS / 60_000 ? new Action.Emote(1) : null;
+        return random.nextDouble() < group.actionsPerMinute * Limits.TICK_MS / 60_000 ? repeatedAction : null;
     }
 }

@@ -18,6 +18,7 @@ import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.ReplicationLimits;
 import dev.throng.replication.ShardHosts;
 import dev.throng.replication.storage.MemoryStorage;
+import dev.throng.rules.GameRules;
 import dev.throng.simulation.network.PeerNetwork;
 import dev.throng.simulation.runtime.DriftingClock;
 import dev.throng.simulation.runtime.EventLoop;
@@ -28,11 +29,14 @@ import dev.throng.world.shard.VersionedRules;
 import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldTiming;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -75,6 +79,12 @@ final class WorldCluster {
         long lastTickNs;
 
         boolean running;
+
+        /** The virtual time that the game rules take for one action on this node. */
+        long actionCostNs;
+
+        private final Queue<Runnable> delayedSends = new ArrayDeque<>();
+        private long busyUntilNs = Long.MIN_VALUE;
         final MemoryStorage storage;
         private final Transport transport;
         private @Nullable WorldNode world;
@@ -157,15 +167,25 @@ final class WorldCluster {
             maxTickComputeNs = Math.max(maxTickComputeNs, tickComputeNs);
         }
 
+        /** The node's own work advances its clock, but not the event loop. */
+        private long getNowNs() {
+            return Math.max(clock.nanoTime(), busyUntilNs);
+        }
+
+        private Optional<byte[]> applyAction(GameRules.Actor actor, byte[] payload) {
+            busyUntilNs = getNowNs() + actionCostNs;
+            return Optional.of(payload);
+        }
+
         private void start(NodeDescriptor descriptor) {
-            var environment = new NodeEnvironment(nodeId, clock, random.split(), this::sendMessage);
+            var environment = new NodeEnvironment(nodeId, this::getNowNs, random.split(), this::sendMessage);
             world = new WorldNode(
                     environment,
                     descriptor,
                     definition,
                     ShardHosts.createFactory(storage, REPLICATION_LIMITS),
                     new TickObserver(),
-                    VersionedRules.createWithoutJar(),
+                    new VersionedRules(VersionedRules.NO_RULES_ID, _ -> this::applyAction),
                     WorldTiming.DEFAULT);
             thread = new SimulatedThread("nodeId=" + nodeId, loop, clock, this, () -> Long.MAX_VALUE);
             running = true;
@@ -194,7 +214,18 @@ final class WorldCluster {
             }
         }
 
+        /** A message leaves once the work before it is done. */
         private void sendMessage(int targetNodeId, Service service, byte[] message) {
+            long busyNs = getNowNs() - clock.nanoTime();
+            if (busyNs == 0 && delayedSends.isEmpty()) {
+                transmitMessage(targetNodeId, service, message);
+            } else {
+                delayedSends.add(() -> transmitMessage(targetNodeId, service, message));
+                loop.scheduleAfter(busyNs, () -> delayedSends.remove().run());
+            }
+        }
+
+        private void transmitMessage(int targetNodeId, Service service, byte[] message) {
             boolean toSyntheticGateway = targetNodeId >= SyntheticGateways.FIRST_ID;
             if (toSyntheticGateway || (service == Service.WORLD && GOSSIP_TAGS.contains((int) message[0]))) {
                 sentControlBytes += PACKET_HEADER_BYTES + message.length;

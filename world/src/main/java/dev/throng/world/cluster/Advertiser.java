@@ -77,7 +77,7 @@ public final class Advertiser {
                 nodeLoad.getPeakLoad(),
                 nodeLoad.getForecastLoad(),
                 context.getUsableCapacity(),
-                false);
+                context.getSlowness().isAvoided());
     }
 
     /** Advertises at once the regions whose part of the split tree has changed. */
@@ -91,6 +91,8 @@ public final class Advertiser {
 
     public void onTick(Collection<Leadership> leaderships) {
         tickCount++;
+        context.getSlowness().onTick();
+        context.getCapacityMeter().finishTick(Math.max(nodeLoad.getLoad(), nodeLoad.countAvatars()));
         if (tickCount - nodeAdvertisedTick >= NODE_INTERVAL_TICKS && isNodeDue()) {
             advertiseNode();
         }

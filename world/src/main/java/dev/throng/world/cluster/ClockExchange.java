@@ -26,7 +26,8 @@ final class ClockExchange {
     }
 
     WorldMessage.ClockSample createSample() {
-        return new WorldMessage.ClockSample(clock.getTimeNs(), clock.isSettled());
+        return new WorldMessage.ClockSample(
+                clock.getTimeNs(), clock.isSettled(), context.getSlowness().createReport());
     }
 
     void onReconnected() {
@@ -38,6 +39,7 @@ final class ClockExchange {
         if (sample.settled() && clock.isSettled() && context.getDirectory().isLive(senderNodeId)) {
             context.getMetrics().recordSkew(leadNs);
         }
+        context.getSlowness().onSample(senderNodeId, -leadNs, sample.slowness());
     }
 
     void onShardChanged() {

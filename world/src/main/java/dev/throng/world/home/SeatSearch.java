@@ -110,7 +110,7 @@ final class SeatSearch {
         }
     }
 
-    /** Returns the busiest region of a random node with room, or 0. Other waiting entries are no reason to refuse this one. */
+    /** Returns the region of a random node with room, or 0. Other waiting entries are no reason to refuse this one. */
     private int chooseFallbackRegionId() {
         return context.getClusterLoad()
                 .chooseRegionId(

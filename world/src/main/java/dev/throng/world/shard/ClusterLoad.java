@@ -3,14 +3,10 @@ package dev.throng.world.shard;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.Directory;
-import dev.throng.protocol.node.ShardIds;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** A summary of the available nodes. It is computed on demand and at most ten times a second, however many requests read it. */
 public final class ClusterLoad {
@@ -19,7 +15,7 @@ public final class ClusterLoad {
     private final Directory directory;
     private final Clock clock;
     private List<Advertisement.Node> nodes = List.of();
-    private @Nullable Map<Integer, Advertisement.Shard> busiestRegionByNodeId;
+
     private long avatarCount;
     private long capacity;
     private long refreshedNs;
@@ -43,27 +39,15 @@ public final class ClusterLoad {
         return (double) countAvatars() / Math.max(1, sumCapacity());
     }
 
-    /** Returns the busiest region of a node that is {@code eligible}, searching from a random one, or 0. */
+    /** Returns the region of a node that is {@code eligible}, searching from a random one, or 0. */
     public int chooseRegionId(RandomGenerator random, Predicate<Advertisement.Node> eligible) {
         refresh();
-        if (busiestRegionByNodeId == null) {
-            Map<Integer, Advertisement.Shard> regions = new HashMap<>();
-            directory.getShards().stream()
-                    .filter(shard -> !ShardIds.isHome(shard.shardId()))
-                    .forEach(shard -> regions.merge(
-                            shard.leaderNodeId(),
-                            shard,
-                            (first, second) -> second.avatarCount() > first.avatarCount() ? second : first));
-            busiestRegionByNodeId = regions;
-        }
+
         int startIndex = random.nextInt(Math.max(1, nodes.size()));
         for (int offset = 0; offset < nodes.size(); offset++) {
             Advertisement.Node node = nodes.get((startIndex + offset) % nodes.size());
-            Advertisement.Shard region = eligible.test(node)
-                    ? busiestRegionByNodeId.get(node.descriptor().nodeId())
-                    : null;
-            if (region != null) {
-                return region.shardId();
+            if (node.regionId() != 0 && eligible.test(node)) {
+                return node.regionId();
             }
         }
         return 0;
@@ -83,7 +67,7 @@ public final class ClusterLoad {
         if (clock.nanoTime() - refreshedNs >= MAX_AGE_NS) {
             refreshedNs = clock.nanoTime();
             nodes = directory.listAvailableNodes();
-            busiestRegionByNodeId = null;
+
             avatarCount =
                     nodes.stream().mapToLong(Advertisement.Node::avatarCount).sum();
             capacity = nodes.stream()

@@ -178,6 +178,7 @@ public final class Leadership {
         pump.onCommitted(context.nanoTime());
         leader.onCommitted();
         if (!home) {
+            context.getCapacityMeter().addCost(context.nanoTime() - applyStartNs);
             context.getMetrics().recordTick(proposalDelayNs + context.nanoTime() - applyStartNs);
         }
     }
@@ -213,6 +214,9 @@ public final class Leadership {
         timer.onProposal(dueNs, nowNs);
         declinedEntry = replica.propose(entry) ? null : entry;
         proposalDelayNs = context.nanoTime() - dueNs;
+        if (!home) {
+            context.getCapacityMeter().addCost(context.nanoTime() - nowNs);
+        }
     }
 
     private record DirectoryLink(NodeContext context) implements ChannelPump.Link {

@@ -7,6 +7,7 @@ import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.protocol.telemetry.StageRecorder;
+import dev.throng.world.cluster.SlownessDetector;
 import java.util.Collection;
 import java.util.random.RandomGenerator;
 
@@ -18,6 +19,8 @@ public final class NodeContext {
     private final Directory directory;
     private final ClusterLoad clusterLoad;
     private final WorldMetrics metrics;
+    private final CapacityMeter capacityMeter;
+    private final SlownessDetector slowness;
 
     public NodeContext(
             NodeEnvironment environment, NodeDescriptor node, ClusterDefinition cluster, WorldTiming timing) {
@@ -27,6 +30,8 @@ public final class NodeContext {
         this.directory = new Directory(cluster, environment.clock());
         this.clusterLoad = new ClusterLoad(directory, environment.clock());
         this.metrics = new WorldMetrics(environment.clock(), clusterLoad);
+        this.capacityMeter = new CapacityMeter(node.capacity());
+        this.slowness = new SlownessDetector(this);
     }
 
     public int getNodeId() {
@@ -43,7 +48,15 @@ public final class NodeContext {
 
     /** Returns the load that the node can tick in time. */
     public int getUsableCapacity() {
-        return node.capacity();
+        return capacityMeter.getUsableCapacity();
+    }
+
+    public CapacityMeter getCapacityMeter() {
+        return capacityMeter;
+    }
+
+    public SlownessDetector getSlowness() {
+        return slowness;
     }
 
     public long nanoTime() {

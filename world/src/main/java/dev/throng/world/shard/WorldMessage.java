@@ -25,7 +25,10 @@ public sealed interface WorldMessage {
 
     /** The sender's logical clock. */
     @Tag(14)
-    record ClockSample(long timeNs, boolean settled) implements ForGossip {}
+    record ClockSample(long timeNs, boolean settled, Slowness slowness) implements ForGossip {}
+
+    /** The share of time for which the sender stalls, and the peers whose messages reach it late. */
+    record Slowness(int stallPercent, List<Integer> lateNodeIds) {}
 
     /**
      * New advertisements; a heartbeat has none.

@@ -1,0 +1,132 @@
+package dev.throng.simulation.crowd;
+
+import static dev.throng.simulation.crowd.Populations.DANCE;
+import static dev.throng.simulation.crowd.Populations.createScenario;
+import static dev.throng.simulation.crowd.Populations.population;
+import static dev.throng.simulation.crowd.Populations.rectangle;
+import static dev.throng.simulation.crowd.Populations.step;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.loadtest.scenario.Fault;
+import dev.throng.protocol.game.Action;
+import dev.throng.protocol.node.WorldStatus;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SlowNodeTest {
+    private static final int CAPACITY = 300;
+    private static final int NODE_COUNT = 10;
+    private static final String FIELD = rectangle(27_000, 36_000, 60, 60);
+    private static final String ONE_ACTION_PER_SECOND = step(0, "setRates", ", \"actionsPerMinute\": {\"emote\": 60}");
+
+    @ParameterizedTest
+    @EnumSource(names = {"SLOW_CPU", "SLOW_NETWORK"})
+    void twoSlowNodesAreEmptiedWithinFourSecondsAndOnlyOnce(Fault.Kind kind) {
+        CrowdRun run = createSettledRun(1_200);
+        List<WorldCluster.Node> slowNodes = List.of(findBusiestNode(run), run.cluster.getNode(NODE_COUNT));
+        int ownedCount = slowNodes.stream().mapToInt(SlowNodeTest::countAvatars).sum();
+        slowNodes.forEach(node -> new CrowdFaults(run.cluster, 1).injectFault(kind, node, 15));
+
+        assertThat(run.runUntil(24).getCounter("avoided")).isEqualTo(2);
+        assertThat(slowNodes)
+                .flatMap(node -> node.getWorld().getStatus().shards())
+                .noneMatch(shard -> shard.home() || shard.avatarCount() > 0);
+        CrowdRun.Sample last = run.runUntil(45);
+        assertThat(last.getCounter("avoided")).isZero();
+        assertThat(last.getCounter("avoidances")).isEqualTo(2);
+        assertThat(countMoves(run, 20, 45)).isBetween((long) ownedCount, 2L * ownedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SLOW_CPU, 3, 2", "SLOW_NETWORK, 3, 2", "SLOW_CPU, 10, 0", "SLOW_NETWORK, 10, 0"})
+    void boundsTheNumberOfAvoidedNodes(Fault.Kind kind, int slowCount, int expectedAvoidedCount) {
+        CrowdRun run = createSettledRun(600);
+        run.cluster
+                .listRunningNodes()
+                .subList(0, slowCount)
+                .forEach(node -> new CrowdFaults(run.cluster, 1).injectFault(kind, node, 15));
+
+        run.runUntil(30);
+
+        assertThat(run.samples.subList(24, 30))
+                .allMatch(sample -> sample.getCounter("avoided") == expectedAvoidedCount);
+    }
+
+    @Test
+    void fullClusterKeepsUsingSlowNode() {
+        CrowdRun run = createSettledRun(2_450);
+        new CrowdFaults(run.cluster, 1).injectFault(Fault.Kind.SLOW_CPU, findBusiestNode(run), 15);
+
+        assertThat(run.runUntil(26).getCounter("avoidances")).isZero();
+    }
+
+    @Test
+    void singleStallsMoveNobody() {
+        CrowdRun run = createSettledRun(600);
+        for (int second = 21; second <= 30; second++) {
+            new CrowdFaults(run.cluster, second).injectFault(Fault.Kind.PAUSE, findBusiestNode(run), 0.09);
+            run.runUntil(second);
+        }
+
+        assertThat(countMoves(run, 20, 30)).isZero();
+    }
+
+    @Test
+    void expensiveRulesSpreadCrowdThatFitsOneNodeByCount() {
+        CrowdRun run = createSettledRun(180);
+        assertThat(run.samples.getLast().countBusyNodes()).isEqualTo(1);
+        run.cluster.listRunningNodes().forEach(node -> node.actionCostNs = 1_500_000);
+
+        // 9 actions a tick cost 13.5 ms, and 106 avatars cost the budget of 8 ms.
+        assertThat(run.runUntil(60).getMaxAvatarCount()).isLessThanOrEqualTo(106);
+        // One light part merges, and nothing is split again.
+        assertThat(run.runUntil(200).getCounter(WorldStatus.SPLITS))
+                .isEqualTo(run.runUntil(60).getCounter(WorldStatus.SPLITS));
+    }
+
+    @Test
+    void slowerMachineKeepsFewerAvatars() {
+        CrowdRun run = createSettledRun(1_400);
+        WorldCluster.Node slowNode = findBusiestNode(run);
+        run.cluster.listRunningNodes().forEach(node -> node.actionCostNs = 300_000);
+        slowNode.actionCostNs = 900_000;
+
+        run.runUntil(30);
+
+        // 178 avatars cost the slower machine its budget, and entries would wait at 85% of that.
+        assertThat(countAvatars(slowNode)).isBetween(30, 151);
+        assertThat(countMoves(run, 30, 60)).isZero();
+    }
+
+    private static CrowdRun createSettledRun(int avatarCount) {
+        var run = new CrowdRun(
+                createScenario(1, 200, population("crowd", avatarCount, FIELD, 0, 5, DANCE, ONE_ACTION_PER_SECOND)),
+                NODE_COUNT,
+                CAPACITY);
+        run.crowd.minStep = 100;
+        run.crowd.repeatedAction = new Action.Custom(new byte[1]);
+        run.runUntil(20);
+        return run;
+    }
+
+    private static long countMoves(CrowdRun run, int startSecond, int endSecond) {
+        return run.runUntil(endSecond).getCounter(WorldStatus.REPARTITION_MOVES)
+                - run.runUntil(startSecond).getCounter(WorldStatus.REPARTITION_MOVES);
+    }
+
+    /** The last node leads the home shard, and is left out. */
+    private static WorldCluster.Node findBusiestNode(CrowdRun run) {
+        return Collections.max(
+                run.cluster.listRunningNodes().subList(0, NODE_COUNT - 1),
+                Comparator.comparingInt(SlowNodeTest::countAvatars));
+    }
+
+    private static int countAvatars(WorldCluster.Node node) {
+        return node.getWorld().getStatus().countAvatars();
+    }
+}

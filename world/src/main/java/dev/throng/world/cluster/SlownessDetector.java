@@ -1,0 +1,145 @@
+package dev.throng.world.cluster;
+
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.world.shard.Capacity;
+import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.WorldMessage;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Decides whether a node is avoided: slow whatever its load. It measures its own stalls. It cannot see a delay in what it sends, so
+ * its peers report that with their clock samples. Both count relative to the peers, since moving load does not help if all are slow.
+ */
+public final class SlownessDetector {
+    /** The thread has stalled if it wakes this late. A peer is late if its samples are this much older than the median's. */
+    private static final long MIN_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** A single long stall or delay counts only this much. Failover deals with those. */
+    private static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(80);
+
+    /** The share of time by which the node's stalls must exceed the median's. */
+    private static final int MIN_STALL_PERCENT = 15;
+
+    private static final double SMOOTHING = 0.25;
+    private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long PEER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** For how long the node must be slow, or no longer slow, before its state changes. */
+    private static final long CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(1_200);
+
+    private static final int MIN_AVOIDED_LIMIT = 2;
+    private static final int NODES_PER_AVOIDED_NODE = 20;
+
+    private record Peer(long heardNs, double delayNs, int stallPercent, boolean reportsLate) {}
+
+    private final NodeContext context;
+    private final Map<Integer, Peer> peers = new TreeMap<>();
+    private List<Integer> lateNodeIds = List.of();
+    private long wakeDueNs;
+    private long stalledNs;
+    private double stallPercent;
+    private long evaluatedNs;
+    private long unchangedNs;
+    private boolean slow;
+    private boolean avoided;
+
+    public SlownessDetector(NodeContext context) {
+        this.context = context;
+        wakeDueNs = context.nanoTime();
+        evaluatedNs = wakeDueNs;
+        unchangedNs = wakeDueNs;
+    }
+
+    /** Call it at the start of each call into the node. */
+    public void onWake(long nowNs) {
+        if (nowNs - wakeDueNs >= MIN_DELAY_NS) {
+            stalledNs += Math.min(MAX_DELAY_NS, nowNs - wakeDueNs);
+        }
+    }
+
+    /** Call it at the end of each call, so that the node's own work is no stall. Its next poll is due at {@code pollDueNs}. */
+    public void onReturn(long nowNs, long pollDueNs) {
+        wakeDueNs = nowNs + Math.max(0, pollDueNs - nowNs);
+    }
+
+    boolean isAvoided() {
+        return avoided;
+    }
+
+    WorldMessage.Slowness createReport() {
+        return new WorldMessage.Slowness((int) stallPercent, lateNodeIds);
+    }
+
+    /** Takes a peer's clock sample, which was {@code delayNs} behind this node's clock. */
+    void onSample(int nodeId, long delayNs, WorldMessage.Slowness report) {
+        Peer known = peers.get(nodeId);
+        peers.put(
+                nodeId,
+                new Peer(
+                        context.nanoTime(),
+                        smoothValue(known == null ? 0 : known.delayNs, (double) Math.clamp(delayNs, 0, MAX_DELAY_NS)),
+                        report.stallPercent(),
+                        report.lateNodeIds().contains(context.getNodeId())));
+    }
+
+    void onTick() {
+        long nowNs = context.nanoTime();
+        if (nowNs - evaluatedNs < INTERVAL_NS - Limits.TICK_NS / 2) {
+            return;
+        }
+        stallPercent = smoothValue(stallPercent, 100.0 * stalledNs / (nowNs - evaluatedNs));
+        stalledNs = 0;
+        evaluatedNs = nowNs;
+        peers.values().removeIf(peer -> nowNs - peer.heardNs > PEER_TIMEOUT_NS);
+        double lateDelayNs = findMedian(Peer::delayNs) + MIN_DELAY_NS;
+        lateNodeIds = peers.entrySet().stream()
+                .filter(peer -> peer.getValue().delayNs >= lateDelayNs)
+                .map(Map.Entry::getKey)
+                .toList();
+        boolean measuredSlow = stallPercent >= findMedian(Peer::stallPercent) + MIN_STALL_PERCENT
+                || 2 * peers.values().stream().filter(Peer::reportsLate).count() > peers.size();
+        if (measuredSlow == slow || nowNs - unchangedNs >= CONFIRMATION_NS) {
+            slow = measuredSlow;
+            unchangedNs = nowNs;
+        }
+        boolean wasAvoided = avoided;
+        avoided = slow && canBeAvoided();
+        if (avoided) {
+            context.getCapacityMeter().limitToHalf();
+            context.getMetrics().add("avoidances", wasAvoided ? 0 : 1);
+        }
+    }
+
+    /** The other nodes must have room for all avatars. If too many nodes decide at once, the higher identifiers withdraw. */
+    private boolean canBeAvoided() {
+        List<Advertisement.Node> nodes = context.getDirectory().listAvailableNodes();
+        List<Advertisement.Node> others = nodes.stream()
+                .filter(node -> node.getNodeId() != context.getNodeId()
+                        && (!node.avoided() || (avoided && node.getNodeId() > context.getNodeId())))
+                .toList();
+        return nodes.size() - others.size() <= Math.max(MIN_AVOIDED_LIMIT, nodes.size() / NODES_PER_AVOIDED_NODE)
+                && nodes.stream().mapToLong(Advertisement.Node::avatarCount).sum()
+                        <= others.stream()
+                                        .mapToLong(Advertisement.Node::usableCapacity)
+                                        .sum()
+                                * (avoided ? Capacity.CROSSING : Capacity.HOTSPOT_ENTRY);
+    }
+
+    private double findMedian(ToDoubleFunction<Peer> measure) {
+        return peers.values().stream()
+                .mapToDouble(measure)
+                .sorted()
+                .skip(Math.max(0, peers.size() - 1) / 2)
+                .findFirst()
+                .orElse(0);
+    }
+
+    private static double smoothValue(double mean, double sample) {
+        return mean + SMOOTHING * (sample - mean);
+    }
+}

@@ -1,0 +1,71 @@
+package dev.throng.world.shard;
+
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/** Derives a node's usable capacity from what the ticks of its regions cost. */
+public final class CapacityMeter {
+    /** The cost of a tick at full usable capacity. The node also applies the entries of four other regions in each 50 ms. */
+    private static final long TICK_BUDGET_NS = TimeUnit.MILLISECONDS.toNanos(8);
+
+    /** Below this, the cost is mostly fixed and says little about the cost of an avatar. */
+    private static final long MIN_SIGNIFICANT_COST_NS = TICK_BUDGET_NS / 3;
+
+    private static final int WINDOW_TICKS = 40;
+
+    /** The longest ticks of a window are left out, since a pause is not a cost. */
+    private static final int OUTLIER_TICKS = 4;
+
+    private static final double MIN_FRACTION = 0.2;
+    private static final double MIN_DECREASE = 0.15;
+    private static final double INCREASE_PER_WINDOW = 0.02;
+
+    private final int maxCapacity;
+    private final long[] costsNs = new long[WINDOW_TICKS];
+    private int tickIndex;
+    private long loadSum;
+    private double usableCapacity;
+
+    CapacityMeter(int maxCapacity) {
+        this.maxCapacity = maxCapacity;
+        this.usableCapacity = maxCapacity;
+    }
+
+    int getUsableCapacity() {
+        return Math.max(1, (int) usableCapacity);
+    }
+
+    void addCost(long durationNs) {
+        costsNs[tickIndex] += durationNs;
+    }
+
+    /** Makes a node that has just been slow a late choice for the next minute. */
+    public void limitToHalf() {
+        usableCapacity = Math.min(usableCapacity, maxCapacity / 2.0);
+    }
+
+    /** Ends a tick in which the node carried {@code load}. The capacity falls at once, and recovers slowly. */
+    public void finishTick(int load) {
+        loadSum += load;
+        if (++tickIndex < WINDOW_TICKS) {
+            return;
+        }
+        double costNs = Arrays.stream(costsNs)
+                .sorted()
+                .limit(WINDOW_TICKS - OUTLIER_TICKS)
+                .average()
+                .orElseThrow();
+        double measured = costNs < MIN_SIGNIFICANT_COST_NS
+                ? maxCapacity
+                : Math.clamp(
+                        (double) loadSum / WINDOW_TICKS * TICK_BUDGET_NS / costNs,
+                        maxCapacity * MIN_FRACTION,
+                        maxCapacity);
+        if (measured > usableCapacity || measured < usableCapacity * (1 - MIN_DECREASE)) {
+            usableCapacity = Math.min(measured, usableCapacity + maxCapacity * INCREASE_PER_WINDOW);
+        }
+        Arrays.fill(costsNs, 0);
+        tickIndex = 0;
+        loadSum = 0;
+    }
+}
