@@ -39,6 +39,8 @@ final class ClientChannel implements ClientConnection.Handler {
     /** An old standby must not start a new session on a token that has since expired. */
     private static final long LOGIN_WINDOW_NS = TimeUnit.SECONDS.toNanos(30);
 
+    private static final byte[] READY = GatewayMessage.CODEC.encode(new GatewayMessage.Ready());
+
     private final SessionContext context;
     private final Executor tokenExecutor;
     private final ClientConnection connection;
@@ -171,6 +173,14 @@ final class ClientChannel implements ClientConnection.Handler {
                 connected, new byte[connected && session == null ? STANDBY_PADDING_BYTES : 0]));
     }
 
+    /** A client leaves a connection whose last health report is negative. It would return to the gateway that redirects it, in a loop. */
+    void offerReady() {
+        if (!reportedConnected) {
+            sendHealth(true);
+        }
+        offerMessage(READY);
+    }
+
     boolean isReportedConnected() {
         return reportedConnected;
     }
@@ -295,7 +305,9 @@ final class ClientChannel implements ClientConnection.Handler {
             }
             case ClientMessage.Prepare _ -> {
                 requireIdle();
-                prepareMigration(nowNs);
+                context.cluster()
+                        .tasks()
+                        .execute(() -> context.cluster().migrations().admitMigration(this));
             }
             case ClientMessage.Ping _ -> {
                 context.counters().increment(Counter.PINGS);
@@ -311,18 +323,6 @@ final class ClientChannel implements ClientConnection.Handler {
                 }
             }
             case ClientMessage.Voice voice -> requireSession().onVoice(voice);
-        }
-    }
-
-    /** A client leaves a connection whose last health report is negative. It would return to the gateway that redirects it, in a loop. */
-    private void prepareMigration(long nowNs) {
-        if (!context.cluster().health().isDisconnected(nowNs)) {
-            if (!reportedConnected) {
-                sendHealth(true);
-            }
-            context.cluster()
-                    .tasks()
-                    .execute(() -> context.cluster().migrations().admitMigration(this));
         }
     }
 

@@ -1,7 +1,6 @@
 package dev.throng.gateway;
 
 import dev.throng.protocol.client.Endpoint;
-import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
 import java.util.LinkedHashSet;
@@ -27,8 +26,6 @@ final class MigrationPacer {
 
     /** A client that has not migrated by then is disconnected, and fails over. */
     private static final long DRAIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
-
-    private static final byte[] READY = GatewayMessage.CODEC.encode(new GatewayMessage.Ready());
 
     private final Clock clock;
     private TokenBucket redirectBudget;
@@ -97,7 +94,7 @@ final class MigrationPacer {
             }
             ClientChannel channel = waitingArrivals.removeFirst();
             if (!draining) {
-                channel.execute(() -> channel.offerMessage(READY));
+                channel.execute(channel::offerReady);
             }
         }
         return Long.MAX_VALUE;
