@@ -70,7 +70,7 @@ final class DirectoryFeed {
         return unansweredCount < DISCONNECTED_RENEWAL_COUNT ? OptionalLong.of(connectedSinceNs) : OptionalLong.empty();
     }
 
-    void onBatch(int nodeId, WorldNotice.Advertised batch) {
+    void onBatch(int nodeId, WorldNotice.Advertised batch, boolean decoded) {
         if (findConnectedSinceNs().isEmpty()) {
             connectedSinceNs = environment.clock().nanoTime();
         }
@@ -78,9 +78,10 @@ final class DirectoryFeed {
         Lease lease = leasesByNodeId.get(nodeId);
         if (lease != null && lease.leaseId == batch.leaseId()) {
             lease.unansweredCount = 0;
-            lease.gapDetected = batch.advertisements().isEmpty()
+            lease.gapDetected = batch.updates().isEmpty()
                     ? lease.gapDetected || batch.batchNumber() != lease.batchNumber
                     : batch.batchNumber() != 0 && (lease.gapDetected || batch.batchNumber() != lease.batchNumber + 1);
+            lease.gapDetected |= !decoded;
             lease.batchNumber = batch.batchNumber();
         }
     }

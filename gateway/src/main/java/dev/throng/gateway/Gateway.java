@@ -3,6 +3,7 @@ package dev.throng.gateway;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.AdvertisementDelta;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Directory;
@@ -188,8 +189,9 @@ public final class Gateway implements Component {
         AvatarConnections avatars = shared.avatars;
         switch (notice) {
             case WorldNotice.Advertised advertised -> {
-                feed.onBatch(senderNodeId, advertised);
-                advertised.advertisements().forEach(this::onAdvertisement);
+                boolean decoded = AdvertisementDelta.decodeUpdates(
+                        advertised.updates(), directory, (advertisement, _) -> onAdvertisement(advertisement));
+                feed.onBatch(senderNodeId, advertised, decoded);
             }
             case WorldNotice.EchoReply _ ->
                 context.health().onEchoReply(senderNodeId, environment.clock().nanoTime());

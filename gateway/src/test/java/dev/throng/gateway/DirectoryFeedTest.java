@@ -69,7 +69,8 @@ class DirectoryFeedTest {
         leaseIds.forEach((nodeId, leaseId) -> gateway.onMessage(
                 nodeId,
                 Service.WORLD_NOTICE,
-                WorldNotice.CODEC.encode(new WorldNotice.Advertised(leaseId, batchNumber, advertisements))));
+                WorldNotice.CODEC.encode(
+                        new WorldNotice.Advertised(leaseId, batchNumber, List.copyOf(advertisements)))));
     }
 
     private Gateway createGateway(int gatewayId) {

@@ -179,7 +179,7 @@ final class FakeWorld {
         for (FakeCluster.Node node : cluster.nodes) {
             node.publisher.onTick(cluster.nanoTime());
             if (advertise && node.health == FakeCluster.Health.UP) {
-                sendLocalNotice(node, new WorldNotice.Advertised(0, 0, listAdvertisements()));
+                sendLocalNotice(node, new WorldNotice.Advertised(0, 0, List.copyOf(listAdvertisements())));
             }
         }
     }

@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.List;
 
 /** Soft state that nodes gossip. A stale advertisement can cost a hop, never correctness. */
-public sealed interface Advertisement {
+public sealed interface Advertisement extends DirectoryUpdate {
     /** A restarted server raises its sequence by this, to exceed the advertisements of its earlier run that it has not seen. */
     long RESTART_SEQUENCE_MARGIN = 1_000;
 

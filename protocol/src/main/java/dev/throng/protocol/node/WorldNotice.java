@@ -15,7 +15,7 @@ public sealed interface WorldNotice {
      * @param batchNumber 0 for the whole directory, and one more with each later batch that is not empty
      */
     @Tag(1)
-    record Advertised(long leaseId, long batchNumber, List<Advertisement> advertisements) implements WorldNotice {}
+    record Advertised(long leaseId, long batchNumber, List<DirectoryUpdate> updates) implements WorldNotice {}
 
     @Tag(2)
     record EchoReply() implements WorldNotice {}

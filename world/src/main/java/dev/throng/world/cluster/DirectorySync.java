@@ -1,109 +1,150 @@
 package dev.throng.world.cluster;
 
 import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.AdvertisementVersion;
 import dev.throng.protocol.node.Directory;
-import dev.throng.protocol.node.ShardIds;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Repairs what flooding lost. Each batch counts its sender's floods, so a receiver notices a gap, which a new link and a
- * restart also cause. It then sends the versions that it has, and gets everything newer.
+ * Keeps this node's subscription on each peer current, and repairs losses. A gap in a peer's batch numbers, which a new link and a
+ * restart also cause, synchronizes the whole directory. A new subscription synchronizes only the origins that it adds.
  */
 final class DirectorySync {
-    private static final long REQUEST_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(90);
+    private static final long WHOLE_SYNC_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(90);
     private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(900);
 
     private static final class Link {
         long bootNonce;
+        /** This node has all that it subscribes to, up to this batch. */
+        long batchNumber;
 
-        /** This node has everything that the peer had flooded at this count. */
-        long floodCount;
-
+        boolean gapDetected;
+        BitSet prunedOriginIds = new BitSet();
+        WorldMessage.@Nullable SyncRequest pendingRequest;
         long retryNs;
     }
 
     private final NodeContext context;
     private final Directory directory;
+    private final Overlay overlay;
+    private final GossipOutboxes outboxes;
     private final Int2ObjectHashMap<Link> links = new Int2ObjectHashMap<>();
-    private long nextRequestNs;
+    private long nextWholeSyncNs;
+    private long lastRequestId;
 
-    DirectorySync(NodeContext context) {
+    DirectorySync(NodeContext context, Overlay overlay, GossipOutboxes outboxes) {
         this.context = context;
         this.directory = context.getDirectory();
-        this.nextRequestNs = context.nanoTime();
+        this.overlay = overlay;
+        this.outboxes = outboxes;
+        this.nextWholeSyncNs = context.nanoTime();
+        this.lastRequestId = context.getNode().bootNonce();
     }
 
-    static WorldMessage.Version getVersion(Advertisement advertisement) {
-        return switch (advertisement) {
-            case Advertisement.Node node ->
-                new WorldMessage.Version(-node.descriptor().nodeId(), node.sequence(), 0);
-            case Advertisement.Suspicion(Advertisement.Node node) ->
-                new WorldMessage.Version(-node.descriptor().nodeId(), node.sequence(), 1);
-            case Advertisement.Shard shard -> new WorldMessage.Version(shard.shardId(), shard.term(), shard.sequence());
-            case Advertisement.Gateway gateway ->
-                new WorldMessage.Version(
-                        -ShardIds.MAX_NODE_ID - gateway.getGatewayId(),
-                        gateway.sequence(),
-                        gateway.suspected() ? 1 : 0);
-        };
+    /** Call it after the batch's advertisements are in the directory. {@code decoded} is false if a delta was not applicable. */
+    void onBatch(int senderNodeId, WorldMessage.GossipBatch batch, boolean decoded) {
+        Link link = links.get(senderNodeId);
+        if (link == null || link.bootNonce != batch.bootNonce()) {
+            link = new Link();
+            link.bootNonce = batch.bootNonce();
+            links.put(senderNodeId, link);
+        }
+        link.gapDetected |= !decoded
+                || batch.batchNumber() > link.batchNumber + (batch.updates().isEmpty() ? 0 : 1);
+        if (!link.gapDetected) {
+            link.batchNumber = Math.max(link.batchNumber, batch.batchNumber());
+        }
+        sendRequestIfDue(senderNodeId, link);
     }
 
-    /** Call it after the batch's advertisements are in the directory. */
-    void onBatch(int senderNodeId, WorldMessage.GossipBatch batch) {
-        long nowNs = context.nanoTime();
-        Link link = getLink(senderNodeId, batch.bootNonce());
-        if (batch.floodCount() <= link.floodCount + (batch.advertisements().isEmpty() ? 0 : 1)) {
-            link.floodCount = Math.max(link.floodCount, batch.floodCount());
-        } else if (nowNs - nextRequestNs >= 0 && nowNs - link.retryNs >= 0) {
-            nextRequestNs = nowNs + REQUEST_INTERVAL_NS;
-            link.retryNs = nowNs + RETRY_INTERVAL_NS;
-            // Leaving out the own version gets a restarted node the last advertisement of its earlier run.
-            List<WorldMessage.Version> versions = directory.listAdvertisements().stream()
-                    .map(DirectorySync::getVersion)
-                    .filter(version -> version.key() != -context.getNodeId())
-                    .toList();
-            context.sendToNode(senderNodeId, new WorldMessage.SyncRequest(versions));
-            context.getMetrics().increment("directorySyncs");
+    /** Call it after the overlay has checked its peers. */
+    void updateSubscriptions() {
+        for (int peerId : overlay.getPeerIds()) {
+            Link link = links.get(peerId);
+            if (link != null && link.pendingRequest == null && !link.gapDetected) {
+                sendRequestIfDue(peerId, link);
+            }
         }
     }
 
-    void onRequest(int senderNodeId, WorldMessage.SyncRequest request, long floodCount) {
-        var knownVersions = new Int2ObjectHashMap<WorldMessage.Version>();
+    void onRequest(int senderNodeId, WorldMessage.SyncRequest request) {
+        BitSet pruned = BitSet.valueOf(request.prunedOriginIds());
+        BitSet previous = outboxes.replacePrunedOrigins(senderNodeId, pruned);
+        var knownVersions = new Int2ObjectHashMap<AdvertisementVersion>();
         request.versions().forEach(version -> knownVersions.put(version.key(), version));
-        List<Advertisement> newer = directory.listAdvertisements().stream()
+        List<Advertisement> newer = streamAdvertisements(request.whole(), previous, pruned)
                 .filter(advertisement -> {
-                    WorldMessage.Version own = getVersion(advertisement);
-                    WorldMessage.Version known = knownVersions.get(own.key());
+                    AdvertisementVersion own = AdvertisementVersion.of(advertisement);
+                    AdvertisementVersion known = knownVersions.get(own.key());
                     if (known == null) {
                         // The requester may have removed a failed gateway's entry, and would flood it again.
                         return !(advertisement instanceof Advertisement.Gateway gateway)
                                 || directory.isGatewayLive(gateway.getGatewayId());
                     }
-                    return own.major() > known.major() || (own.major() == known.major() && own.minor() > known.minor());
+                    return own.isNewerThan(known);
                 })
                 .toList();
         context.sendToNode(
-                senderNodeId, new WorldMessage.SyncReply(context.getNode().bootNonce(), floodCount, newer));
+                senderNodeId,
+                new WorldMessage.SyncReply(
+                        request.requestId(),
+                        context.getNode().bootNonce(),
+                        outboxes.getBatchNumber(senderNodeId),
+                        newer));
     }
 
     void onReply(int senderNodeId, WorldMessage.SyncReply reply) {
-        Link link = getLink(senderNodeId, reply.bootNonce());
-        link.floodCount = Math.max(link.floodCount, reply.floodCount());
-        link.retryNs = context.nanoTime();
+        Link link = links.get(senderNodeId);
+        if (link == null
+                || link.bootNonce != reply.bootNonce()
+                || link.pendingRequest == null
+                || link.pendingRequest.requestId() != reply.requestId()) {
+            return;
+        }
+        if (link.pendingRequest.whole()) {
+            link.batchNumber = Math.max(link.batchNumber, reply.batchNumber());
+            link.gapDetected = false;
+        }
+        link.pendingRequest = null;
     }
 
-    private Link getLink(int nodeId, long bootNonce) {
-        Link link = links.get(nodeId);
-        if (link == null || link.bootNonce != bootNonce) {
-            link = new Link();
-            link.bootNonce = bootNonce;
-            link.retryNs = context.nanoTime();
-            links.put(nodeId, link);
+    private void sendRequestIfDue(int nodeId, Link link) {
+        long nowNs = context.nanoTime();
+        // After an unanswered request, the subscription that the peer holds is unknown.
+        boolean whole = link.gapDetected || link.pendingRequest != null;
+        if ((link.pendingRequest != null && nowNs - link.retryNs < 0) || (whole && nowNs - nextWholeSyncNs < 0)) {
+            return;
         }
-        return link;
+        BitSet pruned = overlay.computePrunedOrigins(nodeId);
+        if (!whole && pruned.equals(link.prunedOriginIds)) {
+            return;
+        }
+        // Leaving out the own version gets a restarted node the last advertisement of its earlier run.
+        List<AdvertisementVersion> versions = streamAdvertisements(whole, link.prunedOriginIds, pruned)
+                .map(AdvertisementVersion::of)
+                .filter(version -> version.key() != -context.getNodeId())
+                .toList();
+        link.pendingRequest = new WorldMessage.SyncRequest(++lastRequestId, pruned.toByteArray(), whole, versions);
+        link.prunedOriginIds = pruned;
+        link.retryNs = nowNs + RETRY_INTERVAL_NS;
+        context.sendToNode(nodeId, link.pendingRequest);
+        if (whole) {
+            nextWholeSyncNs = nowNs + WHOLE_SYNC_INTERVAL_NS;
+            context.getMetrics().increment("directorySyncs");
+        }
+    }
+
+    private Stream<Advertisement> streamAdvertisements(boolean whole, BitSet previouslyPruned, BitSet pruned) {
+        return directory.listAdvertisements().stream().filter(advertisement -> {
+            int originId = Dissemination.getOriginId(advertisement);
+            return whole || (previouslyPruned.get(originId) && !pruned.get(originId));
+        });
     }
 }

@@ -2,6 +2,7 @@ package dev.throng.world.cluster;
 
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.DirectoryUpdate;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.world.shard.NodeContext;
 import java.util.ArrayList;
@@ -31,13 +32,16 @@ final class GatewayLeases {
     /** Also has the gateways that advertise a lease on an earlier run of this node. */
     private final Map<Integer, Long> expiryChecksByGatewayId = new TreeMap<>();
 
-    private final List<Advertisement> unsent = new ArrayList<>();
+    private final List<DirectoryUpdate> unsent = new ArrayList<>();
+    private long sentNs;
+    private long dueNs = Long.MAX_VALUE;
     private long checkCount;
     private boolean scanDue;
 
     GatewayLeases(NodeContext context) {
         this.context = context;
         this.directory = context.getDirectory();
+        this.sentNs = context.nanoTime();
     }
 
     void renewLease(int gatewayId, long leaseId) {
@@ -47,15 +51,17 @@ final class GatewayLeases {
             context.sendToGateway(gatewayId, new WorldNotice.Advertised(leaseId, lease.batchNumber, List.of()));
         } else {
             leasesByGatewayId.put(gatewayId, new Lease(leaseId));
-            context.sendToGateway(gatewayId, new WorldNotice.Advertised(leaseId, 0, directory.listAdvertisements()));
+            context.sendToGateway(
+                    gatewayId, new WorldNotice.Advertised(leaseId, 0, List.copyOf(directory.listAdvertisements())));
             context.getMetrics().increment("gatewayDirectorySyncs");
         }
     }
 
     /** Call it with each advertisement that the directory has accepted. */
-    void onAccepted(Advertisement advertisement) {
+    void onAccepted(Advertisement advertisement, DirectoryUpdate update, Dissemination dissemination) {
         if (!leasesByGatewayId.isEmpty()) {
-            unsent.add(advertisement);
+            unsent.add(update);
+            dueNs = Math.min(dueNs, sentNs + dissemination.intervalNs);
         }
         if (advertisement instanceof Advertisement.Gateway gateway && !gateway.suspected()) {
             scanDue |= areLeaseNodesSuspected(gateway);
@@ -66,12 +72,16 @@ final class GatewayLeases {
         scanDue |= advertisement instanceof Advertisement.Suspicion;
     }
 
-    void flush() {
-        if (!unsent.isEmpty()) {
+    /** Returns when to call again. */
+    long sendDueBatch(long nowNs) {
+        if (nowNs >= dueNs) {
+            sentNs = nowNs;
+            dueNs = Long.MAX_VALUE;
             leasesByGatewayId.forEach((gatewayId, lease) -> context.sendToGateway(
                     gatewayId, new WorldNotice.Advertised(lease.leaseId, ++lease.batchNumber, unsent)));
             unsent.clear();
         }
+        return dueNs;
     }
 
     /** Returns the gateways whose lease here has expired, and those that no node monitors any more. Call it every 100 ms. */

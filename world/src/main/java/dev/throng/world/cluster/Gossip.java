@@ -1,27 +1,26 @@
 package dev.throng.world.cluster;
 
 import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.AdvertisementDelta;
+import dev.throng.protocol.node.AdvertisementVersion;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.DirectoryRequest;
+import dev.throng.protocol.node.DirectoryUpdate;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Floods changed advertisements over the {@link Overlay}. Nothing is repeated: a quiet cluster sends only heartbeats,
+ * Spreads changed advertisements over the {@link Overlay}, as {@link Dissemination} classifies them. Nothing is repeated: a quiet cluster sends only heartbeats,
  * {@link DirectorySync} repairs losses, and a silent node is reported by a flooded suspicion, which it can refute.
  */
 public final class Gossip {
-    private static final long FLUSH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long URGENT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(3);
+    private static final long FLUSH_INTERVAL_NS = Dissemination.PERIODIC.intervalNs;
 
     /** The probes of dead nodes that the whole cluster sends in each flush interval, on average. */
     private static final int PROBES_PER_INTERVAL = 3;
@@ -31,31 +30,30 @@ public final class Gossip {
     private final Overlay overlay;
     private final DirectorySync sync;
     private final ClockExchange clocks;
-    private final Map<Integer, Advertisement> unsentByKey = new LinkedHashMap<>();
+    private final GossipOutboxes outboxes;
     private final GatewayLeases leases;
     private long nodeSequence;
-    private long floodCount;
-    private boolean urgent = true;
+
     private boolean leaderChanged;
-    private long lastFlushNs;
+
     private long lastPeriodicFlushNs;
 
     public Gossip(NodeContext context, LogicalClock clock) {
         this.context = context;
         this.directory = context.getDirectory();
         this.overlay = new Overlay(context);
-        this.sync = new DirectorySync(context);
         this.leases = new GatewayLeases(context);
         this.clocks = new ClockExchange(context, clock);
-        this.lastFlushNs = context.nanoTime() - FLUSH_INTERVAL_NS;
-        this.lastPeriodicFlushNs = lastFlushNs;
+        this.outboxes = new GossipOutboxes(context, overlay, clocks);
+        this.sync = new DirectorySync(context, overlay, outboxes);
+        this.lastPeriodicFlushNs = context.nanoTime() - FLUSH_INTERVAL_NS;
     }
 
     /** Adds a node that the registry lists, unless it has advertised itself. */
     public void addPeer(NodeDescriptor node) {
         var advertisement = new Advertisement.Node(node, 0, false, 0, 0);
         if (directory.update(advertisement)) {
-            leases.onAccepted(advertisement);
+            leases.onAccepted(advertisement, advertisement, Dissemination.FLOOD);
             overlay.onMembershipChanged();
         }
     }
@@ -74,9 +72,9 @@ public final class Gossip {
         switch (message) {
             case WorldMessage.ClockSample sample -> clocks.onSample(senderNodeId, sample);
             case WorldMessage.GossipBatch batch -> onBatch(senderNodeId, batch);
-            case WorldMessage.SyncRequest request -> sync.onRequest(senderNodeId, request, floodCount);
+            case WorldMessage.SyncRequest request -> sync.onRequest(senderNodeId, request);
             case WorldMessage.SyncReply reply -> {
-                reply.advertisements().forEach(this::receive);
+                reply.advertisements().forEach(advertisement -> receive(advertisement, advertisement, senderNodeId));
                 sync.onReply(senderNodeId, reply);
             }
         }
@@ -89,7 +87,7 @@ public final class Gossip {
                 // A dedicated gateway with a node's identifier is not advertised. The directory tells it of the
                 // conflict.
                 if (gateway.isEmbedded() || directory.findNode(gatewayId) == null) {
-                    accept(gateway);
+                    publish(gateway);
                 }
                 leases.renewLease(gatewayId, leaseId);
             }
@@ -97,7 +95,7 @@ public final class Gossip {
     }
 
     public void advertiseShard(Advertisement.Shard shard) {
-        accept(shard);
+        publish(shard);
     }
 
     /** Returns whether some shard's leader has changed since the last call. */
@@ -109,23 +107,17 @@ public final class Gossip {
 
     /** Sends what is due, and returns the time until more is. */
     public long poll(long nowNs) {
-        boolean periodic = nowNs - lastPeriodicFlushNs >= FLUSH_INTERVAL_NS;
-        if (periodic) {
+        if (nowNs - lastPeriodicFlushNs >= FLUSH_INTERVAL_NS) {
             lastPeriodicFlushNs = nowNs;
             overlay.checkPeers().forEach(this::suspect);
             leases.checkGateways().forEach(this::suspectGateway);
             clocks.sendSamples(overlay.getPeerIds());
             probeDeadNode();
+            overlay.getPeerIds().forEach(outboxes::sendBatch);
+            sync.updateSubscriptions();
         }
-        if (periodic || (urgent && nowNs - lastFlushNs >= URGENT_INTERVAL_NS)) {
-            floodCount += unsentByKey.isEmpty() ? 0 : 1;
-            context.sendToNodes(overlay.getPeerIds(), createBatch(List.copyOf(unsentByKey.values())));
-            unsentByKey.clear();
-            urgent = false;
-            lastFlushNs = nowNs;
-        }
-        leases.flush();
-        return (urgent ? lastFlushNs + URGENT_INTERVAL_NS : lastPeriodicFlushNs + FLUSH_INTERVAL_NS) - nowNs;
+        long dueNs = Math.min(outboxes.sendDueBatches(nowNs), leases.sendDueBatch(nowNs));
+        return Math.min(dueNs, lastPeriodicFlushNs + FLUSH_INTERVAL_NS) - nowNs;
     }
 
     int getNodeCount() {
@@ -133,7 +125,7 @@ public final class Gossip {
     }
 
     void advertiseNode(Advertisement.Node node) {
-        accept(node.withSequence(++nodeSequence));
+        publish(node.withSequence(++nodeSequence));
     }
 
     private void onBatch(int senderNodeId, WorldMessage.GossipBatch batch) {
@@ -142,85 +134,82 @@ public final class Gossip {
         }
         clocks.onSample(senderNodeId, batch.clock());
         overlay.onHeard(senderNodeId);
-        batch.advertisements().forEach(this::receive);
-        sync.onBatch(senderNodeId, batch);
+        boolean decoded = AdvertisementDelta.decodeUpdates(
+                batch.updates(), directory, (advertisement, update) -> receive(advertisement, update, senderNodeId));
+        sync.onBatch(senderNodeId, batch, decoded);
         Advertisement.Node sender = directory.findNode(senderNodeId);
         if (sender != null
                 && (directory.isSuspected(senderNodeId) || sender.descriptor().bootNonce() != batch.bootNonce())) {
-            // The sender has yet to refute this, and may be in nobody's overlay. A reply vouches for no flood at count
-            // 0.
+            // The sender has yet to refute this, and may be in nobody's overlay.
             context.sendToNode(
                     senderNodeId,
                     new WorldMessage.SyncReply(
-                            context.getNode().bootNonce(), 0, List.of(new Advertisement.Suspicion(sender))));
+                            0, context.getNode().bootNonce(), 0, List.of(new Advertisement.Suspicion(sender))));
         }
     }
 
-    private void receive(Advertisement advertisement) {
+    private void receive(Advertisement advertisement, DirectoryUpdate update, int senderNodeId) {
         Advertisement.Node node = findSubject(advertisement);
         if (node == null || node.descriptor().nodeId() != context.getNodeId()) {
-            accept(advertisement);
+            accept(advertisement, update, senderNodeId);
             return;
         }
         boolean earlierRun = node.descriptor().bootNonce() != context.getNode().bootNonce();
         if (node.sequence() >= nodeSequence && (earlierRun || advertisement instanceof Advertisement.Suspicion)) {
             nodeSequence = node.sequence() + (earlierRun ? Advertisement.RESTART_SEQUENCE_MARGIN : 0);
             Advertisement.Node own = Objects.requireNonNull(directory.findNode(context.getNodeId()));
-            advertiseNode(own);
-            urgent = true;
+            Advertisement.Node refutation = own.withSequence(++nodeSequence);
+            directory.update(refutation);
+            forward(refutation, refutation, Dissemination.FLOOD, 0);
         }
     }
 
     private void suspect(int nodeId) {
-        if (accept(new Advertisement.Suspicion(Objects.requireNonNull(directory.findNode(nodeId))))) {
+        if (publish(new Advertisement.Suspicion(Objects.requireNonNull(directory.findNode(nodeId))))) {
             context.getMetrics().increment("nodesSuspected");
         }
     }
 
     private void suspectGateway(Advertisement.Gateway gateway) {
-        if (accept(gateway.toSuspected())) {
+        if (publish(gateway.toSuspected())) {
             context.getMetrics().increment("gatewaysSuspected");
         }
     }
 
-    /** Stores and floods {@code advertisement} if it is new, and returns whether it was. */
-    private boolean accept(Advertisement advertisement) {
-        Advertisement.Node node = findSubject(advertisement);
-        if (node != null) {
-            int nodeId = node.descriptor().nodeId();
-            Advertisement.Node known = directory.findNode(nodeId);
-            boolean wasSuspected = directory.isSuspected(nodeId);
-            if (!directory.update(advertisement)) {
-                return false;
-            }
-            if (known == null || wasSuspected != directory.isSuspected(nodeId)) {
-                overlay.onMembershipChanged();
-                urgent = true;
-            } else {
-                urgent |= known.state() != node.state() || !known.descriptor().equals(node.descriptor());
-            }
-        } else if (advertisement instanceof Advertisement.Shard shard) {
-            Advertisement.Shard known = directory.findShard(shard.shardId());
-            if (!directory.update(shard)) {
-                return false;
-            }
-            boolean newLeader = known == null || known.term() != shard.term();
-            leaderChanged |= newLeader;
-            urgent |= newLeader || (known != null && !known.leaves().equals(shard.leaves()));
-            clocks.onShardChanged();
-        } else if (advertisement instanceof Advertisement.Gateway gateway) {
-            Advertisement.Gateway known = directory.findGateway(gateway.getGatewayId());
-            if (!directory.update(gateway)) {
-                return false;
-            }
-            urgent |= known == null
-                    || known.suspected() != gateway.suspected()
-                    || known.draining() != gateway.draining()
-                    || !known.descriptor().equals(gateway.descriptor());
+    /** Only the origin creates a delta, so that its predecessor is a version that every node has had. */
+    private boolean publish(Advertisement advertisement) {
+        AdvertisementVersion version = AdvertisementVersion.of(advertisement);
+        Advertisement previous = version.findStored(directory);
+        boolean successor = previous != null && version.isNewerThan(AdvertisementVersion.of(previous));
+        return accept(
+                advertisement,
+                successor
+                        ? AdvertisementDelta.createUpdate(Objects.requireNonNull(previous), advertisement)
+                        : advertisement,
+                0);
+    }
+
+    /** Stores and forwards {@code advertisement}, which {@code update} encodes, if it is new. Returns whether it was. */
+    private boolean accept(Advertisement advertisement, DirectoryUpdate update, int senderNodeId) {
+        Dissemination dissemination = Dissemination.classify(advertisement, directory);
+        if (!directory.update(advertisement)) {
+            return false;
         }
-        unsentByKey.put(DirectorySync.getVersion(advertisement).key(), advertisement);
-        leases.onAccepted(advertisement);
+        boolean flooded = dissemination == Dissemination.FLOOD;
+        if (advertisement instanceof Advertisement.Shard) {
+            leaderChanged |= flooded;
+            clocks.onShardChanged();
+        } else if (flooded && findSubject(advertisement) != null) {
+            overlay.onMembershipChanged();
+        }
+        forward(advertisement, flooded ? advertisement : update, dissemination, senderNodeId);
         return true;
+    }
+
+    private void forward(
+            Advertisement advertisement, DirectoryUpdate update, Dissemination dissemination, int senderNodeId) {
+        outboxes.addUpdate(update, Dissemination.getOriginId(advertisement), dissemination, senderNodeId);
+        leases.onAccepted(advertisement, update, dissemination);
     }
 
     private static Advertisement.@Nullable Node findSubject(Advertisement advertisement) {
@@ -235,13 +224,7 @@ public final class Gossip {
     private void probeDeadNode() {
         List<Integer> deadNodeIds = overlay.getDeadNodeIds();
         if (!deadNodeIds.isEmpty() && context.getRandom().nextInt(overlay.getNodeCount()) < PROBES_PER_INTERVAL) {
-            context.sendToNode(
-                    deadNodeIds.get(context.getRandom().nextInt(deadNodeIds.size())), createBatch(List.of()));
+            outboxes.sendBatch(deadNodeIds.get(context.getRandom().nextInt(deadNodeIds.size())));
         }
-    }
-
-    private WorldMessage.GossipBatch createBatch(List<Advertisement> advertisements) {
-        return new WorldMessage.GossipBatch(
-                clocks.createSample(), context.getNode().bootNonce(), floodCount, advertisements);
     }
 }

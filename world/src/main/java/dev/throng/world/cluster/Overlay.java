@@ -3,12 +3,14 @@ package dev.throng.world.cluster;
 import dev.throng.protocol.node.Directory;
 import dev.throng.world.shard.NodeContext;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntArrayList;
 
 /**
  * The peers of a node's gossip, and their failure detection. On the ring of all known nodes, they are the two nearest
@@ -25,6 +27,13 @@ final class Overlay {
     /** A node is cut off itself if it has heard no peer for this long. */
     private static final long ISOLATION_TIMEOUT_NS = SILENCE_TIMEOUT_NS / 2;
 
+    /** A peer is late after this much silence, and for {@link #LATE_DURATION_NS} more. Other peers then supply its origins too. */
+    private static final long LATE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(170);
+
+    private static final long LATE_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private final BroadcastTrees trees = new BroadcastTrees();
+    private final Map<Integer, Long> lateNsByPeerId = new TreeMap<>();
     private final NodeContext context;
     private final Directory directory;
     private Map<Integer, Long> heardNsByPeerId = new TreeMap<>();
@@ -50,6 +59,10 @@ final class Overlay {
 
     Set<Integer> getPeerIds() {
         return heardNsByPeerId.keySet();
+    }
+
+    BitSet computePrunedOrigins(int peerId) {
+        return trees.computePrunedOrigins(peerId, lateNsByPeerId.keySet());
     }
 
     List<Integer> getDeadNodeIds() {
@@ -94,6 +107,13 @@ final class Overlay {
         if (unreliable) {
             heardNsByPeerId.replaceAll((_, _) -> nowNs);
         }
+        lateNsByPeerId.values().removeIf(lateNs -> nowNs - lateNs > LATE_DURATION_NS);
+        // Silence is measured up to the latest message of any peer, so a stall of this node makes no peer late.
+        heardNsByPeerId.forEach((peerId, heardNs) -> {
+            if (lastHeardNs - heardNs > LATE_TIMEOUT_NS) {
+                lateNsByPeerId.put(peerId, nowNs);
+            }
+        });
         return heardNsByPeerId.entrySet().stream()
                 .filter(peer -> nowNs - peer.getValue() >= SILENCE_TIMEOUT_NS)
                 .map(Map.Entry::getKey)
@@ -107,23 +127,40 @@ final class Overlay {
                 .toArray();
         int ownIndex = Arrays.binarySearch(ring, context.getNodeId());
         Map<Integer, Long> peers = new TreeMap<>();
-        for (int direction : new int[] {1, -1}) {
-            int ringPeerCount = 0;
-            int nextDistance = DISTANCE_BASE;
-            for (int distance = 1; distance < ring.length; distance++) {
-                int nodeId = ring[Math.floorMod(ownIndex + direction * distance, ring.length)];
-                if ((ringPeerCount < RING_PEERS_PER_SIDE || distance == nextDistance) && directory.isLive(nodeId)) {
-                    ringPeerCount++;
-                    peers.put(nodeId, heardNsByPeerId.getOrDefault(nodeId, nowNs));
-                }
-                nextDistance *= distance == nextDistance ? DISTANCE_BASE : 1;
-            }
+        var liveIndexes = new BitSet();
+        for (int index = 0; index < ring.length; index++) {
+            liveIndexes.set(index, directory.isLive(ring[index]));
         }
+        for (int index : listPeerIndexes(ownIndex, ring.length, liveIndexes)) {
+            peers.put(ring[index], heardNsByPeerId.getOrDefault(ring[index], nowNs));
+        }
+        trees.computeParents(ring, ownIndex, index -> listPeerIndexes(index, ring.length, liveIndexes));
         heardNsByPeerId = peers;
         nodeCount = ring.length;
         deadNodeIds = Arrays.stream(ring)
                 .filter(nodeId -> !directory.isLive(nodeId))
                 .boxed()
                 .toList();
+    }
+
+    private static int[] listPeerIndexes(int ownIndex, int ringLength, BitSet liveIndexes) {
+        var indexes = new IntArrayList();
+        for (int direction : new int[] {1, -1}) {
+            int ringPeerCount = 0;
+            int nextDistance = DISTANCE_BASE;
+            for (int distance = 1;
+                    distance < ringLength;
+                    distance = ringPeerCount < RING_PEERS_PER_SIDE ? distance + 1 : nextDistance) {
+                int index = Math.floorMod(ownIndex + direction * distance, ringLength);
+                if (liveIndexes.get(index)) {
+                    ringPeerCount++;
+                    if (!indexes.containsInt(index)) {
+                        indexes.addInt(index);
+                    }
+                }
+                nextDistance *= distance == nextDistance ? DISTANCE_BASE : 1;
+            }
+        }
+        return indexes.toIntArray();
     }
 }

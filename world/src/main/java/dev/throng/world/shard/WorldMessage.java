@@ -5,6 +5,8 @@ import dev.throng.protocol.codec.Tag;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.AdvertisementVersion;
+import dev.throng.protocol.node.DirectoryUpdate;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.channel.Channels;
@@ -33,22 +35,26 @@ public sealed interface WorldMessage {
     /**
      * New advertisements; a heartbeat has none.
      *
-     * @param floodCount the batches with advertisements that this run of the sender has flooded, this one included
+     * @param batchNumber grows by one with each batch to this receiver that has updates
      */
     @Tag(1)
-    record GossipBatch(ClockSample clock, long bootNonce, long floodCount, List<Advertisement> advertisements)
+    record GossipBatch(ClockSample clock, long bootNonce, long batchNumber, List<DirectoryUpdate> updates)
             implements ForGossip {}
 
-    /** Asks for every advertisement that is newer than {@code versions}. */
+    /**
+     * Sets the sender's subscription, and asks for the advertisements that are newer than {@code versions}.
+     *
+     * @param prunedOriginIds a bit set of the nodes whose routine advertisements the sender gets from other peers
+     * @param whole whether it asks for the whole directory, or only for the origins that its last request had pruned and this one does not
+     */
     @Tag(15)
-    record SyncRequest(List<Version> versions) implements ForGossip {}
+    record SyncRequest(long requestId, byte[] prunedOriginIds, boolean whole, List<AdvertisementVersion> versions)
+            implements ForGossip {}
 
-    /** The position of an advertisement in its order. {@code key} is a shard identifier, a negated node identifier, or less for a gateway. */
-    record Version(int key, long major, long minor) {}
-
-    /** What the requester lacks of all that the sender knew at {@code floodCount}. */
+    /** What the requester lacks of all that the sender knew at {@code batchNumber}. An unsolicited one has {@code requestId} 0. */
     @Tag(16)
-    record SyncReply(long bootNonce, long floodCount, List<Advertisement> advertisements) implements ForGossip {}
+    record SyncReply(long requestId, long bootNonce, long batchNumber, List<Advertisement> advertisements)
+            implements ForGossip {}
 
     @Tag(2)
     record ChannelBatch(int shardId, Channels.Batch batch) implements ForShard {}
