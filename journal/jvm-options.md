@@ -94,3 +94,31 @@ The table gives the worst 2 s of that rush, on 5 nodes with 2,400 avatars.
 
 The bad runs had twice the run-queue wait at similar CPU use, so the machine's other load may explain more than the options do. Compiling without uncommon traps was adopted later, for failovers, together with C2 thresholds
 of ten times the default; [mass-failover.md](mass-failover.md) has their figures.
+
+## Revision for dedicated gateways
+
+Once gateways had their own processes, sockets, TLS and Raft became about half of a node's time, and the options above kept most of that code out of C2. On a full field G1 also paused a node for about 9 ms every 2 s.
+
+Nodes with different options ran in one cluster, so that they shared the machine's noise (load average 36 to 44): 5 nodes, 2 gateways, TLS, 1,800 avatars. Each row pairs one leader and one follower. World CPU time is in ms per tick.
+
+| Run | Options | Leader | Follower | C2 time per node |
+| --- | --- | --- | --- | --- |
+| 1 | ZGC, the former compiler options | 5.69 | 4.18 | 1.2 s |
+| 1 | ZGC, three inlining limits | 3.43 | 2.41 | 9.5 s |
+| 2 | ZGC, default compiler | 3.51 | 2.38 | 14.5 s |
+| 2 | ZGC, inlining limits, no uncommon traps (adopted) | 3.80 | 2.71 | 8.0 s |
+| 3 | G1, the former compiler options (0.1.0) | 5.13 | 4.00 | 1.0 s |
+| 3 | Adopted | 3.73 | 2.63 | 7.3 s |
+
+The trap limits cost about a tenth. They stay on the evidence of [mass-failover.md](mass-failover.md), which was not measured again.
+The median safepoint fell from 8.6 ms with G1 to 0.06 ms, in separate runs. ZGC's threads take 0.2 to 0.8 ms per tick against G1's 0.1. With a heap of 320 MiB, a node with an embedded gateway reached 523 MiB resident, so the heap is 288 MiB.
+ZGC warns about `UseTransparentHugePages` unless the kernel enables it for shared memory, so that option went too.
+
+An AOT cache with method profiles does not replace the [warm-up](warm-up.md) under ZGC. The cache was trained on the warm-up itself, which then ran twice per process, in three alternate pairs of processes:
+
+| Thread CPU time | First execution | Second execution |
+| --- | --- | --- |
+| Without the cache | 2.12, 2.44, 2.81 s | 0.81, 1.06, 1.03 s |
+| With it | 1.74, 2.36, 2.07 s | 0.67, 1.11, 1.02 s |
+
+It removes a quarter of the first execution's extra cost, and the warm-up removes all of it. So a node still runs the simulator at start.
