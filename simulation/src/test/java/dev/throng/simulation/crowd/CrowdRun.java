@@ -260,7 +260,7 @@ final class CrowdRun {
     private String formatSummary() {
         Sample last = samples.getLast();
         return ("summary: handoffs=%d moves=%d splits=%d merges=%d meanNodes=%.1f maxOnNode=%d maxMisplaced=%d refused=%d partlyRefused=%d"
-                        + " loginMs=%.0f/%d teleportMs=%.0f/%d/%d secondHops=%d/%d maxInputDelayMs=%d leaves=%d regionsPerNode=%.1f/%.1f movedFractions=%s releaseSeconds=%s%n%s%n%s")
+                        + " loginMs=%.0f/%d teleportMs=%.0f/%d/%d secondHops=%d/%d maxInputDelayMs=%d leaves=%d shards=%d regionsPerNode=%.1f/%.1f movedFractions=%s releaseSeconds=%s%n%s%n%s")
                 .formatted(
                         crowd.handoffCount,
                         last.getCounter(WorldStatus.REPARTITION_MOVES),
@@ -283,6 +283,11 @@ final class CrowdRun {
                         crowd.teleportedAvatarCount,
                         crowd.maxInputDelayNs / 1_000_000,
                         last.countLeaves(),
+                        cluster.findRunningNode(1)
+                                .getWorld()
+                                .getDirectory()
+                                .getShards()
+                                .size(),
                         samples.stream()
                                 .mapToDouble(Sample::getRegionsPerBusyNode)
                                 .max()

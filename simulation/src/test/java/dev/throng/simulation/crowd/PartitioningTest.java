@@ -10,6 +10,7 @@ import static dev.throng.simulation.crowd.Populations.step;
 import static dev.throng.simulation.crowd.Populations.teleport;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.loadtest.scenario.Fault;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldStatus;
 import java.util.List;
@@ -180,6 +181,21 @@ class PartitioningTest {
         run.cluster.getNode(4).kill();
 
         assertThat(run.runUntil(16).getMaxAvatarCount()).isLessThanOrEqualTo(CAPACITY);
+    }
+
+    /** The other nodes are too full to take all avatars out of the failed nodes' regions. */
+    @Test
+    void restartedNodesOfOverfullClusterRegainTheirRegions() {
+        String wander = step(0, "wander", ", \"speed\": 1.4");
+        var run = new CrowdRun(createScenario(8, 40, population("crowd", 2_000, FIELD, 0, 6, wander)), 8, CAPACITY);
+        run.crowd.minStep = 80;
+        new CrowdFaults(run.cluster, 1).scheduleFault(new Fault(12, Fault.Kind.KILL, Fault.Target.BUSIEST, 2, 10));
+
+        CrowdRun.Sample after = run.runUntil(30);
+
+        assertThat(after.countBusyNodes()).isEqualTo(8);
+        assertThat(after.countPopulatedRegions()).isEqualTo(8);
+        assertThat(after.getMaxAvatarCount()).isLessThanOrEqualTo(CAPACITY);
     }
 
     @Test

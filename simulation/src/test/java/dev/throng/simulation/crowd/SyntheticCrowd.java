@@ -341,7 +341,12 @@ final class SyntheticCrowd {
                 Position spawn = member.getPosition(group.path.getX(), group.path.getY());
                 cluster.findRunningNode(member.id)
                         .sendRequest(new GatewayRequest.Login(
-                                cluster.definition.findHomeShardId(member.id), identity, member.id, spawn, 0, false));
+                                cluster.definition.findHomeShardId(member.id),
+                                identity,
+                                member.id,
+                                spawn,
+                                TimeUnit.NANOSECONDS.toMillis(tick * Limits.TICK_NS - group.planned.joinNs()),
+                                false));
             }
         }
     }

@@ -15,12 +15,11 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Gives each node one region to lead. A home shard and an emptied second region return to the node that they were created for, and a
- * node for which no region exists asks for one. A populated region changes its leader only if a drain cannot empty it.
+ * node for which no region exists asks for one. A region takes avatars to another leader only if handoffs cannot empty it.
  */
 final class LeaderBalancer {
-    private static final long MIN_TENURE_NS = TimeUnit.MILLISECONDS.toNanos(PlacementConstants.MIN_TENURE_MS);
 
-    /** How long a draining node tries to empty its regions by transfers. */
+    /** How long a node tries to empty a region by handoffs. */
     private static final int EVACUATION_TIMEOUT_MS = 3_000;
 
     /** Time for a restarted node to learn which regions it has, and for an unavailable one to recover. */
@@ -41,14 +40,14 @@ final class LeaderBalancer {
     void balanceLeaders(Collection<Leadership> leaderships, Advertisement.Node node) {
         for (Leadership leadership : leaderships) {
             Replica replica = leadership.getReplica();
-            boolean inUse = leadership.getLeader() instanceof RegionLeader region && !region.isUnused();
-            if (inUse && drainingMs < EVACUATION_TIMEOUT_MS) {
+            long tenureMs = TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - leadership.getStartNs());
+            if (leadership.getLeader() instanceof RegionLeader region && isPinned(region)) {
                 replica.setPreferredLeader(context.getNodeId());
             } else if (!node.draining() && !(node.avoided() && ShardIds.isHome(leadership.getShardId()))) {
                 int originId = ShardIds.getPreferredNodeId(leadership.getShardId());
                 boolean returns = leadership.getShardId() != node.regionId()
                         && isSuccessor(originId)
-                        && context.nanoTime() - leadership.getStartNs() >= MIN_TENURE_NS;
+                        && tenureMs >= PlacementConstants.MIN_TENURE_MS;
                 replica.setPreferredLeader(returns ? originId : 0);
             } else {
                 replica.setPreferredLeader(chooseSuccessorId(replica));
@@ -59,6 +58,12 @@ final class LeaderBalancer {
         if (regionlessMs >= DISCOVERY_TIMEOUT_MS && regionlessMs % RETRY_INTERVAL_MS == 0) {
             requestRegion();
         }
+    }
+
+    private boolean isPinned(RegionLeader region) {
+        return drainingMs < EVACUATION_TIMEOUT_MS
+                && (!region.listLeafLoads().isEmpty()
+                        || (!region.isEmptyRegion() && region.getReleaseAgeMs() < EVACUATION_TIMEOUT_MS));
     }
 
     /** Returns the least loaded replica. Without one, the shard's identifier picks a node, so that shards scatter. */

@@ -22,18 +22,19 @@ final class Planner {
         return returns.isEmpty() ? SplitPolicy.planSplit(snapshot) : returns;
     }
 
-    /** Returns {@link #planRelief}, or else the transfers that reduce the number of regions and nodes in use. */
+    /** Returns {@link #planRelief}, or the transfers that reduce the number of regions and nodes in use. */
     static List<Transfer> planTransfers(LoadSnapshot snapshot) {
-        List<Transfer> relief = planRelief(snapshot);
-        if (!relief.isEmpty() || snapshot.trend().tenureMs() < MIN_TENURE_MS) {
-            return relief;
+        if (snapshot.trend().tenureMs() < MIN_TENURE_MS || snapshot.node().draining()) {
+            return planRelief(snapshot);
         }
         List<LeafLoad> secondary = snapshot.leaves().stream()
                 .filter(leaf -> leaf.regionId() != snapshot.node().regionId())
                 .toList();
-        return secondary.isEmpty()
-                ? MergePolicy.planMerges(snapshot)
-                : Transfer.createAll(secondary, snapshot.node(), Transfer.Reason.CONSOLIDATE);
+        if (!secondary.isEmpty()) {
+            return Transfer.createAll(secondary, snapshot.node(), Transfer.Reason.CONSOLIDATE);
+        }
+        List<Transfer> relief = planRelief(snapshot);
+        return relief.isEmpty() ? MergePolicy.planMerges(snapshot) : relief;
     }
 
     /** Returns the subtrees of one region's {@code leaves} whose cuts are no longer of use. */

@@ -45,6 +45,7 @@ public final class RegionLeader implements ShardLeader {
     private final ByteWriter deferredInputs = new ByteWriter();
     private final List<Command> treeCommands = new ArrayList<>();
     private final Map<Long, Consumer<Boolean>> callbacksByTransferId = new HashMap<>();
+    private long releasedNs;
     private int inputBytes;
     private boolean leavesChanged;
 
@@ -52,6 +53,7 @@ public final class RegionLeader implements ShardLeader {
         this.context = context;
         this.nodeLoad = nodeLoad;
         this.state = state;
+        this.releasedNs = context.nanoTime();
 
         this.moves = new MovePlanner(context, state);
         this.attachments = new Attachments(context, state);
@@ -173,9 +175,9 @@ public final class RegionLeader implements ShardLeader {
         return state.getRegionId();
     }
 
-    /** Returns whether the region has neither leaves nor entities. */
-    public boolean isUnused() {
-        return getBounds().isEmpty() && isEmptyRegion();
+    /** Returns the time since this leader started or last released leaves. */
+    public long getReleaseAgeMs() {
+        return TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - releasedNs);
     }
 
     public int countAvatars() {
@@ -275,6 +277,7 @@ public final class RegionLeader implements ShardLeader {
         @Override
         public void onTransferApplied(Command.TransferLeaves transfer, boolean released, RectangleSet formerBounds) {
             if (released) {
+                releasedNs = context.nanoTime();
                 leavesChanged = true;
                 meters.onLeavesReplaced();
                 moves.markDisplaced(formerBounds, getBounds());
