@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.agrona.collections.Int2IntCounterMap;
 
 /**
  * A gateway's leases on nodes, each of which sends it every advertisement. A dedicated gateway holds three in different failure
@@ -33,6 +34,12 @@ final class DirectoryFeed {
     private static final int MIN_RENEWALS_BETWEEN_SYNCS = 3;
 
     private static final int DISCONNECTED_RENEWAL_COUNT = 12;
+
+    /** A node with more leases is relieved of them where another has fewer. A gateway starts with leases on the founders. */
+    private static final int TARGET_LEASES_PER_NODE = 2;
+
+    /** The mean number of renewals between two moves of a lease. It is random, so that gateways do not move in step. */
+    private static final int RENEWALS_PER_MOVE = 8;
 
     private static final class Lease {
         final long leaseId;
@@ -125,7 +132,35 @@ final class DirectoryFeed {
             for (int count = leasesByNodeId.size(); count < DEDICATED_LEASE_COUNT; count++) {
                 selectNode().ifPresent(node -> startLease(node.nodeId()));
             }
+            rebalanceLeases();
         }
+    }
+
+    /** Moves one lease from the node with the most, while all three are healthy. */
+    private void rebalanceLeases() {
+        Int2IntCounterMap counts = countLeases();
+        int sourceId = leasesByNodeId.keySet().stream()
+                .max(Comparator.comparingInt(counts::get))
+                .orElse(0);
+        if (counts.get(sourceId) <= TARGET_LEASES_PER_NODE
+                || leasesByNodeId.values().stream()
+                        .anyMatch(lease -> lease.unansweredCount > 0 || lease.batchNumber < 0)
+                || environment.random().nextInt(RENEWALS_PER_MOVE) != 0) {
+            return;
+        }
+        Lease lease = leasesByNodeId.remove(sourceId);
+        selectNode()
+                .map(NodeDescriptor::nodeId)
+                .filter(nodeId -> counts.get(nodeId) + 1 < counts.get(sourceId))
+                .ifPresentOrElse(this::startLease, () -> leasesByNodeId.put(sourceId, lease));
+    }
+
+    private Int2IntCounterMap countLeases() {
+        var counts = new Int2IntCounterMap(0);
+        directory
+                .listAvailableGateways()
+                .forEach(gateway -> gateway.leaseNodeIds().forEach(counts::incrementAndGet));
+        return counts;
     }
 
     private void startLease(int nodeId) {
@@ -142,11 +177,13 @@ final class DirectoryFeed {
                 .map(NodeDescriptor::failureDomain)
                 .collect(Collectors.toSet());
         boolean connected = findConnectedSinceNs().isPresent();
+        Int2IntCounterMap counts = countLeases();
         return nodes.stream()
                 .filter(node -> !leasesByNodeId.containsKey(node.nodeId()) && node.nodeId() != environment.nodeId())
                 .min(Comparator.comparing((NodeDescriptor node) -> connected && directory.isSuspected(node.nodeId()))
                         .thenComparing(node -> usedDomains.contains(node.failureDomain()))
                         .thenComparingLong(node -> failureTimesNs.getOrDefault(node.nodeId(), Long.MIN_VALUE))
+                        .thenComparingInt(node -> counts.get(node.nodeId()))
                         .thenComparingLong(node -> -RendezvousHash.computeWeight(environment.nodeId(), node.nodeId())));
     }
 }

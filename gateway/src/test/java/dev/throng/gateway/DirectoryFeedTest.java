@@ -61,6 +61,24 @@ class DirectoryFeedTest {
     }
 
     @Test
+    void movesLeaseFromNodeWithManyButKeepsThreeFailureDomains() {
+        gateway.poll();
+        List<Integer> initialNodeIds = List.copyOf(leaseIdsByNodeId.keySet());
+        List<Advertisement> others = IntStream.range(101, 105)
+                .<Advertisement>mapToObj(gatewayId ->
+                        new Advertisement.Gateway(createDescriptor(gatewayId), 1, false, initialNodeIds, false, 0, 100))
+                .toList();
+        for (int renewal = 0; renewal < 200; renewal++) {
+            deliverBatch(Map.copyOf(leaseIdsByNodeId), 0, others);
+            leaseIdsByNodeId.clear();
+            nowNs += TimeUnit.MILLISECONDS.toNanos(250);
+            gateway.poll();
+        }
+
+        assertThat(leaseIdsByNodeId).hasSize(3).containsKeys(9, 10).doesNotContainKey(initialNodeIds.getFirst());
+    }
+
+    @Test
     void refusesIdentifierOfFounder() {
         assertThatIllegalArgumentException().isThrownBy(() -> createGateway(3)).withMessageContaining("gatewayId=3");
     }

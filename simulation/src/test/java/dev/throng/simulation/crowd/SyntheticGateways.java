@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
 
-/** The control traffic of dedicated gateways: each holds three leases, and advertises its share of the sessions. */
+/** The control traffic of dedicated gateways: each holds three leases, already balanced, and advertises its share of the sessions. */
 final class SyntheticGateways {
     static final int FIRST_ID = 2_001;
 
@@ -20,13 +20,18 @@ final class SyntheticGateways {
 
     static void startGateways(WorldCluster cluster, int gatewayCount, IntSupplier avatarCount) {
         var random = new SplittableRandom(1);
+        int nodeCount = cluster.definition.founders().size();
+        var leaseCounts = new int[nodeCount + 1];
+        int maxLeaseCount = Math.ceilDiv(3 * gatewayCount, nodeCount - 2) + 1;
         for (int gatewayId = FIRST_ID; gatewayId < FIRST_ID + gatewayCount; gatewayId++) {
-            List<Integer> nodeIds = random.ints(1, cluster.definition.founders().size() + 1)
+            List<Integer> nodeIds = random.ints(1, nodeCount + 1)
+                    .filter(nodeId -> leaseCounts[nodeId] < maxLeaseCount)
                     .distinct()
                     .limit(3)
                     .sorted()
                     .boxed()
                     .toList();
+            nodeIds.forEach(nodeId -> leaseCounts[nodeId]++);
             NodeDescriptor descriptor = cluster.createDescriptor(gatewayId);
             int offset = random.nextInt(SESSION_STEP);
             cluster.loop.scheduleAfter(
