@@ -187,7 +187,7 @@ test("a blocked main thread marks the view stale but causes no failover", async 
 
 test("a migration switches only on Ready, and drops replayed voice frames", async (context) => {
   const [gateways, active] = await FakeGateways.createLoggedIn(context);
-  active.deliver({ type: "Redirect", gateway: ENDPOINTS[1]! });
+  active.deliver({ type: "Redirect", gateway: ENDPOINTS[1]!, alternativeIds: [] });
   await gateways.advance(1_500, active);
   const target = gateways.sockets.at(-1)!;
   gateways.client.sendInput(STEP);

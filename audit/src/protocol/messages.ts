@@ -146,7 +146,7 @@ export const gatewayMessage = createUnion({
   Attached: [3, { sessionEpoch: int, state: avatarState }],
   Resumed: [4, {}],
   ResetRequired: [5, {}],
-  Redirect: [6, { gateway: endpoint }],
+  Redirect: [6, { gateway: endpoint, alternativeIds: createArray(int) }],
   StandbyCandidates: [7, { gateways: createArray(endpoint), delayMs: int }],
   Ready: [8, {}],
   Health: [9, { connected: bool, padding: bytes }],

@@ -55,7 +55,7 @@ export const gatewayMessageCodec = unionOf("GatewayMessage", {
   Attached: [3, { sessionEpoch: long, state: avatarStateCodec }],
   Resumed: [4, {}],
   ResetRequired: [5, {}],
-  Redirect: [6, { gateway: endpointCodec }],
+  Redirect: [6, { gateway: endpointCodec, alternativeIds: listOf(int) }],
   StandbyCandidates: [7, { gateways: listOf(endpointCodec), delayMs: int }],
   Ready: [8, {}],
   Health: [9, { connected: boolean, padding: bytes() }],

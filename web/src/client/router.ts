@@ -76,7 +76,7 @@ export class Router implements ConnectionListener {
     } else if (message.type === "StandbyCandidates") {
       this.pool.updateCandidates(message.gateways, message.delayMs, connection, nowMs);
     } else if (message.type === "Redirect") {
-      this.startMigration(message.gateway.address);
+      this.startMigration(this.findStandby(message.alternativeIds) ?? this.pool.connect(message.gateway.address));
     } else if (message.type === "Health") {
       if (!this.session.isLoggedIn() && nowMs - connection.lastPingMs >= LOGIN_CONFIRMATION_INTERVAL_MS)
         connection.send({ type: "Ping" });
@@ -103,8 +103,14 @@ export class Router implements ConnectionListener {
     this.session.onConnectionFailure(connection.address, detail);
   }
 
-  private startMigration(address: string): void {
-    const target = this.pool.connect(address);
+  private findStandby(gatewayIds: readonly number[]): Connection | undefined {
+    const standbys = this.pool
+      .listIdleConnections()
+      .filter(({ endpoint, disconnected }) => endpoint && !disconnected && gatewayIds.includes(endpoint.nodeId));
+    return standbys[Math.floor(Math.random() * standbys.length)];
+  }
+
+  private startMigration(target: Connection): void {
     if (target === this.active) return;
     this.migrationTarget = target;
     if (target.state === "idle") target.send({ type: "Prepare" });

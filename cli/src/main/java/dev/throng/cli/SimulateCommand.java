@@ -136,7 +136,7 @@ final class SimulateCommand implements Callable<Integer> {
     }
 
     private SimulationSpec generateSpec(long seed) {
-        SimulationSpec spec = applyGatewayCount(SpecGenerator.generateSpec(seed, workloads));
+        SimulationSpec spec = SpecGenerator.generateSpec(seed, workloads, gatewayCount);
         spec = transport == null ? spec : spec.withTransport(transport);
         return faultFree ? spec.withoutFaults() : spec;
     }

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -90,6 +91,15 @@ final class LinkPool {
     private boolean isListed(GatewayLink link) {
         Endpoint endpoint = link.getEndpoint();
         return endpoint != null && candidates.contains(endpoint);
+    }
+
+    /** Returns a random healthy link to one of {@code gatewayIds}. */
+    Optional<GatewayLink> findStandby(List<Integer> gatewayIds) {
+        return shuffle(listLinks()).stream()
+                .filter(link -> link.isHealthy()
+                        && gatewayIds.contains(
+                                Objects.requireNonNull(link.getEndpoint()).nodeId()))
+                .findFirst();
     }
 
     /** Returns the link to {@code gateway}, which it opens if there is none. */

@@ -243,7 +243,8 @@ final class LinkSelector implements GatewayLink.Owner {
     }
 
     private void startMigration(GatewayMessage.Redirect redirect) {
-        GatewayLink target = pool.connectTo(redirect.gateway());
+        GatewayLink target =
+                pool.findStandby(redirect.alternativeIds()).orElseGet(() -> pool.connectTo(redirect.gateway()));
         if (target != active) {
             migrationTarget = target;
             migrationDeadlineNs = clock.nanoTime() + MIGRATION_TIMEOUT_NS;

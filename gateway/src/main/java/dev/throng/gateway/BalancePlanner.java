@@ -4,6 +4,7 @@ import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.node.Advertisement;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Decides once a second which redirects one gateway contributes to balancing. Each gateway's share of all sessions is proportional
- * to its capacity. Sessions move only from above a share to below one, and only from or to a gateway that is imbalanced.
+ * to its capacity, up to its usable capacity. Sessions move only from above a share to below one, and only from or to a gateway that is imbalanced.
  */
 final class BalancePlanner {
     private static final double TOLERATED_SHARE_FRACTION = 0.2;
@@ -56,8 +57,16 @@ final class BalancePlanner {
         List<Endpoint> targets = new ArrayList<>();
         for (Load load : loads) {
             if (load.surplus < 0 && (own.imbalanced || load.imbalanced)) {
-                double expectedCount =
-                        Math.min(-load.surplus * GAIN, MAX_ARRIVALS_PER_PLAN) * own.surplus / totalDeficit;
+                double expectedCount = Math.clamp(
+                                Math.min(
+                                                -load.surplus,
+                                                PeerComparison.computeHeadroom(
+                                                        load.gateway, load.gateway.usableCapacity()))
+                                        * GAIN,
+                                0,
+                                MAX_ARRIVALS_PER_PLAN)
+                        * own.surplus
+                        / totalDeficit;
                 targets.addAll(Collections.nCopies(
                         (int) (expectedCount + random.nextDouble()), Endpoint.of(load.gateway.descriptor())));
             }
@@ -67,19 +76,14 @@ final class BalancePlanner {
     }
 
     private List<Load> updateLoads(List<Advertisement.Gateway> gateways, int ownSessionCount) {
-        double utilization = gateways.stream()
-                        .mapToDouble(gateway -> countSessions(gateway, ownSessionCount))
-                        .sum()
-                / gateways.stream()
-                        .mapToDouble(Advertisement.Gateway::sessionCapacity)
-                        .sum();
+        double utilization = computeUtilization(gateways, ownSessionCount);
         Map<Integer, Integer> previousPlanCounts = deviatingPlanCounts;
         deviatingPlanCounts = new HashMap<>();
         List<Load> loads = new ArrayList<>();
         for (Advertisement.Gateway gateway : gateways) {
             int capacity = gateway.sessionCapacity();
             int sessionCount = countSessions(gateway, ownSessionCount);
-            double share = utilization * capacity;
+            double share = isLimited(gateway, utilization) ? gateway.usableCapacity() : utilization * capacity;
             double surplus = sessionCount - share;
             double tolerance = Math.max(
                     Math.max(share * TOLERATED_SHARE_FRACTION, Math.sqrt(share) * TOLERATED_STANDARD_DEVIATIONS),
@@ -88,10 +92,38 @@ final class BalancePlanner {
             boolean deviating = Math.abs(surplus) > (planCount == LASTING_PLAN_COUNT ? tolerance / 2 : tolerance);
             planCount = deviating ? Math.min(planCount + 1, LASTING_PLAN_COUNT) : 0;
             deviatingPlanCounts.put(gateway.getGatewayId(), planCount);
-            boolean overflowing = sessionCount > capacity && utilization < 1;
-            loads.add(new Load(gateway, surplus, planCount == LASTING_PLAN_COUNT || overflowing));
+            boolean overflowing = sessionCount > gateway.usableCapacity() && utilization < 1;
+            // A rising usable capacity is filled without tolerance, so that the lateness shows its effect.
+            boolean refilling = isLimited(gateway, utilization);
+            loads.add(new Load(gateway, surplus, planCount == LASTING_PLAN_COUNT || overflowing || refilling));
         }
         return loads;
+    }
+
+    /** Returns the fraction of their capacity at which the gateways without a lower limit hold all remaining sessions. */
+    private double computeUtilization(List<Advertisement.Gateway> gateways, int ownSessionCount) {
+        double sessionCount = gateways.stream()
+                .mapToDouble(gateway -> countSessions(gateway, ownSessionCount))
+                .sum();
+        double capacity = gateways.stream()
+                .mapToDouble(Advertisement.Gateway::sessionCapacity)
+                .sum();
+        double utilization = sessionCount / capacity;
+        List<Advertisement.Gateway> sorted = new ArrayList<>(gateways);
+        sorted.sort(
+                Comparator.comparingDouble(gateway -> (double) gateway.usableCapacity() / gateway.sessionCapacity()));
+        for (Advertisement.Gateway gateway : sorted) {
+            if (isLimited(gateway, utilization)) {
+                sessionCount -= gateway.usableCapacity();
+                capacity -= gateway.sessionCapacity();
+                utilization = capacity > 0 ? sessionCount / capacity : 1;
+            }
+        }
+        return utilization;
+    }
+
+    private static boolean isLimited(Advertisement.Gateway gateway, double utilization) {
+        return gateway.usableCapacity() < Math.min(1, utilization) * gateway.sessionCapacity();
     }
 
     private int countSessions(Advertisement.Gateway gateway, int ownSessionCount) {

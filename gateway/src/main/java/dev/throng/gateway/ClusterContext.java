@@ -18,6 +18,7 @@ record ClusterContext(
         VoiceRelay voice,
         StandbyCandidates standbys,
         ClusterHealth health,
+        LatenessMonitor lateness,
         MigrationPacer migrations) {
 
     static ClusterContext create(
@@ -36,6 +37,7 @@ record ClusterContext(
                 new VoiceRelay(environment, directory, link, counters),
                 new StandbyCandidates(descriptor, directory, environment.clock().nanoTime()),
                 new ClusterHealth(descriptor, environment.transport(), directory),
+                new LatenessMonitor(environment.clock().nanoTime()),
                 new MigrationPacer(environment.clock()));
     }
 }

@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntHashSet;
 
 /**
- * Decides whether this gateway is connected to the cluster. Any session's acknowledged input proves it. Only a gateway without
- * acknowledgements sends echo requests, which distinguish its own partition from a failover of the regions that it uses.
+ * Decides whether this gateway is connected to the cluster. Any session's acknowledged input proves it. A gateway without
+ * acknowledgements sends rounds of echo requests, which distinguish its own partition from a failover of the regions that it uses.
  */
 final class ClusterHealth {
     private static final long CONFIRMATION_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(75);
@@ -86,7 +86,7 @@ final class ClusterHealth {
             roundDueNs = nowNs + ROUND_INTERVAL_NS;
             disconnected = roundCount >= MAX_UNANSWERED_ROUND_COUNT;
             roundCount++;
-            sendEchoRequests();
+            sendRound(nowNs);
         }
         return roundDueNs;
     }
@@ -99,13 +99,23 @@ final class ClusterHealth {
         repliedNodeIds.clear();
     }
 
-    private void sendEchoRequests() {
+    /** Sends the echo requests whose round trips the {@link LatenessMonitor} records. */
+    void probeRoundTrip(long nowNs) {
+        sendEchoRequests(listTargets(), nowNs);
+    }
+
+    private void sendRound(long nowNs) {
         if (targets.isEmpty()) {
             targets = listTargets();
         }
-        int count = Math.min(NODES_PER_ROUND, targets.size());
-        targets.subList(0, count).forEach(node -> new DirectoryRequest.Echo().sendToNode(transport, node.nodeId()));
-        targets = targets.subList(count, targets.size());
+        sendEchoRequests(targets, nowNs);
+        targets = targets.subList(Math.min(NODES_PER_ROUND, targets.size()), targets.size());
+    }
+
+    private void sendEchoRequests(List<NodeDescriptor> nodes, long nowNs) {
+        nodes.stream()
+                .limit(NODES_PER_ROUND)
+                .forEach(node -> new DirectoryRequest.Echo(nowNs).sendToNode(transport, node.nodeId()));
     }
 
     /** Nodes in this gateway's failure domain may share its partition, so they count only if too few others exist. */

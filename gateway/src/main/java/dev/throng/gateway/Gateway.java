@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.protocol.node.Advertisement;
@@ -37,11 +38,10 @@ public final class Gateway implements Component {
     private final GroupRendezvous rendezvous;
     private final GatewayAdvertiser advertiser;
     private final DirectoryFeed feed;
-    private final BalancePlanner balancePlanner;
+    private final SessionBalancer balancer;
     private final List<SessionWorker> workers = new ArrayList<>();
     private IntHashSet shardIdsWithNewLeader = new IntHashSet();
     private long refreshDueNs = Long.MIN_VALUE;
-    private long balanceDueNs = Long.MIN_VALUE;
 
     /**
      * Creates a dedicated gateway. Session threads run {@code wake} to make the cluster thread call {@link #poll}.
@@ -77,7 +77,7 @@ public final class Gateway implements Component {
         rendezvous = new GroupRendezvous(context.link());
         advertiser = new GatewayAdvertiser(descriptor, directory, shared);
         feed = new DirectoryFeed(environment, directory, advertiser, embedded);
-        balancePlanner = new BalancePlanner(descriptor.nodeId(), environment.random());
+        balancer = new SessionBalancer(descriptor.nodeId(), options.sessionCapacity(), environment.random());
         cluster.founders().forEach(this::addPeer);
     }
 
@@ -124,6 +124,11 @@ public final class Gateway implements Component {
         // Inputs go first, since they have a tick to meet.
         long dueNs = context.batcher().poll(nowNs);
         context.tasks().runTasks();
+        if (context.lateness().pollSample(nowNs)) {
+            context.health().probeRoundTrip(nowNs);
+            balanceSessions();
+        }
+        dueNs = Math.min(dueNs, context.lateness().getDueNs());
         dueNs = Math.min(dueNs, feed.poll(nowNs));
         if (!shardIdsWithNewLeader.isEmpty()) {
             workers.forEach(worker -> worker.notifyLeaderChange(shardIdsWithNewLeader));
@@ -138,12 +143,6 @@ public final class Gateway implements Component {
             }
             context.voice().refresh(nowNs);
             rendezvous.expireEntries(nowNs);
-        }
-        if (nowNs >= balanceDueNs) {
-            balanceDueNs = nowNs + REFRESH_INTERVAL_NS;
-            context.migrations()
-                    .setPlannedTargets(
-                            balancePlanner.planRedirects(directory.listAvailableGateways(), getSessionCount()));
         }
         context.link().flush();
         dueNs = Math.min(dueNs, context.voice().poll(nowNs, context.mirror().getTickTimeNs()));
@@ -185,6 +184,17 @@ public final class Gateway implements Component {
         return environment.stages();
     }
 
+    private void balanceSessions() {
+        Advertisement.Lateness lateness = context.lateness().getLateness();
+        advertiser.setLateness(lateness);
+        balancer.planRedirects(advertiser.describeCurrentState(), directory.listAvailableGateways())
+                .ifPresent(plan -> context.migrations().setPlan(plan, getSessionCount()));
+        advertiser.setUsableCapacity(balancer.getUsableCapacity());
+        counters.set(Counter.DELAY_MS, lateness.delayMs());
+        counters.set(Counter.BACKLOG_MS, lateness.backlogMs());
+        counters.set(Counter.USABLE_CAPACITY, balancer.getUsableCapacity());
+    }
+
     private void onNotice(int senderNodeId, WorldNotice notice) {
         AvatarConnections avatars = shared.avatars;
         switch (notice) {
@@ -193,8 +203,11 @@ public final class Gateway implements Component {
                         advertised.updates(), directory, (advertisement, _) -> onAdvertisement(advertisement));
                 feed.onBatch(senderNodeId, advertised, decoded);
             }
-            case WorldNotice.EchoReply _ ->
-                context.health().onEchoReply(senderNodeId, environment.clock().nanoTime());
+            case WorldNotice.EchoReply reply -> {
+                long nowNs = environment.clock().nanoTime();
+                context.health().onEchoReply(senderNodeId, nowNs);
+                context.lateness().recordRoundTrip(nowNs - reply.sentNs());
+            }
             case WorldNotice.Located located -> {
                 context.mirror().onLocated(located);
                 avatars.notifySessions(located.avatarId(), session -> session.onLocated(located));

@@ -1,14 +1,18 @@
 package dev.throng.gateway;
 
 import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Advertisement.Lateness;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
 import java.util.List;
 
 /** Decides when a gateway's advertisement changes. Every server receives each change, so small ones wait. */
 final class GatewayAdvertiser {
-    /** A significant change of the session count, as a fraction of the capacity. */
+    /** A significant change of the session count or of the usable capacity, as a fraction of the latter. */
     private static final double SESSION_FRACTION = 0.03;
+
+    /** A significant change of the lateness exceeds twice its resolution, and this fraction of the smaller value. */
+    private static final double LATENESS_FRACTION = 0.25;
 
     private final NodeDescriptor descriptor;
     private final Directory directory;
@@ -16,6 +20,8 @@ final class GatewayAdvertiser {
     private Advertisement.Gateway advertisement;
     private long sequence;
     private boolean draining;
+    private Lateness lateness = Lateness.NONE;
+    private int usableCapacity;
     private boolean urgent;
     /** Starts at the gateway count, so all gateways together send about four insignificant changes a second. */
     private int remainingDelayCount;
@@ -24,6 +30,7 @@ final class GatewayAdvertiser {
         this.descriptor = descriptor;
         this.directory = directory;
         this.shared = shared;
+        usableCapacity = shared.options.sessionCapacity();
         advertisement =
                 new Advertisement.Gateway(descriptor, 0, false, List.of(), false, 0, shared.options.sessionCapacity());
     }
@@ -38,6 +45,20 @@ final class GatewayAdvertiser {
         draining = newDraining;
     }
 
+    void setLateness(Lateness newLateness) {
+        lateness = newLateness;
+        urgent |= isLatenessChanged(2 * Lateness.RESOLUTION_MS, LATENESS_FRACTION);
+    }
+
+    void setUsableCapacity(int newUsableCapacity) {
+        usableCapacity = newUsableCapacity;
+    }
+
+    /** Returns the advertisement with the changes that have yet to be sent. */
+    Advertisement.Gateway describeCurrentState() {
+        return createAdvertisement(advertisement.leaseNodeIds());
+    }
+
     /** Takes what a node knows under this gateway's identifier, and supersedes a suspicion or an earlier run. */
     void onOwnAdvertisement(Advertisement.Gateway known) {
         boolean earlierRun = known.descriptor().bootNonce() != descriptor.bootNonce();
@@ -49,25 +70,44 @@ final class GatewayAdvertiser {
 
     /** Returns the advertisement for the next renewal of the leases. */
     Advertisement.Gateway refreshAdvertisement(List<Integer> leaseNodeIds) {
-        int sessionCount = shared.sessionCount.get();
-        int change = Math.abs(sessionCount - advertisement.sessionCount());
+        int change = Math.max(
+                Math.abs(shared.sessionCount.get() - advertisement.sessionCount()),
+                Math.abs(usableCapacity - advertisement.usableCapacity()));
+        boolean changed = change > 0 || isLatenessChanged(Lateness.RESOLUTION_MS, 0);
         remainingDelayCount = Math.max(0, remainingDelayCount - 1);
         if (urgent
                 || !leaseNodeIds.equals(advertisement.leaseNodeIds())
-                || change >= advertisement.sessionCapacity() * SESSION_FRACTION
-                || (change > 0 && remainingDelayCount == 0)) {
-            advertisement = new Advertisement.Gateway(
-                    descriptor,
-                    ++sequence,
-                    false,
-                    leaseNodeIds,
-                    draining,
-                    sessionCount,
-                    advertisement.sessionCapacity());
+                || change > advertisement.usableCapacity() * SESSION_FRACTION
+                || (changed && remainingDelayCount == 0)) {
+            sequence++;
+            advertisement = createAdvertisement(leaseNodeIds);
             directory.update(advertisement);
             remainingDelayCount = directory.listGateways().size();
             urgent = false;
         }
         return advertisement;
+    }
+
+    private Advertisement.Gateway createAdvertisement(List<Integer> leaseNodeIds) {
+        return new Advertisement.Gateway(
+                descriptor,
+                sequence,
+                false,
+                leaseNodeIds,
+                draining,
+                shared.sessionCount.get(),
+                shared.options.sessionCapacity(),
+                usableCapacity,
+                lateness);
+    }
+
+    private boolean isLatenessChanged(int minChangeMs, double minFraction) {
+        Lateness advertised = advertisement.lateness();
+        return isChanged(advertised.delayMs(), lateness.delayMs(), minChangeMs, minFraction)
+                || isChanged(advertised.backlogMs(), lateness.backlogMs(), minChangeMs, minFraction);
+    }
+
+    private static boolean isChanged(int oldMs, int newMs, int minChangeMs, double minFraction) {
+        return Math.abs(newMs - oldMs) >= Math.max(minChangeMs, Math.min(oldMs, newMs) * minFraction);
     }
 }

@@ -13,10 +13,15 @@ final class HealthReporter {
     private static final long LATENESS_THRESHOLD_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final long ANSWER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    /** A shedding gateway answers after a client's other standby, but in time to serve a client that has no other. */
+    private static final long SHEDDING_ANSWER_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long DISCONNECTED_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private static final class Request {
+        long earliestAnswerNs;
         long deadlineNs;
         boolean disconnectionReported;
     }
@@ -24,7 +29,6 @@ final class HealthReporter {
     private final ClusterContext cluster;
     private final Map<ClientChannel, Request> requests = new LinkedHashMap<>();
     private boolean inputAcknowledged;
-    private long busySinceNs = Long.MAX_VALUE;
     private long delayedUntilNs = Long.MIN_VALUE;
     private long answerDueNs = Long.MIN_VALUE;
 
@@ -41,23 +45,21 @@ final class HealthReporter {
         if (request == null) {
             request = new Request();
             request.deadlineNs = nowNs + ANSWER_DELAY_NS;
+            request.earliestAnswerNs = nowNs + (cluster.migrations().isShedding() ? SHEDDING_ANSWER_DELAY_NS : 0);
             requests.put(channel, request);
         }
         request.disconnectionReported = false;
     }
 
-    /** Returns when to call again. {@code workDueNs} is when the thread's next frame or sweep is due. */
-    long poll(long nowNs, long workDueNs) {
+    /** Returns when to call again. {@code backlogNs} is for how long the thread has had work due. */
+    long poll(long nowNs, long backlogNs) {
         if (inputAcknowledged) {
             inputAcknowledged = false;
             cluster.health().confirmConnection(nowNs);
         }
         boolean disconnected = cluster.health().isDisconnected(nowNs);
-        if (disconnected || nowNs - LATENESS_THRESHOLD_NS >= busySinceNs) {
+        if (disconnected || backlogNs >= LATENESS_THRESHOLD_NS) {
             delayedUntilNs = nowNs + ANSWER_DELAY_NS;
-        }
-        if (workDueNs > nowNs) {
-            busySinceNs = workDueNs;
         }
         if (!requests.isEmpty() && nowNs >= answerDueNs) {
             answerDueNs = nowNs + (disconnected ? DISCONNECTED_POLL_INTERVAL_NS : POLL_INTERVAL_NS);
@@ -84,7 +86,7 @@ final class HealthReporter {
                     request.disconnectionReported = true;
                     channel.sendHealth(false);
                 }
-            } else if (nowNs >= Math.min(delayedUntilNs, request.deadlineNs)) {
+            } else if (nowNs >= Math.max(request.earliestAnswerNs, Math.min(delayedUntilNs, request.deadlineNs))) {
                 iterator.remove();
                 channel.sendHealth(true);
             }

@@ -1,6 +1,7 @@
 package dev.throng.gateway;
 
 import dev.throng.protocol.client.Endpoint;
+import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
 import java.util.LinkedHashSet;
@@ -10,14 +11,19 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Limits how fast sessions leave this gateway, to drain or to balance it, and how fast they arrive from others. */
+/** Limits how fast sessions leave this gateway, to drain, shed or balance, and how fast they arrive from others. */
 final class MigrationPacer {
     private static final int REDIRECTS_PER_SECOND = 500;
 
     /** A drain is faster than that if it would otherwise take longer than this. */
     private static final int DRAIN_SECONDS = 3;
 
-    private static final int BURST_REDIRECTS = 50;
+    /** The same for shedding, which starts over a second after the gateway became slow. */
+    private static final int SHEDDING_SECONDS = 2;
+
+    /** A gateway that runs only this often still reaches its rate. */
+    private static final int BURSTS_PER_SECOND = 10;
+
     private static final int ARRIVALS_PER_SECOND = 800;
     private static final long ARRIVAL_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -29,7 +35,8 @@ final class MigrationPacer {
 
     private final Clock clock;
     private TokenBucket redirectBudget;
-    private volatile Queue<Endpoint> plannedTargets = new ConcurrentLinkedQueue<>();
+    private volatile RedirectPlan plan = RedirectPlan.EMPTY;
+    private volatile Queue<GatewayMessage.Redirect> plannedRedirects = new ConcurrentLinkedQueue<>();
     private final TokenBucket arrivalBudget;
     private final LinkedHashSet<ClientChannel> waitingArrivals = new LinkedHashSet<>();
     private volatile boolean draining;
@@ -37,14 +44,13 @@ final class MigrationPacer {
 
     MigrationPacer(Clock clock) {
         this.clock = clock;
-        redirectBudget = new TokenBucket(REDIRECTS_PER_SECOND, BURST_REDIRECTS, clock.nanoTime());
+        redirectBudget = createRedirectBudget(0, clock.nanoTime());
         arrivalBudget = new TokenBucket(ARRIVALS_PER_SECOND, BURST_ARRIVALS, clock.nanoTime());
     }
 
     synchronized void setDraining(boolean draining, int sessionCount) {
-        int rate = Math.max(REDIRECTS_PER_SECOND, draining ? sessionCount / DRAIN_SECONDS : 0);
         if (draining != this.draining) {
-            redirectBudget = new TokenBucket(rate, BURST_REDIRECTS, clock.nanoTime());
+            redirectBudget = createRedirectBudget(draining ? sessionCount / DRAIN_SECONDS : 0, clock.nanoTime());
             drainStartNs = clock.nanoTime();
         }
         this.draining = draining;
@@ -65,15 +71,34 @@ final class MigrationPacer {
         return redirectBudget.tryTake(1, clock.nanoTime());
     }
 
-    /** Replaces the previous plan of the {@link BalancePlanner}. */
-    void setPlannedTargets(List<Endpoint> targets) {
-        plannedTargets = new ConcurrentLinkedQueue<>(targets);
+    /** Replaces the previous plan of the {@link SessionBalancer}. */
+    synchronized void setPlan(RedirectPlan newPlan, int sessionCount) {
+        if (!draining && newPlan.isShedding() != plan.isShedding()) {
+            redirectBudget =
+                    createRedirectBudget(newPlan.isShedding() ? sessionCount / SHEDDING_SECONDS : 0, clock.nanoTime());
+        }
+        plan = newPlan;
+        plannedRedirects = new ConcurrentLinkedQueue<>(newPlan.redirects());
     }
 
-    /** Returns the target of a planned redirect, if one is due. Any thread may call it. */
-    @Nullable
-    Endpoint takePlannedTarget() {
-        return !plannedTargets.isEmpty() && tryTakeRedirect() ? plannedTargets.poll() : null;
+    /** Any thread may call it. */
+    boolean isShedding() {
+        return plan.isShedding();
+    }
+
+    /** Any thread may call it. */
+    List<Endpoint> getLoginTargets() {
+        return plan.loginTargets();
+    }
+
+    /** Returns a planned redirect, if one is due. Any thread may call it. */
+    GatewayMessage.@Nullable Redirect takePlannedRedirect() {
+        return !plannedRedirects.isEmpty() && tryTakeRedirect() ? plannedRedirects.poll() : null;
+    }
+
+    private static TokenBucket createRedirectBudget(int requiredRate, long nowNs) {
+        int rate = Math.max(REDIRECTS_PER_SECOND, requiredRate);
+        return new TokenBucket(rate, rate / BURSTS_PER_SECOND, nowNs);
     }
 
     /** Answers {@code Ready} in turn, if connected. The client stays on its old gateway meanwhile, so waiting delays no input. */
@@ -93,7 +118,7 @@ final class MigrationPacer {
                 return nowNs + ARRIVAL_POLL_INTERVAL_NS;
             }
             ClientChannel channel = waitingArrivals.removeFirst();
-            if (!draining) {
+            if (!draining && !isShedding()) {
                 channel.execute(channel::offerReady);
             }
         }

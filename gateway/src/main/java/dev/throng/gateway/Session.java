@@ -39,6 +39,9 @@ final class Session implements ViewOwner {
 
     private static final long PENDING_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
+    /** A redirected login starts here after all if its client has not left by then. */
+    private static final long LOGIN_REDIRECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final long ATTACH_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
 
     /** A stall longer than a failover suggests that inputs go to the wrong region, or that the session has ended. */
@@ -62,6 +65,7 @@ final class Session implements ViewOwner {
     private final SessionHeartbeat heartbeat;
     private final Set<Long> pinnedIds = new LinkedHashSet<>();
     private State state = State.LOGGING_IN;
+    private ClientMessage.@Nullable Login redirectedLogin;
     private @Nullable OwnerSearch search;
     private @Nullable ClientView view;
     private int sessionEpoch;
@@ -108,6 +112,14 @@ final class Session implements ViewOwner {
     }
 
     void login(ClientMessage.Login login) {
+        if (placement.tryRedirectLogin(startNs)) {
+            redirectedLogin = login;
+        } else {
+            startLogin(login);
+        }
+    }
+
+    private void startLogin(ClientMessage.Login login) {
 
         var attempt = new OwnerSearch.Login(
                 login.spawn(), startNs - TimeUnit.MILLISECONDS.toNanos(login.ageMs()), login.preferSavedPosition());
@@ -235,6 +247,11 @@ final class Session implements ViewOwner {
         heartbeat.poll(frameSent && state == State.STREAMING, nowNs);
         if (search != null) {
             search.checkTimeout(nowNs);
+        } else if (redirectedLogin != null
+                && state == State.LOGGING_IN
+                && nowNs - startNs >= LOGIN_REDIRECT_TIMEOUT_NS) {
+            startLogin(redirectedLogin);
+            redirectedLogin = null;
         }
         if (isAttached()) {
             if (relay.isResendDue(nowNs)) {

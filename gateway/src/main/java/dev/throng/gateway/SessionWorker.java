@@ -25,6 +25,9 @@ public final class SessionWorker implements DutyCycle {
     private long sessionSweepDueNs = Long.MIN_VALUE;
     private long channelSweepDueNs = Long.MIN_VALUE;
 
+    /** Since when frames or sweeps have been due without interruption, or when the next is due. */
+    private long busySinceNs = Long.MAX_VALUE;
+
     SessionWorker(SessionContext context) {
         this.context = context;
         stages = context.cluster().mirror().getStages().createChild();
@@ -52,6 +55,7 @@ public final class SessionWorker implements DutyCycle {
     @Override
     public long poll() {
         long runningNs = context.runningClock().nanoTime();
+        busySinceNs = Math.min(busySinceNs, context.nanoTime());
         // Voice that has arrived joins the frames.
         context.tasks().runTasks();
         long dueNs = context.views().poll();
@@ -72,7 +76,12 @@ public final class SessionWorker implements DutyCycle {
         }
         sessionSweepScheduled = context.connections().hasSessions();
         dueNs = Math.min(dueNs, channelSweepDueNs);
-        dueNs = Math.min(dueNs, context.health().poll(nowNs, dueNs));
+        long backlogNs = nowNs - busySinceNs;
+        context.cluster().lateness().recordBacklog(backlogNs);
+        if (dueNs > nowNs) {
+            busySinceNs = dueNs;
+        }
+        dueNs = Math.min(dueNs, context.health().poll(nowNs, backlogNs));
         return context.tasks().isEmpty() ? dueNs : nowNs;
     }
 

@@ -23,6 +23,7 @@ final class StandbyCandidates {
     private final Directory directory;
     private final TokenBucket updateBudget;
     private volatile List<Endpoint> endpoints = List.of();
+    private volatile List<Endpoint> drainTargets = List.of();
     private long lastOpeningNs;
 
     StandbyCandidates(NodeDescriptor self, Directory directory, long nowNs) {
@@ -39,6 +40,11 @@ final class StandbyCandidates {
     /** Returns the same instance until the candidates change. */
     List<Endpoint> getEndpoints() {
         return endpoints;
+    }
+
+    /** Returns the candidates that are below their usable capacity, or all if none is. */
+    List<Endpoint> getDrainTargets() {
+        return drainTargets;
     }
 
     /** Paces the announcement of a changed list to the sessions. */
@@ -66,5 +72,13 @@ final class StandbyCandidates {
         if (!selected.isEmpty() && !selected.equals(endpoints)) {
             endpoints = selected;
         }
+        List<Endpoint> preferred =
+                endpoints.stream().filter(this::isBelowUsableCapacity).toList();
+        drainTargets = preferred.isEmpty() ? endpoints : preferred;
+    }
+
+    private boolean isBelowUsableCapacity(Endpoint endpoint) {
+        Advertisement.Gateway gateway = directory.findGateway(endpoint.nodeId());
+        return gateway != null && gateway.sessionCount() < gateway.usableCapacity();
     }
 }

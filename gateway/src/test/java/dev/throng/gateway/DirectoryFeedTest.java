@@ -92,12 +92,11 @@ class DirectoryFeedTest {
     }
 
     private Gateway createGateway(int gatewayId) {
-        var environment = new NodeEnvironment(
-                gatewayId,
-                () -> nowNs,
-                new SplittableRandom(1),
-                (nodeId, _, message) -> leaseIdsByNodeId.put(
-                        nodeId, ((DirectoryRequest.RenewLease) DirectoryRequest.CODEC.decode(message)).leaseId()));
+        var environment = new NodeEnvironment(gatewayId, () -> nowNs, new SplittableRandom(1), (nodeId, _, message) -> {
+            if (DirectoryRequest.CODEC.decode(message) instanceof DirectoryRequest.RenewLease renewal) {
+                leaseIdsByNodeId.put(nodeId, renewal.leaseId());
+            }
+        });
         var cluster = new ClusterDefinition(
                 1,
                 IntStream.rangeClosed(1, 10)

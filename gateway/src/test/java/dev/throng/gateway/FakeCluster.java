@@ -70,6 +70,9 @@ final class FakeCluster implements ClientLoop, Connector {
         final StreamPublisher publisher;
         final List<Runnable> pausedTasks = new ArrayList<>();
         Health health = Health.UP;
+        /** Added to all that this node sends to other nodes. */
+        long sendDelayNs;
+
         private long pollDueNs = Long.MAX_VALUE;
 
         Node(int nodeId, ClusterDefinition definition, GatewayOptions options) {
@@ -184,7 +187,7 @@ final class FakeCluster implements ClientLoop, Connector {
             return;
         }
         schedule(
-                nowNs + MS / 4,
+                nowNs + MS / 4 + (senderId == targetId ? 0 : getNode(senderId).sendDelayNs),
                 () -> target.execute(() -> {
                     switch (service) {
                         case GATEWAY_REQUEST ->

@@ -300,10 +300,14 @@ final class FakeWorld {
     }
 
     void onDirectoryRequest(int gatewayId, int nodeId, DirectoryRequest request) {
-        if (!(request instanceof DirectoryRequest.RenewLease renewal)) {
+        if (request instanceof DirectoryRequest.Echo echo) {
             cluster.send(
-                    nodeId, gatewayId, Service.WORLD_NOTICE, WorldNotice.CODEC.encode(new WorldNotice.EchoReply()));
-        } else if (cluster.getNode(nodeId).health == FakeCluster.Health.UP) {
+                    nodeId,
+                    gatewayId,
+                    Service.WORLD_NOTICE,
+                    WorldNotice.CODEC.encode(new WorldNotice.EchoReply(echo.sentNs())));
+        } else if (request instanceof DirectoryRequest.RenewLease renewal
+                && cluster.getNode(nodeId).health == FakeCluster.Health.UP) {
             gateways.put(gatewayId, renewal.gateway());
         }
     }

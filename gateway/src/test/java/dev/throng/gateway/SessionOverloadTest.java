@@ -17,12 +17,12 @@ class SessionOverloadTest {
     private final FakeCluster cluster = new FakeCluster(1);
 
     @Test
-    void gatewayWithAcknowledgementsSendsNoEchoAndStandbysAreIdle() {
+    void gatewayWithAcknowledgementsSendsOnlyRoundTripProbesAndStandbysAreIdle() {
         Player.loginMany(cluster, 10, WEST_X);
         cluster.echoCount = 0;
         cluster.runFor(30_000);
 
-        assertThat(cluster.echoCount).isZero();
+        assertThat(cluster.echoCount).isEqualTo(FakeCluster.NODE_COUNT * 30 * LatenessMonitor.SAMPLES_PER_SECOND * 5);
         assertThat(cluster.sumCounter("pings")).isZero();
     }
 

@@ -21,10 +21,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Draws a small cluster, a workload and a mix of faults from a seed. */
 public final class SpecGenerator {
@@ -37,9 +37,10 @@ public final class SpecGenerator {
     private static final List<Fault.Target> TIMED_FAULT_TARGETS =
             List.of(Fault.Target.BUSIEST, Fault.Target.BUSIEST_AND_REPLICA, Fault.Target.RANDOM, Fault.Target.GATEWAY);
 
-    private static final Set<Fault.Kind> SLOW_FAULT_KINDS = Set.of(Fault.Kind.SLOW_CPU, Fault.Kind.SLOW_NETWORK);
-    private static final List<Fault.Target> NODE_TARGETS =
-            List.of(Fault.Target.BUSIEST, Fault.Target.BUSIEST_AND_REPLICA);
+    private static final List<Fault.Kind> TIMED_FAULT_KINDS = List.of(Fault.Kind.values());
+
+    /** The latency goal applies again this long after a server became slow. */
+    private static final double SLOW_RECOVERY_SECONDS = 5;
 
     /** The smallest cluster with two home shards. */
     private static final int LARGE_NODE_COUNT = 16;
@@ -63,10 +64,17 @@ public final class SpecGenerator {
 
     /** Returns the run of {@code seed}. Its workload is one of {@code workloads}, in rotation. */
     public static SimulationSpec generateSpec(long seed, List<Workload> workloads) {
+        return generateSpec(seed, workloads, null);
+    }
+
+    /** As {@link #generateSpec(long, List)}, but with {@code gatewayCount} dedicated gateways unless it is null. */
+    public static SimulationSpec generateSpec(long seed, List<Workload> workloads, @Nullable Integer gatewayCount) {
         Workload workload = workloads.get(Math.floorMod(seed, workloads.size()));
         var generator = new SpecGenerator(seed);
-        SimulationSpec spec = workload == Workload.RECOVERY ? generator.drawTimedSpec() : generator.drawSpec(workload);
-        return spec.withGatewayCount(generator.drawGatewayCount(spec))
+        SimulationSpec spec =
+                workload == Workload.RECOVERY ? generator.drawTimedSpec(gatewayCount) : generator.drawSpec(workload);
+        return spec.withGatewayCount(
+                        gatewayCount != null ? gatewayCount : generator.drawGatewayCount(spec.timingChecked()))
                 .withClientLinks(generator.drawClientLinks(spec.timingChecked()));
     }
 
@@ -94,12 +102,9 @@ public final class SpecGenerator {
     }
 
     /** Half of the seeds use dedicated gateways. Deadlines apply only while one of them survives the faults. */
-    private int drawGatewayCount(SimulationSpec spec) {
-        // A slow gateway keeps its sessions, so a slow node must not embed one.
-        boolean hasSlowNode =
-                spec.scenario().faults().stream().anyMatch(fault -> SLOW_FAULT_KINDS.contains(fault.action()));
-        int minCount = spec.timingChecked() ? RandomFaults.TOLERATED_FAILURE_COUNT + 1 : 1;
-        return random.nextBoolean() && !hasSlowNode ? 0 : random.nextInt(minCount, MAX_GATEWAY_COUNT + 1);
+    private int drawGatewayCount(boolean timingChecked) {
+        int minCount = timingChecked ? RandomFaults.TOLERATED_FAILURE_COUNT + 1 : 1;
+        return random.nextBoolean() ? 0 : random.nextInt(minCount, MAX_GATEWAY_COUNT + 1);
     }
 
     private SimulationSpec drawSpec(Workload workload) {
@@ -130,19 +135,11 @@ public final class SpecGenerator {
     }
 
     /** Draws faults as a scenario file has them, far enough apart for the contract's deadlines to apply to each. */
-    private SimulationSpec drawTimedSpec() {
+    private SimulationSpec drawTimedSpec(@Nullable Integer gatewayCount) {
         List<Fault> faults = new ArrayList<>();
         double at = WARMUP_SECONDS;
         while (faults.size() < TIMED_FAULT_COUNT) {
-            Fault.Kind kind = drawElement(List.of(Fault.Kind.values()));
-            var fault = new Fault(
-                    at + random.nextDouble(),
-                    kind,
-                    drawElement(SLOW_FAULT_KINDS.contains(kind) ? NODE_TARGETS : TIMED_FAULT_TARGETS),
-                    random.nextInt(1, RandomFaults.TOLERATED_FAILURE_COUNT + 1),
-                    random.nextInt(TIMED_FAULTS_PER_LONG_ONE) == 0
-                            ? random.nextDouble(20, 26)
-                            : 0.1 * Math.pow(80, random.nextDouble()));
+            Fault fault = drawTimedFault(at, gatewayCount);
             faults.add(fault);
             at = fault.atSeconds()
                     + switch (fault.action()) {
@@ -172,6 +169,29 @@ public final class SpecGenerator {
                 new Scenario(Fault.formatName(Workload.RECOVERY), seed, at, WARMUP_SECONDS, populations, faults),
                 random.nextInt(ReplicaPlacement.REPLICA_COUNT, 10),
                 capacity);
+    }
+
+    /** The fault spares one of {@code gatewayCount} dedicated gateways, since no deadline can be met without one. */
+    private Fault drawTimedFault(double earliestSeconds, @Nullable Integer gatewayCount) {
+        double atSeconds = earliestSeconds + random.nextDouble();
+        Fault.Kind kind = drawElement(TIMED_FAULT_KINDS);
+        Fault.Target target = drawElement(TIMED_FAULT_TARGETS);
+        int count = random.nextInt(1, RandomFaults.TOLERATED_FAILURE_COUNT + 1);
+        double durationSeconds = random.nextInt(TIMED_FAULTS_PER_LONG_ONE) == 0
+                ? random.nextDouble(20, 26)
+                : 0.1 * Math.pow(80, random.nextDouble());
+        if (kind == Fault.Kind.SLOW_CPU || kind == Fault.Kind.SLOW_NETWORK) {
+            durationSeconds += SLOW_RECOVERY_SECONDS;
+        }
+        boolean hitsGateways = target == Fault.Target.GATEWAY || target == Fault.Target.RANDOM;
+        if (hitsGateways && gatewayCount != null && gatewayCount > 0 && count >= gatewayCount) {
+            if (gatewayCount == 1) {
+                target = Fault.Target.BUSIEST;
+            } else {
+                count = gatewayCount - 1;
+            }
+        }
+        return new Fault(atSeconds, kind, target, count, durationSeconds);
     }
 
     private <T> T drawElement(List<T> elements) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failover, balancing and admission on five dedicated gateways, judged by the checker. */
@@ -21,6 +22,33 @@ class GatewaySessionsTest {
 
         assertThat(result.counters().get("gateway.resumes")).isBetween(24L, 40L);
         assertThat(result.report().recoveryMs().max()).isStrictlyBetween(0.0, 400.0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"slowCpu,1", "slowCpu,2", "slowNetwork,1", "slowNetwork,2"})
+    void slowGatewayEmptiesWithin3sAndIsRefilledOnlyAfterAHold(String action, int count) {
+        SeedResult result = runChecked(createSpec(200, 42, createFault(action, count, 10)));
+
+        assertThat(sessionCountsBySecond.subList(10, 27))
+                .allSatisfy(counts -> assertThat(counts)
+                        .filteredOn(sessionCount -> sessionCount == 0)
+                        .hasSize(count));
+        // A share of 40 sessions has a tolerance of 38, so the refill ends early.
+        assertThat(sessionCountsBySecond.get(40)).doesNotContain(0);
+        assertThat(result.report().latencyMs().worstWindowP99()).isLessThan(100);
+        assertThat(result.report().recoveryMs().max()).isLessThan(300);
+        assertThat(result.counters().get("gateway.resets")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"slowCpu", "slowNetwork"})
+    void noSessionMovesWhenAllGatewaysAreSlow(String action) {
+        SeedResult result = Simulation.runSpec(createSpec(60, 20, createFault(action, 5, 8)), _ -> {});
+
+        assertThat(result.counters())
+                .containsEntry("gateway.logins", 60L)
+                .containsEntry("gateway.redirects", 0L)
+                .containsEntry("gateway.resumes", 0L);
     }
 
     @Test
@@ -58,9 +86,13 @@ class GatewaySessionsTest {
     }
 
     private static String createFault(String action, int count) {
+        return createFault(action, count, 4);
+    }
+
+    private static String createFault(String action, int count, int durationSeconds) {
         return """
-                {"atSeconds": 8, "action": "%s", "target": "gateway", "count": %d, "durationSeconds": 4}
-                """.formatted(action, count);
+                {"atSeconds": 8, "action": "%s", "target": "gateway", "count": %d, "durationSeconds": %d}
+                """.formatted(action, count, durationSeconds);
     }
 
     private static SimulationSpec createSpec(int avatarCount, int durationSeconds, String fault) {

@@ -42,6 +42,9 @@ public enum Counter {
     STREAM_REPLAYED_RANGES,
 
     // Gauges.
+    DELAY_MS,
+    BACKLOG_MS,
+    USABLE_CAPACITY,
     VIEWS,
     MIRROR_ENTITIES,
     MIRROR_HANDLES,

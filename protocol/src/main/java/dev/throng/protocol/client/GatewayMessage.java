@@ -30,9 +30,13 @@ public sealed interface GatewayMessage {
     @Tag(5)
     record ResetRequired() implements GatewayMessage {}
 
-    /** Asks the client to migrate to {@code gateway}. The session stays here until it does. */
+    /**
+     * Asks the client to migrate to {@code gateway}. The session stays here until it does.
+     *
+     * @param alternativeIds the gateways that the client should use instead if it has a standby there
+     */
     @Tag(6)
-    record Redirect(Endpoint gateway) implements GatewayMessage {}
+    record Redirect(Endpoint gateway, List<Integer> alternativeIds) implements GatewayMessage {}
 
     /** The gateways, in other failure domains, from which the client picks its standbys. It opens none for {@code delayMs}. */
     @Tag(7)

@@ -1,8 +1,10 @@
 package dev.throng.protocol.node;
 
 import dev.throng.protocol.codec.Tag;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /** Soft state that nodes gossip. A stale advertisement can cost a hop, never correctness. */
 public sealed interface Advertisement extends DirectoryUpdate {
@@ -157,6 +159,7 @@ public sealed interface Advertisement extends DirectoryUpdate {
      * @param sequence grows with each advertisement, also across restarts
      * @param suspected set by a node that takes the gateway for failed. A greater {@code sequence} refutes it
      * @param leaseNodeIds the nodes that feed the gateway's directory and detect its failure
+     * @param usableCapacity the sessions that the gateway can serve as punctually as its peers, at most {@code sessionCapacity}
      */
     @Tag(4)
     record Gateway(
@@ -166,8 +169,31 @@ public sealed interface Advertisement extends DirectoryUpdate {
             List<Integer> leaseNodeIds,
             boolean draining,
             int sessionCount,
-            int sessionCapacity)
+            int sessionCapacity,
+            int usableCapacity,
+            Lateness lateness)
             implements Advertisement {
+        /** Creates the advertisement of a gateway that has never been late. */
+        public Gateway(
+                NodeDescriptor descriptor,
+                long sequence,
+                boolean suspected,
+                List<Integer> leaseNodeIds,
+                boolean draining,
+                int sessionCount,
+                int sessionCapacity) {
+            this(
+                    descriptor,
+                    sequence,
+                    suspected,
+                    leaseNodeIds,
+                    draining,
+                    sessionCount,
+                    sessionCapacity,
+                    sessionCapacity,
+                    Lateness.NONE);
+        }
+
         public int getGatewayId() {
             return descriptor.nodeId();
         }
@@ -177,7 +203,38 @@ public sealed interface Advertisement extends DirectoryUpdate {
         }
 
         public Gateway toSuspected() {
-            return new Gateway(descriptor, sequence, true, leaseNodeIds, draining, sessionCount, sessionCapacity);
+            return new Gateway(
+                    descriptor,
+                    sequence,
+                    true,
+                    leaseNodeIds,
+                    draining,
+                    sessionCount,
+                    sessionCapacity,
+                    usableCapacity,
+                    lateness);
+        }
+    }
+
+    /**
+     * What a gateway adds to its clients' latency.
+     *
+     * @param delayMs the part that fewer sessions would not reduce: its stalls, or its round trip to the nearest node
+     * @param backlogMs for how long a session thread has work due without interruption
+     */
+    record Lateness(int delayMs, int backlogMs) {
+        public static final Lateness NONE = new Lateness(0, 0);
+
+        /** Smaller differences are noise. */
+        public static final int RESOLUTION_MS = 5;
+
+        /** Returns the lower median of each component. {@code values} must not be empty. */
+        public static Lateness computeMedian(Collection<Lateness> values) {
+            return new Lateness(computeMedian(values, Lateness::delayMs), computeMedian(values, Lateness::backlogMs));
+        }
+
+        private static int computeMedian(Collection<Lateness> values, ToIntFunction<Lateness> getComponent) {
+            return values.stream().mapToInt(getComponent).sorted().toArray()[(values.size() - 1) / 2];
         }
     }
 

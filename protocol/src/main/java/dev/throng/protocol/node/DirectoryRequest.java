@@ -18,7 +18,7 @@ public sealed interface DirectoryRequest {
     @Tag(1)
     record RenewLease(long leaseId, Advertisement.Gateway gateway) implements DirectoryRequest {}
 
-    /** Asks for a {@link WorldNotice.EchoReply}. */
+    /** Asks for a {@link WorldNotice.EchoReply}, which repeats {@code sentNs}, a time on the gateway's clock. */
     @Tag(2)
-    record Echo() implements DirectoryRequest {}
+    record Echo(long sentNs) implements DirectoryRequest {}
 }

@@ -18,7 +18,7 @@ public sealed interface WorldNotice {
     record Advertised(long leaseId, long batchNumber, List<DirectoryUpdate> updates) implements WorldNotice {}
 
     @Tag(2)
-    record EchoReply() implements WorldNotice {}
+    record EchoReply(long sentNs) implements WorldNotice {}
 
     /**
      * Where {@code senderShardId} last knew the avatar to be, or to be going. From the home shard, {@code regionId} 0

@@ -53,7 +53,7 @@ final class SessionExamples {
                             new byte[] {9})),
             new GatewayMessage.Resumed(),
             new GatewayMessage.ResetRequired(),
-            new GatewayMessage.Redirect(GATEWAY),
+            new GatewayMessage.Redirect(GATEWAY, List.of(2, 300)),
             new GatewayMessage.StandbyCandidates(
                     List.of(GATEWAY, new Endpoint(4, "b", "wss://example.com:7000/")), 400),
             new GatewayMessage.Ready(),

@@ -82,7 +82,8 @@ public final class Gossip {
 
     public void onGatewayRequest(int gatewayId, DirectoryRequest request) {
         switch (request) {
-            case DirectoryRequest.Echo _ -> context.sendToGateway(gatewayId, new WorldNotice.EchoReply());
+            case DirectoryRequest.Echo echo ->
+                context.sendToGateway(gatewayId, new WorldNotice.EchoReply(echo.sentNs()));
             case DirectoryRequest.RenewLease(long leaseId, Advertisement.Gateway gateway) -> {
                 // A dedicated gateway with a node's identifier is not advertised. The directory tells it of the
                 // conflict.

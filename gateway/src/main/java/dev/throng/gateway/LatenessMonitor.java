@@ -1,0 +1,74 @@
+package dev.throng.gateway;
+
+import dev.throng.protocol.node.Advertisement.Lateness;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
+
+/** Measures this gateway's {@link Lateness} as the median of five samples. A single stall, however long, affects one or two. */
+final class LatenessMonitor {
+    static final int SAMPLES_PER_SECOND = 5;
+
+    private static final long SAMPLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1) / SAMPLES_PER_SECOND;
+
+    /** The period of a timer that detects stalls of the cluster thread, also while it is idle. */
+    private static final long TIMER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** The backlog of a saturated thread has no bound, and must not change the advertisement without end. */
+    private static final int MAX_LATENESS_MS = 200;
+
+    private final LongAccumulator maxBacklogNs = new LongAccumulator(Math::max, 0);
+    private final ArrayDeque<Lateness> samples =
+            new ArrayDeque<>(Collections.nCopies(SAMPLES_PER_SECOND, Lateness.NONE));
+    private long maxStallNs;
+    private long minRoundTripNs = Long.MAX_VALUE;
+    private long timerDueNs;
+    private long sampleDueNs;
+
+    LatenessMonitor(long nowNs) {
+        timerDueNs = nowNs;
+        sampleDueNs = nowNs + SAMPLE_INTERVAL_NS;
+    }
+
+    /** Records for how long a session thread has had work due without interruption. Any thread may call it. */
+    void recordBacklog(long backlogNs) {
+        maxBacklogNs.accumulate(backlogNs);
+    }
+
+    /** Only the shortest round trip of a sample counts, so a slow node does not make this gateway late. */
+    void recordRoundTrip(long roundTripNs) {
+        minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
+    }
+
+    /** Returns whether it has completed a sample. Call it again at {@link #getDueNs}. */
+    boolean pollSample(long nowNs) {
+        if (nowNs < timerDueNs) {
+            return false;
+        }
+        maxStallNs = Math.max(maxStallNs, nowNs - timerDueNs);
+        timerDueNs = nowNs + TIMER_INTERVAL_NS;
+        if (nowNs < sampleDueNs) {
+            return false;
+        }
+        sampleDueNs = Math.max(sampleDueNs + SAMPLE_INTERVAL_NS, nowNs + SAMPLE_INTERVAL_NS / 2);
+        long delayNs = Math.max(maxStallNs, minRoundTripNs == Long.MAX_VALUE ? 0 : minRoundTripNs);
+        samples.removeFirst();
+        samples.addLast(new Lateness(toBoundedMs(delayNs), toBoundedMs(maxBacklogNs.getThenReset())));
+        maxStallNs = 0;
+        minRoundTripNs = Long.MAX_VALUE;
+        return true;
+    }
+
+    long getDueNs() {
+        return timerDueNs;
+    }
+
+    Lateness getLateness() {
+        return Lateness.computeMedian(samples);
+    }
+
+    private static int toBoundedMs(long durationNs) {
+        return Math.clamp(TimeUnit.NANOSECONDS.toMillis(durationNs), 0, MAX_LATENESS_MS);
+    }
+}

@@ -1,0 +1,139 @@
+package dev.throng.gateway;
+
+import dev.throng.protocol.client.Endpoint;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.Advertisement.Lateness;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToIntFunction;
+
+/**
+ * How late a gateway is against the median of its peers. It is a pure function of their advertisements.
+ *
+ * @param excessCount the sessions that the gateway should and may shed now
+ * @param targets the peers that can take sessions of a late gateway
+ */
+record PeerComparison(Verdict verdict, int excessCount, List<Target> targets) {
+    enum Verdict {
+        PUNCTUAL,
+        /** Within the hysteresis: the gateway neither sheds nor is refilled. */
+        MARGINAL,
+        /** Late because of its sessions. */
+        OVERLOADED,
+        /** Late with any number of sessions. */
+        SLOW;
+
+        boolean isLate() {
+            return this == OVERLOADED || this == SLOW;
+        }
+    }
+
+    /** {@code headroom} is the number of sessions that this gateway may send to {@code endpoint}. */
+    record Target(Endpoint endpoint, int headroom) {}
+
+    private static final int TOLERATED_DELAY_MS = 30;
+    private static final int TOLERATED_BACKLOG_MS = 20;
+
+    /** The tolerance is at least this fraction of the median, since the spread between gateways grows with it. */
+    private static final double TOLERATED_MEDIAN_FRACTION = 0.5;
+
+    private static final double PUNCTUAL_TOLERANCE_FRACTION = 0.3;
+
+    /** One in this many gateways may shed at once, but at least {@link #MIN_SHEDDING_LIMIT}. */
+    private static final int GATEWAYS_PER_SHEDDING_GATEWAY = 5;
+
+    private static final int MIN_SHEDDING_LIMIT = 2;
+
+    private static final double MAX_TARGET_WORK_MS = 0.8 * Limits.TICK_MS;
+
+    /** With fewer sessions, fixed costs dominate the backlog. */
+    private static final int MIN_EXTRAPOLATED_SESSION_COUNT = 100;
+
+    private static final Comparator<Advertisement.Gateway> BY_LATENESS = Comparator.comparingInt(
+                    (Advertisement.Gateway gateway) ->
+                            gateway.lateness().delayMs() + gateway.lateness().backlogMs())
+            .thenComparingInt(Advertisement.Gateway::getGatewayId);
+
+    /** {@code peers} are the available gateways other than {@code own}. */
+    static PeerComparison compareWithPeers(Advertisement.Gateway own, List<Advertisement.Gateway> peers) {
+        Lateness median = peers.isEmpty()
+                ? own.lateness()
+                : Lateness.computeMedian(
+                        peers.stream().map(Advertisement.Gateway::lateness).toList());
+        Verdict verdict = classifyLateness(own.lateness(), median);
+        if (!verdict.isLate()) {
+            return new PeerComparison(verdict, 0, List.of());
+        }
+        List<Advertisement.Gateway> competitors = peers.stream()
+                .filter(peer -> peer.sessionCount() > 0
+                        && classifyLateness(peer.lateness(), median).isLate())
+                .toList();
+        List<Advertisement.Gateway> receivers = peers.stream()
+                .filter(peer -> !classifyLateness(peer.lateness(), median).isLate())
+                .toList();
+        int senderCount = competitors.size() + 1;
+        List<Target> targets = listTargets(receivers, senderCount, Advertisement.Gateway::usableCapacity);
+        if (verdict == Verdict.SLOW && sumHeadroom(targets) <= own.sessionCount()) {
+            // A peer that was late until recently is better than a gateway that is slow now.
+            targets = listTargets(receivers, senderCount, Advertisement.Gateway::sessionCapacity);
+        }
+        long rank = competitors.stream()
+                .filter(peer -> BY_LATENESS.compare(peer, own) > 0)
+                .count();
+        if (rank >= Math.max(MIN_SHEDDING_LIMIT, (peers.size() + 1) / GATEWAYS_PER_SHEDDING_GATEWAY)) {
+            return new PeerComparison(verdict, 0, targets);
+        }
+        int excessCount = verdict == Verdict.SLOW ? own.sessionCount() : estimateExcess(own, median);
+        return new PeerComparison(verdict, (int) Math.min(excessCount, sumHeadroom(targets)), targets);
+    }
+
+    /** Returns how many more sessions {@code gateway} can take before it reaches {@code capacity} or saturates. */
+    static int computeHeadroom(Advertisement.Gateway gateway, int capacity) {
+        return Math.min(capacity, estimateSaturationCount(gateway)) - gateway.sessionCount();
+    }
+
+    static long sumHeadroom(List<Target> targets) {
+        return targets.stream().mapToLong(Target::headroom).sum();
+    }
+
+    private static Verdict classifyLateness(Lateness lateness, Lateness median) {
+        double delayRatio = divideByTolerance(lateness.delayMs(), median.delayMs(), TOLERATED_DELAY_MS);
+        double backlogRatio = divideByTolerance(lateness.backlogMs(), median.backlogMs(), TOLERATED_BACKLOG_MS);
+        if (delayRatio > 1) {
+            return Verdict.SLOW;
+        }
+        if (backlogRatio > 1) {
+            return Verdict.OVERLOADED;
+        }
+        return Math.max(delayRatio, backlogRatio) > PUNCTUAL_TOLERANCE_FRACTION ? Verdict.MARGINAL : Verdict.PUNCTUAL;
+    }
+
+    private static double divideByTolerance(int valueMs, int medianMs, int minToleranceMs) {
+        return (valueMs - medianMs) / Math.max(minToleranceMs, medianMs * TOLERATED_MEDIAN_FRACTION);
+    }
+
+    /** The backlog is proportional to the sessions only below saturation, so one step sheds at most half of them. */
+    private static int estimateExcess(Advertisement.Gateway own, Lateness median) {
+        return (int) (own.sessionCount()
+                * Math.min(0.5, 1 - (double) median.backlogMs() / own.lateness().backlogMs()));
+    }
+
+    private static List<Target> listTargets(
+            List<Advertisement.Gateway> receivers, int senderCount, ToIntFunction<Advertisement.Gateway> getCapacity) {
+        return receivers.stream()
+                .map(peer -> new Target(
+                        Endpoint.of(peer.descriptor()),
+                        computeHeadroom(peer, getCapacity.applyAsInt(peer)) / senderCount))
+                .filter(target -> target.headroom > 0)
+                .toList();
+    }
+
+    /** Returns the session count at which the frames of one tick would take {@link #MAX_TARGET_WORK_MS}. */
+    private static int estimateSaturationCount(Advertisement.Gateway gateway) {
+        int workMs = gateway.lateness().backlogMs() - gateway.lateness().delayMs();
+        return workMs < Lateness.RESOLUTION_MS || gateway.sessionCount() < MIN_EXTRAPOLATED_SESSION_COUNT
+                ? Integer.MAX_VALUE
+                : (int) ((double) gateway.sessionCount() * MAX_TARGET_WORK_MS / workMs);
+    }
+}

@@ -1,0 +1,47 @@
+package dev.throng.gateway;
+
+import dev.throng.protocol.node.Advertisement;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/** Plans one gateway's redirects: by its lateness while it is late, and otherwise by session counts. */
+final class SessionBalancer {
+    private final BalancePlanner planner;
+    private final RandomGenerator random;
+    private CapacityState capacity;
+    private long sampleCount;
+
+    SessionBalancer(int ownId, int sessionCapacity, RandomGenerator random) {
+        this.random = random;
+        planner = new BalancePlanner(ownId, random);
+        capacity = CapacityState.createInitial(sessionCapacity);
+    }
+
+    int getUsableCapacity() {
+        return capacity.usableCapacity();
+    }
+
+    /**
+     * Returns the plan that replaces the current one, if any. Call it after each sample of the {@link LatenessMonitor}.
+     *
+     * @param own has this gateway's current session count and lateness
+     * @param gateways the advertisements of the available gateways
+     */
+    Optional<RedirectPlan> planRedirects(Advertisement.Gateway own, List<Advertisement.Gateway> gateways) {
+        PeerComparison comparison = PeerComparison.compareWithPeers(
+                own,
+                gateways.stream()
+                        .filter(gateway -> gateway.getGatewayId() != own.getGatewayId())
+                        .toList());
+        capacity = capacity.applySample(comparison, own.sessionCount(), own.sessionCapacity());
+        if (capacity.isConfirmedLate()) {
+            sampleCount = 0;
+            int redirectCount = Math.clamp(own.sessionCount() - capacity.usableCapacity(), 0, comparison.excessCount());
+            return Optional.of(RedirectPlan.planShedding(comparison.targets(), redirectCount, random));
+        }
+        return sampleCount++ % LatenessMonitor.SAMPLES_PER_SECOND == 0
+                ? Optional.of(RedirectPlan.planBalancing(planner.planRedirects(gateways, own.sessionCount())))
+                : Optional.empty();
+    }
+}
