@@ -4,6 +4,7 @@ package dev.throng.loadtest.check;
 enum Metric {
     AVATARS("avatars"),
     REGIONS("regions"),
+    LEAVES("leaves"),
     ACTIVE_NODES("activeNodes"),
     VIOLATIONS("violations"),
     REFUSED_GROUPS("refusedGroups"),

@@ -7,7 +7,6 @@ import dev.throng.loadtest.history.RunPlan;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldStatus.TreeChange;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -89,6 +88,12 @@ final class PartitionCheck implements Check {
             int second = Run.toSecond(snapshot.getTimeUs());
             run.series.set(Metric.REGIONS, second, leaderships.size());
             run.series.set(
+                    Metric.LEAVES,
+                    second,
+                    leaderships.values().stream()
+                            .mapToInt(leadership -> leadership.region.area().size())
+                            .sum());
+            run.series.set(
                     Metric.ACTIVE_NODES,
                     second,
                     listLeavesByNode(Rectangle.WORLD).size());
@@ -109,7 +114,7 @@ final class PartitionCheck implements Check {
     }
 
     /** Returns the leaves that overlap {@code bounds}, for each node that has any. */
-    private Collection<List<Rectangle>> listLeavesByNode(Rectangle bounds) {
+    private Map<Integer, List<Rectangle>> listLeavesByNode(Rectangle bounds) {
         Map<Integer, List<Rectangle>> leavesByNodeId = new TreeMap<>();
         for (Leadership leadership : leaderships.values()) {
             leadership.region.area().stream()
@@ -118,7 +123,7 @@ final class PartitionCheck implements Check {
                             .computeIfAbsent(leadership.nodeId, _ -> new ArrayList<>())
                             .add(leaf));
         }
-        return leavesByNodeId.values();
+        return leavesByNodeId;
     }
 
     /** Charges a drifting crowd with all of a node's moves, except those that exceed what the node owned of that crowd. */

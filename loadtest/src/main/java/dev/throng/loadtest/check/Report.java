@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.throng.loadtest.history.FaultKind;
 import dev.throng.loadtest.history.Promise;
+import dev.throng.protocol.node.Rectangle;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -108,6 +109,7 @@ public record Report(
      *
      * @param ownersAtPeak the nodes that owned its avatars, as their clients knew it, when the crowd reached its peak
      * @param maxOwnerShareAtPeak the largest share of that crowd that one node owned
+     * @param leavesAtPeak the leaves that overlapped the venue then
      */
     public record Venue(
             String name,
@@ -115,7 +117,11 @@ public record Report(
             int ownersAtPeak,
             double maxOwnerShareAtPeak,
             int peakNodes,
-            int finalNodes) {}
+            int finalNodes,
+            List<Leaf> leavesAtPeak) {}
+
+    /** A leaf of the split tree, and the avatars that stood in it, as their clients knew it. */
+    public record Leaf(int nodeId, Rectangle bounds, int avatars) {}
 
     /** An injected fault. Faults that start within 2 s of each other share their recovery figures. */
     public record Fault(

@@ -3,7 +3,6 @@ package dev.throng.loadtest.check;
 import dev.throng.loadtest.history.Promise;
 import dev.throng.loadtest.history.RunPlan;
 import dev.throng.protocol.node.Rectangle;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -27,6 +26,8 @@ final class VenueTracker {
     /** By owner, as their clients knew it, the avatars inside when the crowd first reached its peak. */
     private Map<Integer, Long> peakOwnedCounts = Map.of();
 
+    private List<Report.Leaf> peakLeaves = List.of();
+
     /** The fewest nodes seen: a venue that lies on a cut of the initial partition cannot have fewer. */
     private int baselineNodeCount = Integer.MAX_VALUE;
 
@@ -49,7 +50,13 @@ final class VenueTracker {
         long maxOwnedCount = peakOwnedCounts.values().stream().reduce(0L, Math::max);
         double maxOwnerShare = TimeSeries.round(maxOwnedCount / (double) Math.max(1, peakAvatarCount));
         return new Report.Venue(
-                venue.name(), peakAvatarCount, peakOwnedCounts.size(), maxOwnerShare, peakNodeCount, nodeCount);
+                venue.name(),
+                peakAvatarCount,
+                peakOwnedCounts.size(),
+                maxOwnerShare,
+                peakNodeCount,
+                nodeCount,
+                peakLeaves);
     }
 
     double getPeakDensity() {
@@ -58,11 +65,18 @@ final class VenueTracker {
     }
 
     /** {@code leavesByNode} has the leaves that overlap the venue. */
-    void onSecond(Snapshot snapshot, Collection<List<Rectangle>> leavesByNode) {
+    void onSecond(Snapshot snapshot, Map<Integer, List<Rectangle>> leavesByNode) {
         long timeUs = snapshot.getTimeUs();
         int second = Run.toSecond(timeUs);
         int avatarCount = snapshot.countInside(getBounds());
         nodeCount = leavesByNode.size();
+        // The first peak can precede the servers' first reports.
+        if (avatarCount > peakAvatarCount || (avatarCount == peakAvatarCount && peakLeaves.isEmpty())) {
+            peakLeaves = leavesByNode.entrySet().stream()
+                    .flatMap(node -> node.getValue().stream()
+                            .map(leaf -> new Report.Leaf(node.getKey(), leaf, snapshot.countInside(leaf))))
+                    .toList();
+        }
         if (avatarCount > peakAvatarCount) {
             peakAvatarCount = avatarCount;
             peakOwnedCounts = countByOwner(snapshot);
@@ -82,7 +96,7 @@ final class VenueTracker {
                 && emptySecondCount++ >= MAX_RELEASE_SECONDS
                 && run.excuses.isTimed(Interval.at(timeUs));
         if (overdue) {
-            checkRelease(timeUs, (int) leavesByNode.stream()
+            checkRelease(timeUs, (int) leavesByNode.values().stream()
                     .filter(leaves -> servesOtherCrowd(snapshot, leaves))
                     .count());
         }

@@ -32,7 +32,11 @@ final class HtmlReport {
 
     private static final List<Plot> MAIN_PLOTS = List.of(
             new Plot("Avatars", new Line("avatars", "online")),
-            new Plot("Regions", new Line("regions", "regions"), new Line("activeNodes", "nodes that lead them")),
+            new Plot(
+                    "Regions",
+                    new Line("regions", "regions"),
+                    new Line("leaves", "leaves"),
+                    new Line("activeNodes", "nodes that lead them")),
             new Plot(
                     "Input-to-visible latency (ms)",
                     true,
@@ -187,7 +191,8 @@ final class HtmlReport {
 
     /** Appends one table row per value under {@code path}. */
     private void appendFigures(String path, JsonNode value) {
-        if (value.isObject()) {
+        // A leaf takes one row.
+        if (value.isObject() && !value.has("bounds")) {
             value.forEachEntry((name, member) -> appendFigures(path + "." + name, member));
         } else if (value.path(0).isObject()) {
             for (int index = 0; index < value.size(); index++) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class PartitionTest extends SyntheticRunTestBase {
     private static final Rectangle VENUE = new Rectangle(990_000, 990_000, 1_010_000, 1_010_000);
+    private static final List<Report.Leaf> WORLD_LEAVES = List.of(new Report.Leaf(1, Rectangle.WORLD, 4));
 
     @Test
     void rejectsTickOverrunDuringMove() {
@@ -81,7 +82,7 @@ class PartitionTest extends SyntheticRunTestBase {
     @Test
     void acceptsEmptyVenueThatReleasesItsServers() {
         emptyVenue(125);
-        assertThat(assertPasses().venues()).containsExactly(new Report.Venue("field", 1, 1, 1, 5, 1));
+        assertThat(assertPasses().venues()).containsExactly(new Report.Venue("field", 1, 1, 1, 5, 1, WORLD_LEAVES));
     }
 
     @ParameterizedTest
@@ -98,7 +99,7 @@ class PartitionTest extends SyntheticRunTestBase {
         run.venues = List.of(new RunPlan.Venue("world", Rectangle.WORLD), new RunPlan.Venue("field", VENUE));
         run.ownerByAvatarAndTick = (avatarId, tick) -> avatarId == 4 && tick < 100 ? 2 : 1;
         Report report = assertPasses();
-        assertThat(report.venues().getFirst()).isEqualTo(new Report.Venue("field", 4, 2, 0.75, 1, 1));
+        assertThat(report.venues().getFirst()).isEqualTo(new Report.Venue("field", 4, 2, 0.75, 1, 1, WORLD_LEAVES));
         assertThat(report.formatSummary()).contains("field: 4 avatars at peak on 2 nodes, the busiest with 75.0%");
     }
 
