@@ -56,7 +56,7 @@ final class FakeWorld {
 
         Shard(int shardId) {
             this.shardId = shardId;
-            leaderId = ShardIds.getPreferredNodeId(shardId);
+            leaderId = ShardIds.getOriginNodeId(shardId);
         }
     }
 

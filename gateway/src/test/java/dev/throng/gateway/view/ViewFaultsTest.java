@@ -328,7 +328,7 @@ class ViewFaultsTest {
         client.disconnect();
         world.runFor(8_000);
         for (FakeRegion region : world.regions) {
-            int nodeId = 1 + ShardIds.getPreferredNodeId(region.regionId) % NODE_COUNT;
+            int nodeId = 1 + ShardIds.getOriginNodeId(region.regionId) % NODE_COUNT;
             region.installSnapshot(nodeId);
             region.changeLeader(nodeId);
         }
@@ -350,7 +350,7 @@ class ViewFaultsTest {
         world.runFor(1_000);
         client.avatar.x = client.avatar.x < CENTRE ? CENTRE + 500 : CENTRE - 500;
         world.runFor(7_000);
-        int nodeId = 1 + ShardIds.getPreferredNodeId(former.regionId) % NODE_COUNT;
+        int nodeId = 1 + ShardIds.getOriginNodeId(former.regionId) % NODE_COUNT;
         former.installSnapshot(nodeId);
         former.changeLeader(nodeId);
         client.connect(2);

@@ -18,7 +18,7 @@ public final class ShardIds {
     }
 
     /** Returns the node that the shard was created for. */
-    public static int getPreferredNodeId(int shardId) {
+    public static int getOriginNodeId(int shardId) {
         return shardId / SLOT_COUNT;
     }
 

@@ -56,7 +56,7 @@ final class Election {
     static List<Integer> rankSuccessors(Membership membership, int shardId, int leaderNodeId) {
         List<Integer> nodeIds = new ArrayList<>(membership.listVoterIds());
         nodeIds.remove(Integer.valueOf(leaderNodeId));
-        Collections.rotate(nodeIds, -(shardId + ShardIds.getPreferredNodeId(shardId)));
+        Collections.rotate(nodeIds, -(shardId + ShardIds.getOriginNodeId(shardId)));
         return nodeIds;
     }
 

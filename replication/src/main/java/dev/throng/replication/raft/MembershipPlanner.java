@@ -129,7 +129,7 @@ final class MembershipPlanner {
                 .min(Comparator.comparing((Integer voterId) -> voterId == context.nodeId)
                         .thenComparing(leader::isHealthy)
                         .thenComparing(voterId -> !context.isLeaving(voterId))
-                        .thenComparing(voterId -> voterId == ShardIds.getPreferredNodeId(replica.getShardId())));
+                        .thenComparing(voterId -> voterId == ShardIds.getOriginNodeId(replica.getShardId())));
         replacedNodeId.ifPresent(voterId -> addLearner(membership, nodeId, voterId));
         return replacedNodeId.isPresent();
     }

@@ -20,24 +20,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AdmissionTest {
     private static final int NODE_COUNT = 8;
     private static final int CAPACITY = 300;
-    private static final int SEAT_COUNT = NODE_COUNT * CAPACITY;
+    private static final int CLUSTER_CAPACITY = NODE_COUNT * CAPACITY;
     private static final String FIELD = rectangle(20_000, 20_000, 70, 70);
 
     @ParameterizedTest
     @ValueSource(ints = {1, 15})
-    void fullHotspotRefusesWholeGroupsAndAdmitsAgain(int rushSeconds) {
+    void fullHotspotRefusesWholeGroupsAndAdmitsAgain(int burstSeconds) {
         var run = new CrowdRun(
                 createScenario(
-                        rushSeconds,
+                        burstSeconds,
                         45,
                         population("leaving", 400, FIELD, 0, 2, DANCE, step(30, "leave", "")),
-                        population("rush", 3_000, FIELD, 3, rushSeconds, DANCE),
+                        population("rush", 3_000, FIELD, 3, burstSeconds, DANCE),
                         population("elsewhere", 40, TOWNS, 24, 1, DANCE),
                         population("late", 200, FIELD, 34, 3, DANCE)),
                 NODE_COUNT,
                 CAPACITY);
 
-        assertThat(run.runUntil(23).getAvatarCount()).isBetween((int) (0.8 * SEAT_COUNT), (int) (0.88 * SEAT_COUNT));
+        assertThat(run.runUntil(23).getAvatarCount())
+                .isBetween((int) (0.8 * CLUSTER_CAPACITY), (int) (0.88 * CLUSTER_CAPACITY));
         run.runToEnd();
 
         assertThat(run.crowd.refusedGroupCount).isPositive();
@@ -69,7 +70,7 @@ class AdmissionTest {
                 createScenario(
                         1,
                         25,
-                        population("mob", (int) (0.65 * SEAT_COUNT), TOWNS, 0, 5, DANCE, teleport(12, 1, FIELD))),
+                        population("mob", (int) (0.65 * CLUSTER_CAPACITY), TOWNS, 0, 5, DANCE, teleport(12, 1, FIELD))),
                 NODE_COUNT,
                 CAPACITY);
 

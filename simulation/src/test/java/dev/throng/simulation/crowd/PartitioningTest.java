@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class PartitioningTest {
     private static final int CAPACITY = 300;
-    /** A tick releases 300 avatars and grants 200 seats, each rounded up to a whole group; two ticks' grants can arrive together. */
+    /** A tick releases 300 avatars and grants 200 reservations, each rounded up to a whole group; two ticks' grants can arrive together. */
     private static final int MAX_FRAME_HANDOFF_COUNT = 700;
 
     private static final String FIELD = rectangle(27_000, 36_000, 60, 60);
@@ -55,7 +55,7 @@ class PartitioningTest {
     @Test
     void oscillatingCrowdSettles() {
         var run = new CrowdRun(
-                createScenario(2, 135, population("swaying", 1_000, FIELD, 0, 5, oscillate(10, 25, 5, 30))),
+                createScenario(2, 135, population("oscillating", 1_000, FIELD, 0, 5, oscillate(10, 25, 5, 30))),
                 12,
                 CAPACITY);
 
@@ -68,7 +68,7 @@ class PartitioningTest {
     @Test
     void slowlyOscillatingCrowdSettlesWithinTwoPeriods() {
         var run = new CrowdRun(
-                createScenario(14, 560, population("swaying", 800, FIELD, 0, 5, oscillate(10, 50, 10, 170))),
+                createScenario(14, 560, population("oscillating", 800, FIELD, 0, 5, oscillate(10, 50, 10, 170))),
                 10,
                 CAPACITY);
         run.crowd.minStep = 100;

@@ -33,7 +33,7 @@ public final class Avatar extends Entity {
         }
     }
 
-    /** A teleport that waits for seats at its destination. */
+    /** A teleport that waits for reservations at its destination. */
     public record PendingTeleport(long sequence, Action.Teleport action, int ageMs) {}
 
     private static final RecordCodec<Trade> TRADE_CODEC = RecordCodec.of(Trade.class);

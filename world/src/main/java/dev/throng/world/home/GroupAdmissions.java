@@ -4,8 +4,8 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
-import dev.throng.world.shard.Seat;
-import dev.throng.world.shard.SeatClient;
+import dev.throng.world.shard.Reservation;
+import dev.throng.world.shard.ReservationClient;
 import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldMessage.AdmissionRequest;
 import java.util.HashSet;
@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits or refuses a group's logins in one decision, which reserves seats for the whole roster. Every answer follows
+ * Admits or refuses a group's logins in one decision, which makes one reservation for the whole roster. Every answer follows
  * from a committed verdict. A refusal covers each member's login that had started by then, however late it arrives.
  * A later login, or a refused member's next one, starts a new decision.
  */
@@ -34,19 +34,19 @@ final class GroupAdmissions {
 
     private static final long VERDICT_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(Limits.LOGOUT_TIMEOUT_MS);
 
-    /** The requests of one group that await a search for seats, or the commit of a verdict. */
+    /** The requests of one group that await a search for capacity, or the commit of a verdict. */
     private static final class Decision {
         final Map<Long, AdmissionRequest> requestsByAvatarId = new LinkedHashMap<>();
         final Set<Long> proposedSessionIds = new HashSet<>();
         final Roster roster;
         /** Null if the committed refusal still covers the requests. */
-        final @Nullable SeatSearch search;
+        final @Nullable ReservationSearch search;
 
         final long dueNs;
 
         boolean proposed;
 
-        Decision(Roster roster, @Nullable SeatSearch search, long dueNs) {
+        Decision(Roster roster, @Nullable ReservationSearch search, long dueNs) {
             this.dueNs = dueNs;
             this.roster = roster;
             this.search = search;
@@ -59,7 +59,7 @@ final class GroupAdmissions {
     private final NodeContext context;
     private final Groups groups;
     private final GroupVerdicts verdicts;
-    private final SeatClient seats;
+    private final ReservationClient reservations;
     private final SessionQuota quota;
     private final Consumer<Command> proposer;
     private final Map<Long, Decision> decisions = new LinkedHashMap<>();
@@ -71,13 +71,13 @@ final class GroupAdmissions {
             NodeContext context,
             Groups groups,
             GroupVerdicts verdicts,
-            SeatClient seats,
+            ReservationClient reservations,
             SessionQuota quota,
             Consumer<Command> proposer) {
         this.context = context;
         this.groups = groups;
         this.verdicts = verdicts;
-        this.seats = seats;
+        this.reservations = reservations;
         this.quota = quota;
         this.proposer = proposer;
         verdicts.listGroupIds().forEach(groupId -> agesByGroupId.put(groupId, new Age(context.nanoTime(), 0)));
@@ -127,14 +127,14 @@ final class GroupAdmissions {
         if (covered) {
             return new Decision(roster, null, context.nanoTime());
         }
-        var search = new SeatSearch(
+        var search = new ReservationSearch(
                 context,
-                seats,
+                reservations,
                 quota,
-                Seat.getGroupKey(groupId),
+                Reservation.getGroupKey(groupId),
                 request.spawn(),
                 roster.memberIds().size(),
-                Seat.Kind.ENTRY,
+                Reservation.Kind.ENTRY,
                 true);
         return new Decision(
                 roster, search, context.nanoTime() + (isFirstLoginSinceRefusal(request) ? AGE_CORRECTION_NS : 0));
@@ -182,7 +182,7 @@ final class GroupAdmissions {
             return;
         }
         long groupId = decision.roster.groupId();
-        SeatSearch search = decision.search;
+        ReservationSearch search = decision.search;
         if (search != null) {
             search.advance();
             if (search.getGrantedRegionId() == 0 && !search.isRefused()) {

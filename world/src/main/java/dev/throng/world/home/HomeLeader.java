@@ -13,7 +13,7 @@ import dev.throng.world.cluster.ReplicaPlacement;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.NodeContext;
-import dev.throng.world.shard.SeatClient;
+import dev.throng.world.shard.ReservationClient;
 import dev.throng.world.shard.ShardLeader;
 import dev.throng.world.shard.WorldMessage;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ public final class HomeLeader implements ShardLeader {
     private static final int MAX_PENDING_REPLIES = 16_384;
     private final NodeContext context;
     private final HomeState state;
-    private final SeatClient seats;
+    private final ReservationClient reservations;
     private final Logins logins;
     private final GroupAdmissions admissions;
     private final List<Command> pendingCommands = new ArrayList<>();
@@ -36,11 +36,11 @@ public final class HomeLeader implements ShardLeader {
     public HomeLeader(NodeContext context, HomeState state) {
         this.context = context;
         this.state = state;
-        this.seats = new SeatClient(context, state.getShardId());
+        this.reservations = new ReservationClient(context, state.getShardId());
         var quota = new SessionQuota(context.getDirectory());
-        this.logins = new Logins(context, state, seats, quota, pendingCommands::add);
+        this.logins = new Logins(context, state, reservations, quota, pendingCommands::add);
         this.admissions = new GroupAdmissions(
-                context, state.getGroups(), state.getVerdicts(), seats, quota, pendingCommands::add);
+                context, state.getGroups(), state.getVerdicts(), reservations, quota, pendingCommands::add);
     }
 
     @Override
@@ -58,8 +58,8 @@ public final class HomeLeader implements ShardLeader {
     @Override
     public void onMessage(int senderNodeId, WorldMessage.ForShard message) {
         switch (message) {
-            case WorldMessage.SeatReply reply -> {
-                seats.onReply(reply);
+            case WorldMessage.ReservationReply reply -> {
+                reservations.onReply(reply);
                 answersArrived = true;
             }
             case WorldMessage.AdmissionRequest request -> onAdmissionRequest(request);
@@ -77,7 +77,7 @@ public final class HomeLeader implements ShardLeader {
         if (answersArrived) {
             advanceLogins();
         }
-        seats.flush();
+        reservations.flush();
     }
 
     @Override
@@ -102,7 +102,7 @@ public final class HomeLeader implements ShardLeader {
 
     @Override
     public void onTick() {
-        seats.removeExpired();
+        reservations.removeExpired();
         admissions.forgetOldVerdicts();
         advanceLogins();
     }
@@ -175,7 +175,7 @@ public final class HomeLeader implements ShardLeader {
                 .map(Advertisement.Node::descriptor)
                 .toList();
         List<ShardDefinition.Member> members = new ReplicaPlacement(nodes).chooseMembers(nodeId);
-        if (ShardIds.getPreferredNodeId(shardId) == nodeId && members.size() == ReplicaPlacement.REPLICA_COUNT) {
+        if (ShardIds.getOriginNodeId(shardId) == nodeId && members.size() == ReplicaPlacement.REPLICA_COUNT) {
             pendingCommands.add(new Command.DefineShard(new ShardDefinition(shardId, members)));
             pendingReplies.add(() -> sendNewestDefinition(nodeId));
         }

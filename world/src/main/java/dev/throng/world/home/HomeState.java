@@ -60,7 +60,7 @@ public final class HomeState implements ShardState {
 
     /** The newest shard defined for each node. Only the first home shard has any. */
     private final HashedTable<ShardDefinition> definitionByNodeId =
-            HashedTable.of(ShardDefinition.class, definition -> ShardIds.getPreferredNodeId(definition.shardId()));
+            HashedTable.of(ShardDefinition.class, definition -> ShardIds.getOriginNodeId(definition.shardId()));
 
     /** In the order of the snapshot. */
     private final List<HashedTable<?>> tables = List.of(offlineAvatars, locations, grants, definitionByNodeId);
@@ -220,7 +220,7 @@ public final class HomeState implements ShardState {
     }
 
     private void defineShard(ShardDefinition definition) {
-        ShardDefinition known = findNewestDefinition(ShardIds.getPreferredNodeId(definition.shardId()));
+        ShardDefinition known = findNewestDefinition(ShardIds.getOriginNodeId(definition.shardId()));
         if (known == null || definition.shardId() > known.shardId()) {
             definitionByNodeId.put(definition);
         }

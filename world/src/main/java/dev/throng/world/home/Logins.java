@@ -6,8 +6,8 @@ import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
-import dev.throng.world.shard.Seat;
-import dev.throng.world.shard.SeatClient;
+import dev.throng.world.shard.Reservation;
+import dev.throng.world.shard.ReservationClient;
 import dev.throng.world.shard.WorldMessage;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The logins that a home shard's leader is deciding: first the group's admission, then a seat, then the release. */
+/** The logins that a home shard's leader is deciding: first the group's admission, then a reservation, then the release. */
 final class Logins {
     private static final int MAX_PENDING_COUNT = 65_536;
     private static final long ADMISSION_REPEAT_NS = TimeUnit.MILLISECONDS.toNanos(150);
@@ -32,7 +32,7 @@ final class Logins {
         Roster roster = Roster.NONE;
 
         @Nullable
-        SeatSearch search;
+        ReservationSearch search;
 
         /** The earliest start that a request implies. One that was delayed in transit implies too late a start. */
         long startNs;
@@ -55,15 +55,20 @@ final class Logins {
 
     private final NodeContext context;
     private final HomeState state;
-    private final SeatClient seats;
+    private final ReservationClient reservations;
     private final SessionQuota quota;
     private final Consumer<Command> proposer;
     private final Map<Long, Login> logins = new LinkedHashMap<>();
 
-    Logins(NodeContext context, HomeState state, SeatClient seats, SessionQuota quota, Consumer<Command> proposer) {
+    Logins(
+            NodeContext context,
+            HomeState state,
+            ReservationClient reservations,
+            SessionQuota quota,
+            Consumer<Command> proposer) {
         this.context = context;
         this.state = state;
-        this.seats = seats;
+        this.reservations = reservations;
         this.quota = quota;
         this.proposer = proposer;
     }
@@ -90,7 +95,7 @@ final class Logins {
             login.roster = state.predictRoster(request.identity());
             login.admissionRequestNs = context.nanoTime() - ADMISSION_REPEAT_NS;
             if (login.roster.groupId() == 0) {
-                startSearch(login, Seat.Kind.ENTRY, true);
+                startSearch(login, Reservation.Kind.ENTRY, true);
             }
             logins.put(avatarId, login);
         }
@@ -109,11 +114,16 @@ final class Logins {
         if (!reply.admitted()) {
             login.refused = true;
         } else if (reply.regionId() != 0) {
-            propose(login, reply.regionId(), Seat.getGroupKey(reply.roster().groupId()));
+            propose(
+                    login,
+                    reply.regionId(),
+                    Reservation.getGroupKey(reply.roster().groupId()));
         } else {
             startSearch(
                     login,
-                    reply.roster().memberIds().contains(reply.avatarId()) ? Seat.Kind.STRAGGLER : Seat.Kind.ENTRY,
+                    reply.roster().memberIds().contains(reply.avatarId())
+                            ? Reservation.Kind.STRAGGLER
+                            : Reservation.Kind.ENTRY,
                     !reply.counted());
         }
     }
@@ -137,7 +147,7 @@ final class Logins {
         if (login.proposed || login.refused) {
             return;
         }
-        SeatSearch search = login.search;
+        ReservationSearch search = login.search;
         if (search != null) {
             search.advance();
             login.refused = search.isRefused();
@@ -173,12 +183,14 @@ final class Logins {
         return !login.proposed && context.nanoTime() - login.requestNs >= ABANDON_TIMEOUT_NS;
     }
 
-    private void startSearch(Login login, Seat.Kind kind, boolean refusable) {
-        login.search = new SeatSearch(context, seats, quota, login.getAvatarId(), login.spawn, 1, kind, refusable);
+    private void startSearch(Login login, Reservation.Kind kind, boolean refusable) {
+        login.search = new ReservationSearch(
+                context, reservations, quota, login.getAvatarId(), login.spawn, 1, kind, refusable);
     }
 
-    private void propose(Login login, int regionId, long seatKey) {
+    private void propose(Login login, int regionId, long reservationKey) {
         login.proposed = true;
-        proposer.accept(new Command.LogIn(login.request.identity(), login.roster, login.spawn, regionId, seatKey));
+        proposer.accept(
+                new Command.LogIn(login.request.identity(), login.roster, login.spawn, regionId, reservationKey));
     }
 }

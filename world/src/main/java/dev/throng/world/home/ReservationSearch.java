@@ -4,23 +4,23 @@ import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.NodeContext;
-import dev.throng.world.shard.Seat;
-import dev.throng.world.shard.SeatClient;
+import dev.throng.world.shard.Reservation;
+import dev.throng.world.shard.ReservationClient;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finds a region for a login. It asks the owner of the spawn point, and if that region cannot make room in time, any node with free seats: ownership need not match geometry.
+ * Finds a region for a login. It asks the owner of the spawn point, and if that region cannot make room in time, any node with free capacity: ownership need not match geometry.
  */
-final class SeatSearch {
+final class ReservationSearch {
     private static final long FALLBACK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(2_500);
     private static final long STRAGGLER_FALLBACK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final long FALLBACK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(4_000);
 
     private final NodeContext context;
-    private final SeatClient seats;
+    private final ReservationClient reservations;
     private final SessionQuota quota;
-    private final Seat seat;
+    private final Reservation reservation;
     private final boolean refusable;
     private final long deadlineNs;
     private long fallbackNs;
@@ -32,27 +32,27 @@ final class SeatSearch {
     private boolean askedWhileFull;
 
     /** Unless {@code refusable}, a search that finds no room ends at the spawn point's owner, as a failover's avatars do. */
-    SeatSearch(
+    ReservationSearch(
             NodeContext context,
-            SeatClient seats,
+            ReservationClient reservations,
             SessionQuota quota,
             long key,
             Position spawn,
             int count,
-            Seat.Kind kind,
+            Reservation.Kind kind,
             boolean refusable) {
         this.refusable = refusable;
-        awaitingQuota = refusable && kind == Seat.Kind.ENTRY;
+        awaitingQuota = refusable && kind == Reservation.Kind.ENTRY;
         this.context = context;
-        this.seats = seats;
+        this.reservations = reservations;
         this.quota = quota;
-        this.seat = new Seat(key, spawn.x(), spawn.y(), count, kind, false);
+        this.reservation = new Reservation(key, spawn.x(), spawn.y(), count, kind, false);
         this.deadlineNs = context.nanoTime() + TIMEOUT_NS;
-        this.fallbackNs =
-                context.nanoTime() + (kind == Seat.Kind.STRAGGLER ? STRAGGLER_FALLBACK_DELAY_NS : FALLBACK_DELAY_NS);
+        this.fallbackNs = context.nanoTime()
+                + (kind == Reservation.Kind.STRAGGLER ? STRAGGLER_FALLBACK_DELAY_NS : FALLBACK_DELAY_NS);
     }
 
-    /** Returns the region that granted the seats, or 0. */
+    /** Returns the region that granted the reservation, or 0. */
     int getGrantedRegionId() {
         return grantedRegionId;
     }
@@ -68,7 +68,7 @@ final class SeatSearch {
         }
         long nowNs = context.nanoTime();
         if (awaitingQuota) {
-            SessionQuota.Result result = quota.reserveSessions(seat.count(), nowNs);
+            SessionQuota.Result result = quota.reserveSessions(reservation.count(), nowNs);
             awaitingQuota = result != SessionQuota.Result.GRANTED;
             if (awaitingQuota) {
                 if (result == SessionQuota.Result.REFUSED || nowNs - deadlineNs >= 0) {
@@ -81,17 +81,25 @@ final class SeatSearch {
             fallbackNs = nowNs + FALLBACK_INTERVAL_NS;
             // Only the spawn point's owner can tell whether a cluster this full refuses the entry.
             boolean asksOwner = !askedWhileFull
-                    && seat.kind() == Seat.Kind.ENTRY
-                    && context.getClusterLoad().isFull(seat.count(), Capacity.HOTSPOT_ENTRY);
+                    && reservation.kind() == Reservation.Kind.ENTRY
+                    && context.getClusterLoad().isFull(reservation.count(), Capacity.HOTSPOT_ENTRY);
             askedWhileFull |= asksOwner;
             fallbackRegionId = asksOwner ? 0 : chooseFallbackRegionId();
             noNodeHasRoom = !asksOwner && fallbackRegionId == 0;
             context.getMetrics().increment("loginFallbacks");
         }
-        SeatClient.Request request = fallbackRegionId == 0
-                ? seats.request(context.getDirectory().findRegionId(seat.x(), seat.y()), seat)
-                : seats.request(
-                        fallbackRegionId, new Seat(seat.key(), seat.x(), seat.y(), seat.count(), seat.kind(), true));
+        ReservationClient.Request request = fallbackRegionId == 0
+                ? reservations.request(
+                        context.getDirectory().findRegionId(reservation.x(), reservation.y()), reservation)
+                : reservations.request(
+                        fallbackRegionId,
+                        new Reservation(
+                                reservation.key(),
+                                reservation.x(),
+                                reservation.y(),
+                                reservation.count(),
+                                reservation.kind(),
+                                true));
         FrameReference target = request.getTarget();
         if (target != null) {
             grantedRegionId = target.shardId();
@@ -103,10 +111,10 @@ final class SeatSearch {
     private void endWithoutRoom() {
         if (refusable) {
             refused = true;
-            context.getMetrics().recordRefusal(seat.count());
+            context.getMetrics().recordRefusal(reservation.count());
         } else {
-            grantedRegionId = context.getDirectory().findRegionId(seat.x(), seat.y());
-            context.getMetrics().increment("loginsWithoutSeat");
+            grantedRegionId = context.getDirectory().findRegionId(reservation.x(), reservation.y());
+            context.getMetrics().increment("loginsWithoutReservation");
         }
     }
 
@@ -115,11 +123,11 @@ final class SeatSearch {
         return context.getClusterLoad()
                 .chooseRegionId(
                         context.getRandom(),
-                        node -> seat.kind() == Seat.Kind.STRAGGLER
-                                ? Capacity.countFreeSeats(node, 1) >= seat.count()
+                        node -> reservation.kind() == Reservation.Kind.STRAGGLER
+                                ? Capacity.getFreeCapacity(node, 1) >= reservation.count()
                                 : Capacity.admitsEntry(
                                         node.avatarCount(),
-                                        seat.count(),
+                                        reservation.count(),
                                         node.descriptor().capacity(),
                                         Capacity.ENTRY));
     }

@@ -44,7 +44,7 @@ final class LeaderBalancer {
             if (leadership.getLeader() instanceof RegionLeader region && isPinned(region)) {
                 replica.setPreferredLeader(context.getNodeId());
             } else if (!node.draining() && !(node.avoided() && ShardIds.isHome(leadership.getShardId()))) {
-                int originId = ShardIds.getPreferredNodeId(leadership.getShardId());
+                int originId = ShardIds.getOriginNodeId(leadership.getShardId());
                 boolean returns = leadership.getShardId() != node.regionId()
                         && isSuccessor(originId)
                         && tenureMs >= PlacementConstants.MIN_TENURE_MS;
@@ -77,7 +77,7 @@ final class LeaderBalancer {
                 : nodes.stream()
                         .filter(node -> healthyIds.contains(node.getNodeId()))
                         .min(Comparator.comparingInt(Advertisement.Node::load))
-                        .orElse(nodes.get(ShardIds.getPreferredNodeId(replica.getShardId()) % nodes.size()))
+                        .orElse(nodes.get(ShardIds.getOriginNodeId(replica.getShardId()) % nodes.size()))
                         .getNodeId();
     }
 

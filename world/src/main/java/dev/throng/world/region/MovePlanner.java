@@ -8,8 +8,8 @@ import dev.throng.world.entity.Entity;
 import dev.throng.world.entity.GroundObject;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
-import dev.throng.world.shard.Seat;
-import dev.throng.world.shard.SeatClient;
+import dev.throng.world.shard.Reservation;
+import dev.throng.world.shard.ReservationClient;
 import dev.throng.world.shard.WorldMessage;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +18,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 
 /**
- * Decides which entities leave a region, and releases them against credit. Without credit an entity stays, and is
+ * Decides which entities leave a region, and releases them against reservations. Without one an entity stays, and is
  * simulated wherever it stands. Group members standing together move as one unit, by the position of the lowest
  * identifier among them.
  */
@@ -32,14 +32,14 @@ final class MovePlanner {
     private static final int MAX_RELEASES_PER_TICK = 300;
     private static final long GATHER_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** A teleport without an answer lands with its current owner, which already has seats for it. */
+    /** A teleport without an answer lands with its current owner, which already has capacity for it. */
     private static final int TELEPORT_TIMEOUT_MS = 4_000;
 
     private record Gathering(int regionId, long expiryNs) {}
 
     private final NodeContext context;
     private final RegionState state;
-    private final SeatClient seats;
+    private final ReservationClient reservations;
     private final GroupUnits units;
     private final Long2ObjectHashMap<Gathering> gatherings = new Long2ObjectHashMap<>();
     private final LongHashSet leavingIds = new LongHashSet();
@@ -49,10 +49,10 @@ final class MovePlanner {
         this.context = context;
         this.state = state;
         this.units = new GroupUnits(state.getEntities());
-        this.seats = new SeatClient(context, state.getRegionId());
+        this.reservations = new ReservationClient(context, state.getRegionId());
     }
 
-    /** Returns whether a teleport of {@code avatar} waited for seats on another node in the last tick. */
+    /** Returns whether a teleport of {@code avatar} waited for a reservation on another node in the last tick. */
     boolean isLeaving(Avatar avatar) {
         return !leavingIds.isEmpty() && leavingIds.contains(avatar.id());
     }
@@ -69,8 +69,8 @@ final class MovePlanner {
         }
     }
 
-    void onSeatReply(WorldMessage.SeatReply reply) {
-        seats.onReply(reply);
+    void onReservationReply(WorldMessage.ReservationReply reply) {
+        reservations.onReply(reply);
     }
 
     /** A request names one member, and moves that member's whole unit. */
@@ -86,7 +86,7 @@ final class MovePlanner {
     /** Plans one tick for a region that keeps the entities within {@code served}. */
     void collect(RectangleSet served, List<Command> commands) {
         long nowNs = context.nanoTime();
-        seats.removeExpired();
+        reservations.removeExpired();
         gatherings.values().removeIf(gathering -> nowNs - gathering.expiryNs >= 0);
         releaseCount = 0;
         leavingIds.clear();
@@ -96,7 +96,7 @@ final class MovePlanner {
             if (entity instanceof Avatar avatar && avatar.pendingTeleport != null) {
                 planTeleport(avatar, avatar.pendingTeleport, served, commands);
             } else if (gathering != null && findAnchor(entity).id() == entity.id()) {
-                planRelease(entity, gathering.regionId, Seat.Kind.STRAGGLER, commands);
+                planRelease(entity, gathering.regionId, Reservation.Kind.STRAGGLER, commands);
             } else if (served.contains(entity.x(), entity.y())) {
                 entity.displaced = false;
             } else if (releaseCount < MAX_RELEASES_PER_TICK
@@ -106,11 +106,11 @@ final class MovePlanner {
                 planRelease(
                         entity,
                         regionId,
-                        entity.displaced || served.isEmpty() ? Seat.Kind.DISPLACED : Seat.Kind.CROSSING,
+                        entity.displaced || served.isEmpty() ? Reservation.Kind.DISPLACED : Reservation.Kind.CROSSING,
                         commands);
             }
         }
-        seats.flush();
+        reservations.flush();
     }
 
     private boolean isDueToCross(Entity entity, RectangleSet served) {
@@ -125,18 +125,19 @@ final class MovePlanner {
         return units.findAnchor(entity);
     }
 
-    private void planRelease(Entity anchor, int regionId, Seat.Kind kind, List<Command> commands) {
+    private void planRelease(Entity anchor, int regionId, Reservation.Kind kind, List<Command> commands) {
         if (regionId == state.getRegionId()) {
             return;
         }
         List<Long> entityIds = anchor instanceof Avatar avatar
                 ? units.listUnit(avatar).stream().map(Avatar::id).toList()
                 : List.of(anchor.id());
-        int seatCount = anchor instanceof Avatar ? entityIds.size() : 0;
-        var seat = new Seat(anchor.id(), anchor.x(), anchor.y(), seatCount, kind, kind == Seat.Kind.STRAGGLER);
-        FrameReference target = seats.request(regionId, seat).getTarget();
+        int requestedCount = anchor instanceof Avatar ? entityIds.size() : 0;
+        var reservation = new Reservation(
+                anchor.id(), anchor.x(), anchor.y(), requestedCount, kind, kind == Reservation.Kind.STRAGGLER);
+        FrameReference target = reservations.request(regionId, reservation).getTarget();
         if (target != null) {
-            commands.add(new Command.Release(entityIds, target, seat.key()));
+            commands.add(new Command.Release(entityIds, target, reservation.key()));
             releaseCount += entityIds.size();
             entityIds.forEach(id -> Objects.requireNonNull(state.getEntities().find(id)).displaced = anchor.displaced);
 
@@ -159,21 +160,26 @@ final class MovePlanner {
         }
         List<Avatar> travellers = state.getTeleports().listTravellers(actor, pending.action());
         travellers.forEach(traveller -> leavingIds.add(traveller.id()));
-        // Each target paces only its own grants, and a burst has dozens of targets. The credit lasts several ticks.
+        // Each target paces only its own grants, and a burst has dozens of targets. A reservation lasts several ticks.
         if (releaseCount >= MAX_RELEASES_PER_TICK) {
             return;
         }
-        int seatCount = travellers.size();
-        var seat = new Seat(
-                Seat.getTeleportKey(actor.id()), destination.x(), destination.y(), seatCount, Seat.Kind.ENTRY, false);
-        SeatClient.Request request = seats.request(regionId, seat);
+        int requestedCount = travellers.size();
+        var reservation = new Reservation(
+                Reservation.getTeleportKey(actor.id()),
+                destination.x(),
+                destination.y(),
+                requestedCount,
+                Reservation.Kind.ENTRY,
+                false);
+        ReservationClient.Request request = reservations.request(regionId, reservation);
         FrameReference target = request.getTarget();
         if (target != null) {
-            commands.add(new Command.LandTeleport(actor.id(), target, seat.key()));
-            releaseCount += seatCount;
+            commands.add(new Command.LandTeleport(actor.id(), target, reservation.key()));
+            releaseCount += requestedCount;
         } else if (request.isRefused()) {
             commands.add(new Command.RefuseTeleport(actor.id()));
-            context.getMetrics().recordRefusal(seatCount);
+            context.getMetrics().recordRefusal(requestedCount);
         }
     }
 }

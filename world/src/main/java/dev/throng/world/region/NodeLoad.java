@@ -54,7 +54,7 @@ public final class NodeLoad {
     /** Returns the region in which the node collects its leaves, or 0. One that was created for the node comes first. */
     public int findPrimaryRegionId() {
         return leaders.keySet().stream()
-                .min(Comparator.comparing(regionId -> ShardIds.getPreferredNodeId(regionId) != context.getNodeId()))
+                .min(Comparator.comparing(regionId -> ShardIds.getOriginNodeId(regionId) != context.getNodeId()))
                 .orElse(0);
     }
 

@@ -25,7 +25,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** The leader of a region: it fills each tick's entry, and grants credit. */
+/** The leader of a region: it fills each tick's entry, and grants reservations. */
 public final class RegionLeader implements ShardLeader {
     private static final int MAX_INPUT_BYTES_PER_TICK = 1 << 20;
 
@@ -90,8 +90,8 @@ public final class RegionLeader implements ShardLeader {
     @Override
     public void onMessage(int senderNodeId, WorldMessage.ForShard message) {
         switch (message) {
-            case WorldMessage.SeatRequest request -> ledger.onRequest(request);
-            case WorldMessage.SeatReply reply -> moves.onSeatReply(reply);
+            case WorldMessage.ReservationRequest request -> ledger.onRequest(request);
+            case WorldMessage.ReservationReply reply -> moves.onReservationReply(reply);
             default ->
                 throw new IllegalStateException("regionId=%d received message=%s".formatted(getRegionId(), message));
         }
@@ -244,8 +244,8 @@ public final class RegionLeader implements ShardLeader {
 
     private final class Observer implements RegionObserver {
         @Override
-        public void onInstalled(Entity entity, long seatKey) {
-            ledger.onInstalled(seatKey);
+        public void onInstalled(Entity entity, long reservationKey) {
+            ledger.onInstalled(reservationKey);
         }
 
         @Override

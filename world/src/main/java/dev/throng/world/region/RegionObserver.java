@@ -9,7 +9,7 @@ import dev.throng.world.shard.Command;
 interface RegionObserver {
     RegionObserver NONE = new RegionObserver() {};
 
-    default void onInstalled(Entity entity, long seatKey) {}
+    default void onInstalled(Entity entity, long reservationKey) {}
 
     default void onReleased(Entity entity) {}
 

@@ -50,7 +50,7 @@ public final class RegionState implements ShardState {
     private final ByteReader inputReader = new ByteReader(new byte[0]);
 
     /** The reservations of the entities that the current entry releases. */
-    private final Long2LongHashMap seatKeys = new Long2LongHashMap(0);
+    private final Long2LongHashMap reservationKeys = new Long2LongHashMap(0);
 
     private RegionObserver observer = RegionObserver.NONE;
     private int entryFormatVersion;
@@ -218,7 +218,7 @@ public final class RegionState implements ShardState {
                     outbox.findHomeShardId(entity.id()),
                     new ChannelMessage.Installed(entity.id(), entity.ownershipEpoch()));
         }
-        observer.onInstalled(entity, handoff.seatKey());
+        observer.onInstalled(entity, handoff.reservationKey());
     }
 
     private void route(ChannelMessage.ToEntity routed) {
@@ -276,11 +276,12 @@ public final class RegionState implements ShardState {
         switch (command) {
             case Command.ReplaceSession _, Command.Format2ReplaceSession _ -> {}
             case Command.Release release ->
-                release.entityIds().forEach(id -> release(entities.find(id), release.target(), release.seatKey()));
+                release.entityIds()
+                        .forEach(id -> release(entities.find(id), release.target(), release.reservationKey()));
             case Command.LandTeleport land ->
                 teleports
                         .finish(entities.findAvatar(land.avatarId()), ActionStatus.OK)
-                        .forEach(traveller -> release(traveller, land.target(), land.seatKey()));
+                        .forEach(traveller -> release(traveller, land.target(), land.reservationKey()));
             case Command.RefuseTeleport refuse ->
                 teleports.finish(entities.findAvatar(refuse.avatarId()), ActionStatus.REFUSED);
             case Command.RenewSessions _ ->
@@ -302,11 +303,11 @@ public final class RegionState implements ShardState {
         }
     }
 
-    private void release(@Nullable Entity entity, FrameReference target, long seatKey) {
+    private void release(@Nullable Entity entity, FrameReference target, long reservationKey) {
         if (entity != null && target.shardId() != regionId) {
             entity.markDeparted(target);
-            if (seatKey != 0) {
-                seatKeys.put(entity.id(), seatKey);
+            if (reservationKey != 0) {
+                reservationKeys.put(entity.id(), reservationKey);
             }
         }
     }
@@ -329,7 +330,7 @@ public final class RegionState implements ShardState {
                 outbox.send(
                         target.shardId(),
                         new ChannelMessage.Handoff(
-                                frameNumber, seatKeys.remove(entity.id()), entity.encodeForHandoff()));
+                                frameNumber, reservationKeys.remove(entity.id()), entity.encodeForHandoff()));
                 hints.add(entity.id(), target.shardId(), entity.ownershipEpoch() + 1, nowMs);
                 if (!ShardIds.isHome(target.shardId())) {
                     observer.onReleased(entity);

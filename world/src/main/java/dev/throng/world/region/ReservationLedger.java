@@ -4,7 +4,7 @@ import dev.throng.world.partition.CutPlanner;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.ClusterLoad;
 import dev.throng.world.shard.NodeContext;
-import dev.throng.world.shard.Seat;
+import dev.throng.world.shard.Reservation;
 import dev.throng.world.shard.WorldMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,14 +30,14 @@ final class ReservationLedger {
     private static final long GROUP_RESERVATION_LIFETIME_NS = TimeUnit.SECONDS.toNanos(3);
 
     private static final class Claim {
-        final Seat seat;
+        final Reservation reservation;
         final long expiryNs;
         int remainingCount;
 
-        Claim(Seat seat, long expiryNs) {
-            this.seat = seat;
+        Claim(Reservation reservation, long expiryNs) {
+            this.reservation = reservation;
             this.expiryNs = expiryNs;
-            this.remainingCount = seat.count();
+            this.remainingCount = reservation.count();
         }
     }
 
@@ -47,7 +47,7 @@ final class ReservationLedger {
     private final LeafMeters meters;
     private final Map<Long, Claim> granted = new LinkedHashMap<>();
     private final Map<Long, Claim> waiting = new LinkedHashMap<>();
-    private final List<WorldMessage.SeatRequest> deferredRequests = new ArrayList<>();
+    private final List<WorldMessage.ReservationRequest> deferredRequests = new ArrayList<>();
     private int reservedCount;
     private int grantedInTickCount;
     private long lastCommitNs;
@@ -77,7 +77,7 @@ final class ReservationLedger {
         return context.nanoTime() - lastCommitNs;
     }
 
-    void onRequest(WorldMessage.SeatRequest request) {
+    void onRequest(WorldMessage.ReservationRequest request) {
         if (hasRecentCommit()) {
             answerRequest(request);
         } else if (deferredRequests.size() < MAX_DEFERRED_REQUESTS) {
@@ -115,77 +115,82 @@ final class ReservationLedger {
     List<CutPlanner.Point> listDemand() {
         return Stream.concat(granted.values().stream(), waiting.values().stream())
                 .filter(claim -> claim.remainingCount > 0)
-                .map(claim -> new CutPlanner.Point(claim.seat.x(), claim.seat.y(), claim.remainingCount))
+                .map(claim -> new CutPlanner.Point(claim.reservation.x(), claim.reservation.y(), claim.remainingCount))
                 .toList();
     }
 
-    private void answerRequest(WorldMessage.SeatRequest request) {
+    private void answerRequest(WorldMessage.ReservationRequest request) {
         List<Long> grantedKeys = new ArrayList<>();
         List<Long> refusedKeys = new ArrayList<>();
         int otherCount = nodeLoad.countAdmitted() - reservedCount;
         // Entries must not take the capacity for which a transfer was accepted.
         int arrivingCount = nodeLoad.sumExpectedDemand() + meters.sumArrivingDemand();
         boolean local = nodeLoad.findLeader(request.sourceShardId()) != null;
-        for (Seat seat : request.seats()) {
-            if (!seat.anywhere() && !state.getTerritory().getBounds().contains(seat.x(), seat.y())) {
+        for (Reservation reservation : request.reservations()) {
+            if (!reservation.anywhere()
+                    && !state.getTerritory().getBounds().contains(reservation.x(), reservation.y())) {
                 continue;
             }
-            Claim previous = granted.remove(seat.key());
+            Claim previous = granted.remove(reservation.key());
             reservedCount -= previous == null ? 0 : previous.remainingCount;
-            boolean repeated = waiting.remove(seat.key()) != null || previous != null;
-            boolean entersHere = seat.kind() == Seat.Kind.ENTRY && !seat.anywhere();
-            if (entersHere && !local && isRefused(seat)) {
-                refusedKeys.add(seat.key());
+            boolean repeated = waiting.remove(reservation.key()) != null || previous != null;
+            boolean entersHere = reservation.kind() == Reservation.Kind.ENTRY && !reservation.anywhere();
+            if (entersHere && !local && isRefused(reservation)) {
+                refusedKeys.add(reservation.key());
                 continue;
             }
             if (entersHere && !repeated) {
-                meters.recordEntries(seat.x(), seat.y(), seat.count());
+                meters.recordEntries(reservation.x(), reservation.y(), reservation.count());
             }
-            if (!mustWait(seat)
+            if (!mustWait(reservation)
                     && (local
                             || hasRoom(
-                                    seat,
+                                    reservation,
                                     otherCount
                                             + reservedCount
-                                            + (seat.kind() == Seat.Kind.ENTRY ? arrivingCount : 0)))) {
-                long lifetimeNs = seat.key() < 0 ? GROUP_RESERVATION_LIFETIME_NS : RESERVATION_LIFETIME_NS;
-                granted.put(seat.key(), new Claim(seat, context.nanoTime() + lifetimeNs));
-                reservedCount += seat.count();
-                grantedInTickCount += Math.max(1, seat.count());
-                grantedKeys.add(seat.key());
+                                            + (reservation.kind() == Reservation.Kind.ENTRY ? arrivingCount : 0)))) {
+                long lifetimeNs = reservation.key() < 0 ? GROUP_RESERVATION_LIFETIME_NS : RESERVATION_LIFETIME_NS;
+                granted.put(reservation.key(), new Claim(reservation, context.nanoTime() + lifetimeNs));
+                reservedCount += reservation.count();
+                grantedInTickCount += Math.max(1, reservation.count());
+                grantedKeys.add(reservation.key());
             } else {
-                waiting.put(seat.key(), new Claim(seat, context.nanoTime() + WAITING_LIFETIME_NS));
+                waiting.put(reservation.key(), new Claim(reservation, context.nanoTime() + WAITING_LIFETIME_NS));
             }
         }
         if (!grantedKeys.isEmpty() || !refusedKeys.isEmpty()) {
-            context.sendToShard(new WorldMessage.SeatReply(
+            context.sendToShard(new WorldMessage.ReservationReply(
                     request.sourceShardId(), state.getLatestFrame(), grantedKeys, refusedKeys));
         }
     }
 
     /** Walkers stay out of a dormant leaf, so that its return moves none of them twice. */
-    private boolean mustWait(Seat seat) {
-        return (seat.kind() != Seat.Kind.STRAGGLER && grantedInTickCount >= MAX_GRANTS_PER_TICK)
-                || (seat.kind() == Seat.Kind.CROSSING && seat.count() > 0 && meters.isDormant(seat.x(), seat.y()));
+    private boolean mustWait(Reservation reservation) {
+        return (reservation.kind() != Reservation.Kind.STRAGGLER && grantedInTickCount >= MAX_GRANTS_PER_TICK)
+                || (reservation.kind() == Reservation.Kind.CROSSING
+                        && reservation.count() > 0
+                        && meters.isDormant(reservation.x(), reservation.y()));
     }
 
     /** A hotspot closes first, so that the cluster's last capacity remains for the rest of the world. */
-    private boolean isRefused(Seat seat) {
+    private boolean isRefused(Reservation reservation) {
         ClusterLoad cluster = context.getClusterLoad();
-        return cluster.isFull(seat.count(), Capacity.HOTSPOT_ENTRY)
-                && (cluster.isFull(seat.count(), Capacity.ENTRY) || nodeLoad.isHotspot(seat.x(), seat.y()));
+        return cluster.isFull(reservation.count(), Capacity.HOTSPOT_ENTRY)
+                && (cluster.isFull(reservation.count(), Capacity.ENTRY)
+                        || nodeLoad.isHotspot(reservation.x(), reservation.y()));
     }
 
-    private boolean hasRoom(Seat seat, int admittedCount) {
+    private boolean hasRoom(Reservation reservation, int admittedCount) {
         int capacity = context.getCapacity();
-        return seat.count() == 0
-                || switch (seat.kind()) {
+        return reservation.count() == 0
+                || switch (reservation.kind()) {
                     case ENTRY ->
-                        Capacity.admitsEntry(admittedCount, seat.count(), capacity, Capacity.HOTSPOT_ENTRY)
-                                || (Capacity.admitsEntry(admittedCount, seat.count(), capacity, Capacity.ENTRY)
-                                        && (seat.anywhere() || !nodeLoad.isHotspot(seat.x(), seat.y())));
-                    case CROSSING, DISPLACED -> admittedCount + seat.count() <= capacity * Capacity.CROSSING;
-                    case STRAGGLER -> admittedCount + seat.count() <= capacity;
+                        Capacity.admitsEntry(admittedCount, reservation.count(), capacity, Capacity.HOTSPOT_ENTRY)
+                                || (Capacity.admitsEntry(admittedCount, reservation.count(), capacity, Capacity.ENTRY)
+                                        && (reservation.anywhere()
+                                                || !nodeLoad.isHotspot(reservation.x(), reservation.y())));
+                    case CROSSING, DISPLACED -> admittedCount + reservation.count() <= capacity * Capacity.CROSSING;
+                    case STRAGGLER -> admittedCount + reservation.count() <= capacity;
                 };
     }
 }

@@ -9,7 +9,7 @@ import dev.throng.world.entity.EntityTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Teleports in a region's replicated state. One that is a new entry somewhere waits until the leader has seats. */
+/** Teleports in a region's replicated state. One that is a new entry somewhere waits until the leader has reservations. */
 final class Teleports {
     /** A teleport this short is movement within the same crowd. */
     static final int LOCAL_DISTANCE = 20_000;

@@ -17,13 +17,13 @@ public final class Capacity {
 
     private Capacity() {}
 
-    /** Returns whether a node with {@code load} takes {@code seatCount} entries. A large group may take a node that is not due to split past {@code fraction}. */
-    public static boolean admitsEntry(int load, int seatCount, int capacity, double fraction) {
-        return load + seatCount <= capacity * (load <= capacity * PlacementConstants.SPLIT ? CROSSING : fraction);
+    /** Returns whether a node with {@code load} takes {@code requestedCount} entries. A large group may take a node that is not due to split past {@code fraction}. */
+    public static boolean admitsEntry(int load, int requestedCount, int capacity, double fraction) {
+        return load + requestedCount <= capacity * (load <= capacity * PlacementConstants.SPLIT ? CROSSING : fraction);
     }
 
-    /** Returns the seats that {@code node} has left below {@code fraction} of its capacity. */
-    public static int countFreeSeats(Advertisement.Node node, double fraction) {
+    /** Returns the capacity that {@code node} has left below {@code fraction} of its capacity. */
+    public static int getFreeCapacity(Advertisement.Node node, double fraction) {
         return (int) (node.descriptor().capacity() * fraction) - node.load();
     }
 }

@@ -13,9 +13,9 @@ import java.util.List;
 public sealed interface ChannelMessage {
     RecordCodec<ChannelMessage> CODEC = RecordCodec.of(ChannelMessage.class);
 
-    /** An entity that the source released in {@code frameNumber}, against the reservation {@code seatKey}. */
+    /** An entity that the source released in {@code frameNumber}, against the reservation {@code reservationKey}. */
     @Tag(1)
-    record Handoff(long frameNumber, long seatKey, byte[] entity) implements ChannelMessage {}
+    record Handoff(long frameNumber, long reservationKey, byte[] entity) implements ChannelMessage {}
 
     /** Tells an avatar's home shard that the source has installed it. */
     @Tag(2)

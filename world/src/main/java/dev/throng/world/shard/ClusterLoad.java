@@ -27,11 +27,11 @@ public final class ClusterLoad {
     }
 
     /**
-     * Returns whether {@code seatCount} more avatars would fill more than {@code fraction} of the cluster. Reservations do not
+     * Returns whether {@code requestedCount} more avatars would fill more than {@code fraction} of the cluster. Reservations do not
      * count, since a teleporting avatar would be counted twice.
      */
-    public boolean isFull(int seatCount, double fraction) {
-        return countAvatars() + seatCount > sumCapacity() * fraction;
+    public boolean isFull(int requestedCount, double fraction) {
+        return countAvatars() + requestedCount > sumCapacity() * fraction;
     }
 
     /** Returns the fraction of the cluster's capacity that its avatars fill. */

@@ -23,13 +23,13 @@ public sealed interface Command {
     @Tag(1)
     record Format2ReplaceSession(long avatarId, long sessionId) implements ForRegion {}
 
-    /** Hands entities to the region of {@code target}, which granted {@code seatKey} at that frame. */
+    /** Hands entities to the region of {@code target}, which granted {@code reservationKey} at that frame. */
     @Tag(2)
-    record Release(List<Long> entityIds, FrameReference target, long seatKey) implements ForRegion {}
+    record Release(List<Long> entityIds, FrameReference target, long reservationKey) implements ForRegion {}
 
     /** Completes a pending teleport, and releases everyone that it moves unless {@code target} is this region. */
     @Tag(3)
-    record LandTeleport(long avatarId, FrameReference target, long seatKey) implements ForRegion {}
+    record LandTeleport(long avatarId, FrameReference target, long reservationKey) implements ForRegion {}
 
     @Tag(4)
     record RefuseTeleport(long avatarId) implements ForRegion {}

@@ -3,12 +3,12 @@ package dev.throng.world.shard;
 import dev.throng.protocol.game.Ids;
 
 /**
- * A request for credit: room for {@code count} avatars at a point.
+ * A request for room for {@code count} avatars at a point.
  *
  * @param key identifies the request and its reservation; an entity identifier, or a value derived from one
  * @param anywhere whether the region should grant it although the point lies outside its area
  */
-public record Seat(long key, int x, int y, int count, Kind kind, boolean anywhere) {
+public record Reservation(long key, int x, int y, int count, Kind kind, boolean anywhere) {
     /** Decides how full the target's node may be. */
     public enum Kind {
         /** A login or a teleport. It is the only kind that can be refused. */

@@ -10,12 +10,12 @@ import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's requests for credit. It batches and repeats them, and remembers answers for a few ticks. */
-public final class SeatClient {
+/** A leader's requests for reservations. It batches and repeats them, and remembers answers for a few ticks. */
+public final class ReservationClient {
     private static final long REPEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(90);
 
     /**
-     * Credit shows that the target had a quorum this recently. It is normally used in the next tick, but an overloaded
+     * A grant shows that the target had a quorum this recently. It is normally used in the next tick, but an overloaded
      * source, which most needs it, has longer ticks.
      */
     private static final long ANSWER_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(550);
@@ -43,21 +43,21 @@ public final class SeatClient {
     private final NodeContext context;
     private final int shardId;
     private final Long2ObjectHashMap<Request> requests = new Long2ObjectHashMap<>();
-    private final Map<Integer, List<Seat>> unsentSeats = new TreeMap<>();
+    private final Map<Integer, List<Reservation>> unsentReservations = new TreeMap<>();
 
-    public SeatClient(NodeContext context, int shardId) {
+    public ReservationClient(NodeContext context, int shardId) {
         this.context = context;
         this.shardId = shardId;
     }
 
-    /** Asks {@code regionId} for {@code seat}, unless it was just asked. An answer is returned once. */
-    public Request request(int regionId, Seat seat) {
+    /** Asks {@code regionId} for {@code reservation}, unless it was just asked. An answer is returned once. */
+    public Request request(int regionId, Reservation reservation) {
         long nowNs = context.nanoTime();
-        Request request = requests.get(seat.key());
+        Request request = requests.get(reservation.key());
         if (request != null && request.regionId == regionId) {
             boolean answered = request.target != null || request.refused;
             if (answered && nowNs - request.sentNs < ANSWER_LIFETIME_NS) {
-                requests.remove(seat.key());
+                requests.remove(reservation.key());
                 return request;
             }
             if (nowNs - request.sentNs < REPEAT_INTERVAL_NS) {
@@ -66,18 +66,18 @@ public final class SeatClient {
         }
         request = new Request(regionId);
         request.sentNs = nowNs;
-        requests.put(seat.key(), request);
-        unsentSeats.computeIfAbsent(regionId, _ -> new ArrayList<>()).add(seat);
+        requests.put(reservation.key(), request);
+        unsentReservations.computeIfAbsent(regionId, _ -> new ArrayList<>()).add(reservation);
         return request;
     }
 
     public void flush() {
-        unsentSeats.forEach(
-                (regionId, seats) -> context.sendToShard(new WorldMessage.SeatRequest(regionId, shardId, seats)));
-        unsentSeats.clear();
+        unsentReservations.forEach((regionId, reservations) ->
+                context.sendToShard(new WorldMessage.ReservationRequest(regionId, shardId, reservations)));
+        unsentReservations.clear();
     }
 
-    public void onReply(WorldMessage.SeatReply reply) {
+    public void onReply(WorldMessage.ReservationReply reply) {
         forEachRequest(reply, reply.grantedKeys(), request -> request.target = reply.target());
         forEachRequest(reply, reply.refusedKeys(), request -> request.refused = true);
     }
@@ -89,7 +89,7 @@ public final class SeatClient {
         }
     }
 
-    private void forEachRequest(WorldMessage.SeatReply reply, List<Long> keys, Consumer<Request> action) {
+    private void forEachRequest(WorldMessage.ReservationReply reply, List<Long> keys, Consumer<Request> action) {
         for (long key : keys) {
             Request request = requests.get(key);
             if (request != null && request.regionId == reply.target().shardId()) {

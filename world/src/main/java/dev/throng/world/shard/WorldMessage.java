@@ -63,11 +63,11 @@ public sealed interface WorldMessage {
     record ChannelAcknowledgement(int shardId, Channels.Acknowledgement acknowledgement) implements ForShard {}
 
     @Tag(4)
-    record SeatRequest(int shardId, int sourceShardId, List<Seat> seats) implements ForShard {}
+    record ReservationRequest(int shardId, int sourceShardId, List<Reservation> reservations) implements ForShard {}
 
-    /** Seats in neither list are waiting. {@code target} is the granting region's latest committed frame. */
+    /** Reservations in neither list are waiting. {@code target} is the granting region's latest committed frame. */
     @Tag(5)
-    record SeatReply(int shardId, FrameReference target, List<Long> grantedKeys, List<Long> refusedKeys)
+    record ReservationReply(int shardId, FrameReference target, List<Long> grantedKeys, List<Long> refusedKeys)
             implements ForShard {}
 
     /**
@@ -92,7 +92,7 @@ public sealed interface WorldMessage {
     /**
      * The answer to the request of {@code sessionId}.
      *
-     * @param regionId holds the group's reservation; it is 0 for a straggler, who needs a seat of its own
+     * @param regionId holds the group's reservation; it is 0 for a straggler, who needs a reservation of its own
      * @param counted whether a recent admission of the group counted this member, who must therefore not be refused
      */
     @Tag(7)

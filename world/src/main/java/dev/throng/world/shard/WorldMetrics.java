@@ -69,11 +69,11 @@ public final class WorldMetrics {
         append(changes, ageMs -> new WorldStatus.TreeChange(index, ageMs, merge, parentId, childId, bounds, reason));
     }
 
-    public void recordRefusal(int seatCount) {
+    public void recordRefusal(int requestedCount) {
         long index = increment(WorldStatus.REFUSALS);
         long load = clusterLoad.countAvatars();
         long capacity = clusterLoad.sumCapacity();
-        append(refusals, ageMs -> new WorldStatus.Refusal(index, ageMs, seatCount, load, capacity));
+        append(refusals, ageMs -> new WorldStatus.Refusal(index, ageMs, requestedCount, load, capacity));
     }
 
     public Map<String, Long> copyCounters() {

@@ -21,7 +21,7 @@ import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Outbox;
-import dev.throng.world.shard.Seat;
+import dev.throng.world.shard.Reservation;
 import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A region without an area, whose target grants every seat at once, so that credit does not pace the releases. */
+/** A region without an area, whose target grants every reservation at once, so that credit does not pace the releases. */
 class MovePlannerTest {
     private static final int REGION_ID = ShardIds.of(2, 1);
     private static final int AVATAR_COUNT = 14_700;
@@ -65,7 +65,7 @@ class MovePlannerTest {
         List<Integer> releaseCounts = new ArrayList<>();
         while (state.getEntities().getAvatarCount() > 0 && releaseCounts.size() < MAX_TICK_COUNT) {
             releaseCounts.add(commitTick());
-            grantSeats(LongStream.rangeClosed(1, AVATAR_COUNT));
+            grantReservations(LongStream.rangeClosed(1, AVATAR_COUNT));
         }
 
         assertThat(releaseCounts)
@@ -83,7 +83,7 @@ class MovePlannerTest {
                     new Avatar.PendingTeleport(1, teleport, 0);
         }
         commitTick();
-        grantSeats(LongStream.rangeClosed(1, 1_000).map(Seat::getTeleportKey));
+        grantReservations(LongStream.rangeClosed(1, 1_000).map(Reservation::getTeleportKey));
 
         assertThat(List.of(commitTick(), commitTick(), commitTick(), commitTick()))
                 .containsExactly(300, 300, 300, 100);
@@ -112,9 +112,9 @@ class MovePlannerTest {
         return previousCount - state.getEntities().getAvatarCount();
     }
 
-    private void grantSeats(LongStream keys) {
+    private void grantReservations(LongStream keys) {
         var target = new FrameReference(context.getDirectory().findRegionId(SPAWN.x(), SPAWN.y()), 0);
-        List<Long> seatKeys = keys.boxed().toList();
-        planner.onSeatReply(new WorldMessage.SeatReply(REGION_ID, target, seatKeys, List.of()));
+        List<Long> reservationKeys = keys.boxed().toList();
+        planner.onReservationReply(new WorldMessage.ReservationReply(REGION_ID, target, reservationKeys, List.of()));
     }
 }

@@ -20,7 +20,7 @@ class FriendGroupTest {
     private final TestWorld world = new TestWorld();
 
     @Test
-    void admitsOneOfTwoThatRaceForLastSeatAndRefuses51stMember() {
+    void admitsOneOfTwoThatRaceForLastMembershipAndRefuses51stMember() {
         long groupId = createGroup();
         for (long avatarId = 2; avatarId <= Limits.MAX_GROUP_SIZE + 1; avatarId++) {
             world.logIn(avatarId, REGION_IDS.get((int) avatarId % REGION_IDS.size()));

@@ -170,7 +170,7 @@ final class ReplayScript {
                 : drawElement(candidates).id();
     }
 
-    /** Returns a point of the strip, or sometimes one up to 400 m away, where a teleport can need seats. */
+    /** Returns a point of the strip, or sometimes one up to 400 m away, where a teleport can need reservations. */
     private Position drawDestination() {
         int offsetX = random.nextInt(random.nextInt(10) == 0 ? 40_000 : STRIP_LENGTH);
         return new Position(SPAWN.x() + offsetX, SPAWN.y() + drawOffset(300), 0);
