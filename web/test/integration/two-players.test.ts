@@ -80,6 +80,12 @@ test("two players form a group, cross a border during a split, trade, and surviv
   await second.clickButton(`Swap for ${secondItemIds[0]}`);
   for (const player of players) await player.page.getByText("Trade completed").waitFor();
 
+  // Only the node that was split reports the event, and that node may be the one that is killed next.
+  const consolePage = await openPage(browser, errors, 760, 480);
+  await consolePage.goto(cluster.getConsoleUrl());
+  await consolePage.locator("#timeline .split").first().waitFor();
+  await consolePage.close();
+
   const killedNodeId = (await first.findEntity())!.ownerNodeId;
   await Promise.all([walkBothTo(STRIP.maxX + 1_000), cluster.killNode(killedNodeId)]);
   await first.sendGroupChat("still here");
@@ -107,7 +113,6 @@ test("two players form a group, cross a border during a split, trade, and surviv
   assert.deepEqual([...firstRecord.gaps, ...secondRecord.gaps, ...bots.flatMap((bot) => bot.closeDetail ?? [])], []);
 
   await first.page.goto(cluster.getConsoleUrl());
-  await first.page.locator("#timeline .split").first().waitFor();
   await second.page.close();
   const [guestPage] = await Promise.all([
     first.page.context().waitForEvent("page", { timeout: HANG_TIMEOUT_MS }),
