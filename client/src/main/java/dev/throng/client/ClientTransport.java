@@ -8,5 +8,5 @@ public enum ClientTransport {
     /** Over encrypted UDP while that works, and otherwise over the WebSocket. */
     UDP;
 
-    public static final ClientTransport DEFAULT = WEBSOCKET;
+    public static final ClientTransport DEFAULT = UDP;
 }

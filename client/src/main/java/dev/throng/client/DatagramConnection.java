@@ -23,6 +23,7 @@ final class DatagramConnection
     private static final long SILENCE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(170);
 
     private static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MIN_PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(16);
 
@@ -109,8 +110,10 @@ final class DatagramConnection
         }
         try {
             if (endpoint != null && length > 0 && DatagramEndpoint.isStreamTag(bytes[offset])) {
-                // The gateway uses the WebSocket until the response to its challenge arrives.
-                silenceDeadlineNs = loop.nanoTime() + SILENCE_TIMEOUT_NS;
+                if (bytes[offset] == DatagramFormat.SEGMENT_TAG) {
+                    // The gateway uses the WebSocket until the response to its challenge arrives.
+                    silenceDeadlineNs = loop.nanoTime() + SILENCE_TIMEOUT_NS;
+                }
                 endpoint.receiveWebSocketMessage(bytes, offset, length);
             } else if (endpoint == null && offerRequested && length > 0 && bytes[offset] == DatagramFormat.OFFER_TAG) {
                 acceptOffer(DatagramOffer.decodeMessage(bytes, offset, length));
@@ -165,7 +168,7 @@ final class DatagramConnection
     }
 
     @Override
-    public void onSegmentBuffered() {
+    public void onProgress() {
         listener.onProgress();
     }
 
@@ -248,8 +251,11 @@ final class DatagramConnection
         if (endpoint.isUdpActive()) {
             // The awaited datagram may lie unread in the socket.
             long backlogNs = loop.getReadBacklogNs();
-            if (nowNs >= silenceDeadlineNs + backlogNs || endpoint.isStalled(STALL_TIMEOUT_NS + backlogNs, nowNs)) {
-                endpoint.fallBack();
+            boolean stalled = endpoint.isStalled(STALL_TIMEOUT_NS + backlogNs, nowNs);
+            if (stalled || nowNs >= silenceDeadlineNs + backlogNs) {
+                endpoint.checkPath(
+                        stalled ? endpoint.getWaitStartNs() : silenceDeadlineNs, CHECK_INTERVAL_NS + backlogNs, nowNs);
+                requestPoll(nowNs + CHECK_INTERVAL_NS + backlogNs);
             } else {
                 requestPoll(silenceDeadlineNs + backlogNs);
             }

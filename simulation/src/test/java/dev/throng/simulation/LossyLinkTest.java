@@ -29,7 +29,7 @@ class LossyLinkTest {
                 .containsEntry("gateway.resumes", 0L)
                 .containsEntry("gateway.resets", 0L)
                 .containsEntry("gateway.viewResets", 0L)
-                .containsEntry("judged.audits", 150L);
+                .containsEntry("judged.itemsAudited", 150L * 8);
     }
 
     @Test
@@ -55,12 +55,13 @@ class LossyLinkTest {
 
     private static SeedResult runCrowd(ClientLinks links, double slowReaderFraction, String fault) {
         String json = """
-                {"name": "field", "seed": 1, "durationSeconds": 30, "warmupSeconds": 15, "faults": [%s],
-                 "populations": [{"name": "fans", "count": 150, "joinDurationSeconds": 2, "slowReaderFraction": %s,
+                {"name": "field", "seed": 1, "durationSeconds": %d, "warmupSeconds": 15, "faults": [%s],
+                 "populations": [{"name": "fans", "count": %d, "joinDurationSeconds": 2, "slowReaderFraction": %s,
                    "groupSizes": [{"size": 1, "weight": 1}, {"size": 4, "weight": 1}], "voiceFraction": 0.03,
                    "spawn": {"shape": "rectangle", "x": 41000, "y": 12500, "width": 15, "height": 15},
                    "steps": [{"atSeconds": 2, "action": "dance"}]}]}
-                """.formatted(fault, slowReaderFraction);
+                """.formatted(
+                slowReaderFraction > 0 ? 60 : 30, fault, slowReaderFraction > 0 ? 400 : 150, slowReaderFraction);
         return Simulation.runSpec(
                 SimulationSpec.ofScenario(ScenarioReader.parse(json), 5, 400)
                         .withGatewayCount(3)

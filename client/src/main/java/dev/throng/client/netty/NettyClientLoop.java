@@ -41,7 +41,7 @@ final class NettyClientLoop implements ClientLoop, Connector {
         timers = new TimerQueue(eventLoop);
         connector = transport == ClientTransport.UDP
                 ? new DatagramConnector(
-                        this, this, (host, port, receiver) -> new UdpSocket(eventLoop, host, port, receiver))
+                        this, this, (host, port, receiver) -> new UdpSocket(eventLoop, backlog, host, port, receiver))
                 : this;
     }
 

@@ -3,6 +3,7 @@ package dev.throng.client.netty;
 import dev.throng.client.DatagramSockets;
 import dev.throng.client.netty.internal.ReadBufferAllocator;
 import dev.throng.protocol.datagram.DatagramFormat;
+import dev.throng.protocol.game.Limits;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -23,18 +24,21 @@ import java.util.Arrays;
 /** One client's connected UDP socket. Every failure of the socket counts as the loss of datagrams. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class UdpSocket extends SimpleChannelInboundHandler<DatagramPacket> implements DatagramSockets.Socket {
+    private static final int MAX_DRAINED_COUNT = 64;
     private static final ThreadLocal<byte[]> RECEIVE_BUFFER =
             ThreadLocal.withInitial(() -> new byte[DatagramFormat.MAX_DATAGRAM_BYTES]);
-    private static final ThreadLocal<ByteBuffer> SEND_BUFFER =
+    private static final ThreadLocal<ByteBuffer> DIRECT_BUFFER =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(DatagramFormat.MAX_DATAGRAM_BYTES));
 
+    private final ReadBacklog backlog;
     private final DatagramSockets.Receiver receiver;
     private final ChannelFuture connecting;
     private final Channel channel;
 
-    UdpSocket(EventLoop eventLoop, String host, int port, DatagramSockets.Receiver receiver) {
+    UdpSocket(EventLoop eventLoop, ReadBacklog backlog, String host, int port, DatagramSockets.Receiver receiver) {
         super(DatagramPacket.class);
 
+        this.backlog = backlog;
         this.receiver = receiver;
         connecting = new Bootstrap()
                 .group(eventLoop)
@@ -73,6 +77,30 @@ final class UdpSocket extends SimpleChannelInboundHandler<DatagramPacket> implem
         byte[] datagram = RECEIVE_BUFFER.get();
         int length = Math.min(datagram.length, packet.content().readableBytes());
         packet.content().readBytes(datagram, 0, length);
+        deliverDatagram(datagram, length);
+        if (backlog.getDurationNs() > Limits.TICK_NS / 2 && channel instanceof UnixChannel unix) {
+            drainSocket(unix.fd(), datagram);
+        }
+    }
+
+    /** A punctual thread saves a system call by reading once per cycle. A late one would fall further behind. */
+    private void drainSocket(FileDescriptor descriptor, byte[] datagram) {
+        ByteBuffer buffer = DIRECT_BUFFER.get();
+        try {
+            for (int count = 0; count < MAX_DRAINED_COUNT && descriptor.isOpen(); count++) {
+                int length = descriptor.read(buffer, 0, datagram.length);
+                if (length <= 0) {
+                    return;
+                }
+                buffer.get(0, datagram, 0, length);
+                deliverDatagram(datagram, length);
+            }
+        } catch (IOException _) {
+            // The next cycle reads the rest.
+        }
+    }
+
+    private void deliverDatagram(byte[] datagram, int length) {
         try {
             receiver.onDatagram(datagram, length);
         } catch (RuntimeException | Error e) {
@@ -90,7 +118,7 @@ final class UdpSocket extends SimpleChannelInboundHandler<DatagramPacket> implem
         // A closed socket's descriptor number may already belong to another socket.
         if (descriptor.isOpen()) {
             try {
-                descriptor.write(SEND_BUFFER.get().put(0, datagram, 0, length), 0, length);
+                descriptor.write(DIRECT_BUFFER.get().put(0, datagram, 0, length), 0, length);
             } catch (IOException _) {
                 // The datagram is lost.
             }

@@ -8,6 +8,7 @@ import dev.throng.protocol.datagram.DatagramEndpoint;
 import dev.throng.protocol.datagram.DatagramFormat;
 import dev.throng.protocol.datagram.DatagramOffer;
 import dev.throng.protocol.datagram.PacketType;
+import dev.throng.protocol.game.Limits;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -118,6 +119,10 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
         } else if (endpoint != null && length > 0 && DatagramEndpoint.isStreamTag(bytes[offset])) {
             try {
                 endpoint.receiveWebSocketMessage(bytes, offset, length);
+                // An unwritable connection sends nothing, but its client keeps pinging.
+                if (endpoint.isUdpActive()) {
+                    checkTimeouts(endpoint, server.clock.nanoTime());
+                }
             } catch (MalformedMessageException e) {
                 closeMalformed(e);
             }
@@ -220,9 +225,11 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
 
     private void checkTimeouts(DatagramEndpoint active, long nowNs) {
         if (active.isStalled(STALL_TIMEOUT_NS, nowNs)) {
-            suspendedUntilNs = nowNs + suspensionNs;
-            suspensionNs = Math.min(2 * suspensionNs, MAX_SUSPENSION_NS);
-            active.fallBack();
+            active.checkPath(active.getWaitStartNs(), Limits.TICK_NS, nowNs);
+            if (!active.isUdpActive()) {
+                suspendedUntilNs = nowNs + suspensionNs;
+                suspensionNs = Math.min(2 * suspensionNs, MAX_SUSPENSION_NS);
+            }
         } else if (nowNs >= keepaliveDueNs) {
             keepaliveDueNs = nowNs + KEEPALIVE_INTERVAL_NS;
             active.sendKeepalive();

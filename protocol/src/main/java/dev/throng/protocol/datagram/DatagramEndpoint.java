@@ -27,8 +27,8 @@ public final class DatagramEndpoint {
         /** Receives a probe, a challenge or a response. */
         void onPathPacket(PacketType type, long token, int datagramBytes);
 
-        /** Reports a new segment that cannot be delivered before an earlier one is repaired. */
-        default void onSegmentBuffered() {}
+        /** Reports a pong, or a new segment that cannot be delivered before an earlier one is repaired. */
+        default void onProgress() {}
 
         /** Reports that either end has fallen back, even if this one was not using UDP yet. */
         void onFallback();
@@ -55,6 +55,7 @@ public final class DatagramEndpoint {
     private final PacketCipher receiveCipher;
     private final ReplayWindow replayWindow = new ReplayWindow();
     private final LossEstimator lossEstimator = new LossEstimator();
+    private final PathCheck pathCheck = new PathCheck();
     private final SendQueue sendQueue = new SendQueue();
     private final SendWindow sendWindow = new SendWindow();
     private final ReceiveWindow receiveWindow;
@@ -81,7 +82,7 @@ public final class DatagramEndpoint {
 
     /** Returns whether a WebSocket message with this tag is for {@link #receiveWebSocketMessage}. */
     public static boolean isStreamTag(byte tag) {
-        return tag >= DatagramFormat.SEGMENT_TAG && tag <= DatagramFormat.KEEPALIVE_TAG;
+        return tag >= DatagramFormat.SEGMENT_TAG && tag <= DatagramFormat.PONG_TAG;
     }
 
     public boolean isUdpActive() {
@@ -92,10 +93,23 @@ public final class DatagramEndpoint {
         return sendQueue.getSizeBytes();
     }
 
-    /** Returns whether data has waited for the UDP path for {@code timeoutNs} more than its repair should take. */
+    /** Returns since when data has waited for the UDP path, or {@link Long#MAX_VALUE}. */
+    public long getWaitStartNs() {
+        return Math.min(backlogSinceNs, sendWindow.getOldestSentNs());
+    }
+
+    /** Returns whether data has waited for {@code timeoutNs} more than its repair should take. */
     public boolean isStalled(long timeoutNs, long nowNs) {
-        long waitingSinceNs = Math.min(backlogSinceNs, sendWindow.getOldestSentNs());
-        return waitingSinceNs < nowNs - timeoutNs - STALL_ROUND_TRIP_COUNT * sendWindow.getRoundTripNs();
+        return getWaitStartNs() < nowNs - timeoutNs - STALL_ROUND_TRIP_COUNT * sendWindow.getRoundTripNs();
+    }
+
+    /** Advances the {@link PathCheck} of an overdue wait, and falls back if the path has failed. Call it while the wait lasts. */
+    public void checkPath(long waitStartNs, long graceNs, long nowNs) {
+        switch (pathCheck.selectStep(waitStartNs, graceNs, nowNs)) {
+            case SEND_PING -> sendControlMessage(DatagramFormat.PING_TAG);
+            case FALL_BACK -> fallBack();
+            case WAIT -> {}
+        }
     }
 
     /** Sends further segments over UDP. */
@@ -161,8 +175,17 @@ public final class DatagramEndpoint {
             return;
         }
         reader.requireEnd();
-        if (tag == DatagramFormat.FALLBACK_TAG) {
-            deactivateUdp();
+        switch (tag) {
+            case DatagramFormat.FALLBACK_TAG -> deactivateUdp();
+            case DatagramFormat.PING_TAG -> {
+                sendAcknowledgement(context.clock.nanoTime());
+                sendControlMessage(DatagramFormat.PONG_TAG);
+            }
+            case DatagramFormat.PONG_TAG -> {
+                pathCheck.onPong(context.clock.nanoTime());
+                owner.onProgress();
+            }
+            default -> {}
         }
     }
 
@@ -210,7 +233,13 @@ public final class DatagramEndpoint {
         if (backlogSinceNs != NEVER) {
             flushMessages(nowNs);
         }
-        if (udpActive && nowNs >= acknowledgementDueNs) {
+        if (nowNs >= acknowledgementDueNs) {
+            sendAcknowledgement(nowNs);
+        }
+    }
+
+    private void sendAcknowledgement(long nowNs) {
+        if (udpActive) {
             context.acknowledgementCount++;
             startDataPacket(PacketType.ACKNOWLEDGEMENT, nowNs);
             sendPacket();
@@ -228,7 +257,7 @@ public final class DatagramEndpoint {
         acknowledgementDueNs = Math.min(acknowledgementDueNs, nowNs + ACKNOWLEDGEMENT_DELAY_NS);
         receiveWindow.addSegment(sequence, reader.array(), reader.position(), reader.remaining(), retained, nowNs);
         if (receiveWindow.hasGap()) {
-            owner.onSegmentBuffered();
+            owner.onProgress();
         }
         if ((reportsGap && receiveWindow.hasGap()) || bytesToAcknowledge >= CongestionWindow.MIN_BYTES / 2) {
             acknowledgementDueNs = nowNs;

@@ -15,12 +15,17 @@ public final class DatagramFormat {
     public static final byte OFFER_TAG = 35;
 
     /** A WebSocket message with one segment. */
-    static final byte SEGMENT_TAG = 36;
+    public static final byte SEGMENT_TAG = 36;
 
     /** The WebSocket message that announces that its sender has stopped using UDP. */
     static final byte FALLBACK_TAG = 37;
 
     static final byte KEEPALIVE_TAG = 38;
+
+    /** A WebSocket message that asks for an acknowledgement over UDP, and for a pong over the WebSocket. */
+    static final byte PING_TAG = 39;
+
+    static final byte PONG_TAG = 40;
 
     /** Leaves 32 bytes for the longest acknowledgement and parity header. */
     static final int MAX_SEGMENT_BYTES = MAX_DATAGRAM_BYTES - PacketCipher.OVERHEAD_BYTES - 32;

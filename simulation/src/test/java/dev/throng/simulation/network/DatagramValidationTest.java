@@ -115,7 +115,7 @@ class DatagramValidationTest {
             Arrays.fill(packet, start, Math.min(packet.length, start + random.nextInt(7, 11)), (byte) -1);
         }
         if (random.nextInt(4) == 0) {
-            packet[0] = (byte) (DatagramFormat.REQUEST_TAG + random.nextInt(5));
+            packet[0] = (byte) (DatagramFormat.REQUEST_TAG + random.nextInt(7));
             if (toGateway) {
                 target.gatewayWebSocket.onMessage(packet, 0, packet.length);
             } else {
