@@ -44,6 +44,13 @@ class DedicatedGatewayTest {
                     .mapToObj(avatarId -> clients.logIn(avatarId, SPAWN))
                     .toList();
 
+            await().atMost(TestPlayers.TIMEOUT)
+                    .untilAsserted(() -> assertThat(
+                                    admin.fetchClusterStatus(cluster.getAdminAddress(1)).gateways().stream()
+                                            .mapToLong(gateway ->
+                                                    gateway.counters().get("udpSessions"))
+                                            .sum())
+                            .isEqualTo(PLAYER_COUNT));
             URI nodeUri =
                     URI.create(ClusterManifest.find(directory).orElseThrow().getClientAddress(1));
             assertThatThrownBy(() -> new Socket(nodeUri.getHost(), nodeUri.getPort()).close())

@@ -3,6 +3,7 @@ package dev.throng.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.throng.gateway.datagram.DatagramServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -80,6 +81,17 @@ class NodeOptionsTest {
         assertThat(parse(REQUIRED, Map.of()).createDescriptor().clientAddress()).isEqualTo("ws://127.0.0.1:7400");
         assertThat(parse(REQUIRED + " --tls", Map.of()).createDescriptor().adminAddress())
                 .isEqualTo("https://127.0.0.1:7401");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--client-port=7000, 127.0.0.1, 7000",
+        "--client-url=ws://a.example:80/path, a.example, 7400",
+        "--udp-address=b.example:9, b.example, 9"
+    })
+    void derivesThePublicUdpAddress(String argument, String expectedHost, int expectedPort) {
+        assertThat(parse(argument, Map.of()).getUdpAddress())
+                .isEqualTo(new DatagramServer.PublicAddress(expectedHost, expectedPort));
     }
 
     private static NodeOptions parse(String arguments, Map<String, String> environment) {
