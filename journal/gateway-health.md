@@ -27,6 +27,8 @@ just been late delays its answers. Heartbeats from a late thread were rejected: 
 
 A wrong guess: that a listed gateway is a safe target for a redirect. A draining gateway sent clients to one that had just been partitioned; they failed
 back and were redirected again, 40 times a second, until the rate limit ended their sessions. `Ready` now needs a confirmed connection too.
+The loop had a second cause: a client keeps an idle connection's last negative report, so it also left a target that had recovered. `Ready` now follows a correction.
+A connection with repeated resumes that exceeds the rate limit is closed without ending its session.
 
 ## Slow links
 

@@ -27,7 +27,38 @@ that exchange. Positions now count dead nodes too.
 
 Scaling the repetition interval with the cluster would have been a one-line change, but a death would then take most of a minute to notice at 1,000 nodes.
 
+## Broadcast trees and deltas
+
+The figures above are for a quiet cluster. During the headliner's logins every node's load changes several times a second, and each of 600 nodes sent
+each whole advertisement to 12 peers.
+
+| Option | Outcome |
+| --- | --- |
+| Plumtree | Not built: announcing a 5-byte version to 11 lazy peers costs more than a delta, and one shared tree loads its inner nodes most |
+| Trees that the sender computes | Not built: sender and receiver must agree on the membership, or a change is lost unnoticed |
+| **Receivers subscribe by origin, along shortest paths** | Chosen. Batch numbers detect losses as before, and an origin that nobody has pruned is flooded |
+| A delta per field | Not built. DEFLATE with the predecessor as its dictionary needs no code for new fields, and handles insertions into lists |
+
+Leader changes are still flooded, because the failed leader is also a relay. In `DisseminationTest`, with 100 nodes, 1 ms links and two nodes just killed, they reach every
+node within 25 ms, and coverage within 450 ms; without the failures coverage takes under 200 ms. Flooding had no such delay after a failure, which is the price.
+
+| Nodes, gateways | Avatars at the end | CPU, ms/s | Peers: mean, maximum | Control kB/s: mean, maximum | Control messages/s |
+| --- | --- | --- | --- | --- | --- |
+| 600, 100, flooding | 151,718 | 21 | 44, 212 | 529, 840 | 266 |
+| 16, 3 | 3,840 | 13 | 9, 11 | 4, 5 | 69 |
+| 64, 11 | 16,019 | 11 | 16, 34 | 6, 16 | 94 |
+| 250, 42 | 63,735 | 14 | 30, 115 | 14, 37 | 122 |
+| 600, 100 | 151,841 | 17 | 44, 209 | 25, 70 | 149 |
+| 1,000, 167 | 252,439 | 20 | 42, 299 | 37, 100 | 157 |
+| 600, 100, all 30 s | 457,943 | 23 | 51, 276 | 28, 75 | 165 |
+
+These are single runs of the first 10 s, as `docs/gossip.md` describes. Trees and deltas were measured only together. By the peer count, trees explain at most 12 of the factor of 21.
+Control traffic still grows with the cluster's rate of changes: the busiest of 1,000 nodes reaches 100 kB/s. Beyond that, loads would have to be aggregated.
+
+With random lease nodes the busiest of 600 sent 105 kB/s, since each lease costs a copy of all changes. A real gateway also took its leases before it knew any node but the
+founders, so five founders would have fed all gateways. Gateways now move leases from nodes with more than two, which gives the 75.
+
 ## What is not flat
 
-Every node still receives every change once per overlay peer, and stores every advertisement. A home shard's leader talks to every region that logs
+Every node still receives every change, and stores every advertisement. A home shard's leader talks to every region that logs
 an avatar in or receives one; the limit of 64 home shards is kept because it bounds the reverse, a region's peers.
