@@ -185,6 +185,14 @@ test("a blocked main thread marks the view stale but causes no failover", async 
   assert.equal(gateways.listResumedSockets().length, 0);
 });
 
+test("a redirect uses a standby among its alternatives instead of a new connection", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  const standby = gateways.sockets[2]!;
+  const gateway = ENDPOINTS.find((endpoint) => gateways.sockets.every((socket) => socket.endpoint !== endpoint))!;
+  active.deliver({ type: "Redirect", gateway, alternativeIds: [standby.endpoint.nodeId] });
+  assert.deepEqual([gateways.sockets.length, standby.received.at(-1)!.type], [3, "Prepare"]);
+});
+
 test("a migration switches only on Ready, and drops replayed voice frames", async (context) => {
   const [gateways, active] = await FakeGateways.createLoggedIn(context);
   active.deliver({ type: "Redirect", gateway: ENDPOINTS[1]!, alternativeIds: [] });

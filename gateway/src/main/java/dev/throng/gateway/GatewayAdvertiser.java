@@ -11,9 +11,6 @@ final class GatewayAdvertiser {
     /** A significant change of the session count or of the usable capacity, as a fraction of the latter. */
     private static final double SESSION_FRACTION = 0.03;
 
-    /** A significant change of the lateness exceeds twice its resolution, and this fraction of the smaller value. */
-    private static final double LATENESS_FRACTION = 0.25;
-
     private final NodeDescriptor descriptor;
     private final Directory directory;
     private final SharedState shared;
@@ -47,7 +44,7 @@ final class GatewayAdvertiser {
 
     void setLateness(Lateness newLateness) {
         lateness = newLateness;
-        urgent |= isLatenessChanged(2 * Lateness.RESOLUTION_MS, LATENESS_FRACTION);
+        urgent |= lateness.differsSignificantly(advertisement.lateness());
     }
 
     void setUsableCapacity(int newUsableCapacity) {
@@ -73,7 +70,7 @@ final class GatewayAdvertiser {
         int change = Math.max(
                 Math.abs(shared.sessionCount.get() - advertisement.sessionCount()),
                 Math.abs(usableCapacity - advertisement.usableCapacity()));
-        boolean changed = change > 0 || isLatenessChanged(Lateness.RESOLUTION_MS, 0);
+        boolean changed = change > 0 || lateness.differsMeasurably(advertisement.lateness());
         remainingDelayCount = Math.max(0, remainingDelayCount - 1);
         if (urgent
                 || !leaseNodeIds.equals(advertisement.leaseNodeIds())
@@ -99,15 +96,5 @@ final class GatewayAdvertiser {
                 shared.options.sessionCapacity(),
                 usableCapacity,
                 lateness);
-    }
-
-    private boolean isLatenessChanged(int minChangeMs, double minFraction) {
-        Lateness advertised = advertisement.lateness();
-        return isChanged(advertised.delayMs(), lateness.delayMs(), minChangeMs, minFraction)
-                || isChanged(advertised.backlogMs(), lateness.backlogMs(), minChangeMs, minFraction);
-    }
-
-    private static boolean isChanged(int oldMs, int newMs, int minChangeMs, double minFraction) {
-        return Math.abs(newMs - oldMs) >= Math.max(minChangeMs, Math.min(oldMs, newMs) * minFraction);
     }
 }

@@ -4,6 +4,7 @@ import dev.throng.protocol.codec.Tag;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.ToIntFunction;
 
 /** Soft state that nodes gossip. A stale advertisement can cost a hop, never correctness. */
@@ -227,6 +228,22 @@ public sealed interface Advertisement extends DirectoryUpdate {
 
         /** Smaller differences are noise. */
         public static final int RESOLUTION_MS = 5;
+
+        /** Returns whether a component differs by {@link #RESOLUTION_MS}. */
+        public boolean differsMeasurably(Lateness other) {
+            return differsBy(other, RESOLUTION_MS, 0);
+        }
+
+        /** Returns whether a component differs by so much that other gateways must learn it at once. */
+        public boolean differsSignificantly(Lateness other) {
+            return differsBy(other, 2 * RESOLUTION_MS, 0.25);
+        }
+
+        private boolean differsBy(Lateness other, int minMs, double minFraction) {
+            BiPredicate<Integer, Integer> differs = (ownMs, otherMs) ->
+                    Math.abs(ownMs - otherMs) >= Math.max(minMs, Math.min(ownMs, otherMs) * minFraction);
+            return differs.test(delayMs, other.delayMs) || differs.test(backlogMs, other.backlogMs);
+        }
 
         /** Returns the lower median of each component. {@code values} must not be empty. */
         public static Lateness computeMedian(Collection<Lateness> values) {

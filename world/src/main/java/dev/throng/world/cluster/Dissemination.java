@@ -45,7 +45,7 @@ enum Dissemination {
                                 || !known.leaseNodeIds().equals(gateway.leaseNodeIds())
                                 || !known.descriptor().equals(gateway.descriptor())
                         ? FLOOD
-                        : PERIODIC;
+                        : gateway.lateness().differsSignificantly(known.lateness()) ? PROMPT : PERIODIC;
             }
             case Advertisement.Shard shard -> classifyShard(directory.findShard(shard.shardId()), shard);
         };
