@@ -42,6 +42,17 @@ final class Avatar {
             this.partyId = partyId;
             this.dueUs = dueUs;
         }
+
+        /** Returns whether {@code other} took the avatar later. Answers to overlapping logins can arrive in either order. */
+        boolean precedes(Login other) {
+            if (other.loggedInUs == NEVER) {
+                return false;
+            }
+            boolean overlapping = dueUs <= other.loggedInUs && other.dueUs <= loggedInUs;
+            return overlapping && firstVersion != other.firstVersion
+                    ? firstVersion < other.firstVersion
+                    : loggedInUs < other.loggedInUs;
+        }
     }
 
     final long id;

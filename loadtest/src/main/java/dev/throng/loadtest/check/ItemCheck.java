@@ -60,9 +60,7 @@ final class ItemCheck implements Check {
                 Avatar.Login login = run.avatars.getLogin(entry, ended.sessionId());
                 if (login.loggedInUs != Avatar.NEVER) {
                     openSessionCount--;
-                    if (login.avatar.logins.stream()
-                            .noneMatch(
-                                    other -> other.loggedInUs > login.loggedInUs && other.loggedInUs != Avatar.NEVER)) {
+                    if (login.avatar.logins.stream().noneMatch(login::precedes)) {
                         finalInventories.put(login.avatar.id, ended.itemIds());
                     }
                 }

@@ -2,6 +2,7 @@ package dev.throng.loadtest.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.client.ClientListener.CloseReason;
 import dev.throng.loadtest.history.Promise;
 import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.game.Action;
@@ -87,6 +88,26 @@ class DurabilityTest extends SyntheticRunTestBase {
     void rejectsDuplicatedItem() {
         run.emit(4, 100, new ItemAdded(ITEM_ID));
         assertViolates(Promise.P2, "item 48 is not conserved: avatars [3, 4]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void auditsLoginWithHigherVersionIfAnswersArriveInReverseOrder(boolean itemLost) {
+        run.timingChecked = false;
+        run.schedule(0, 4, client -> {
+            FakeClient fenced = run.startSession(4);
+            FakeEntity.Version olderVersion = client.getOwnVersion().withVersion(0);
+            run.schedule(5, () -> {
+                fenced.logIn(olderVersion);
+                fenced.recorder.onClosed(CloseReason.FENCED, "another login has taken the avatar");
+            });
+        });
+        long itemId = Ids.getStarterItemId(4, 0);
+        run.emit(4, 100, new ItemRemoved(itemId));
+        if (!itemLost) {
+            run.emit(3, 100, new ItemAdded(itemId));
+        }
+        assertFinding(itemLost, Promise.P2, "item 64 is not conserved");
     }
 
     @Test
