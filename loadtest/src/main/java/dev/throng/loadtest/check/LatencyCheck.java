@@ -73,7 +73,7 @@ final class LatencyCheck implements Check {
     }
 
     /** Notes how many required avatars a sampled first tier lacked; that share of the second's pairs is late. */
-    void countRequiredPairs(long timeUs, int requiredCount, int missingCount) {
+    synchronized void countRequiredPairs(long timeUs, int requiredCount, int missingCount) {
         requiredPairCounts.addAndGet(Run.toSecond(timeUs), requiredCount);
         missingPairCounts.addAndGet(Run.toSecond(timeUs), missingCount);
     }
