@@ -96,9 +96,7 @@ final class VenueTracker {
                 && emptySecondCount++ >= MAX_RELEASE_SECONDS
                 && run.excuses.isTimed(Interval.at(timeUs));
         if (overdue) {
-            checkRelease(timeUs, (int) leavesByNode.values().stream()
-                    .filter(leaves -> servesOtherCrowd(snapshot, leaves))
-                    .count());
+            checkRelease(timeUs, countReusedNodes(snapshot, leavesByNode));
         }
         if (overdue || nodeCount <= getAllowedNodeCount(visitNodeCount)) {
             visitAvatarCount = 0;
@@ -125,11 +123,21 @@ final class VenueTracker {
         return Math.max(baselineNodeCount, (int) (MAX_KEPT_FRACTION * formerNodeCount));
     }
 
-    private boolean servesOtherCrowd(Snapshot snapshot, List<Rectangle> leaves) {
+    /** Counts the nodes that serve another crowd, up to as many as that crowd would fill at the venue's mean peak load. */
+    private int countReusedNodes(Snapshot snapshot, Map<Integer, List<Rectangle>> leavesByNode) {
+        double meanPeakLoad = (double) visitAvatarCount / visitNodeCount;
+        var loads = leavesByNode.values().stream()
+                .mapToInt(leaves -> countOutsideVenue(snapshot, leaves))
+                .filter(load -> load >= MIN_OTHER_CROWD_FRACTION * meanPeakLoad)
+                .summaryStatistics();
+        return Math.min((int) loads.getCount(), (int) Math.ceil(loads.getSum() / meanPeakLoad));
+    }
+
+    private int countOutsideVenue(Snapshot snapshot, List<Rectangle> leaves) {
         var outsideCount = new int[1];
         leaves.forEach(leaf -> snapshot.forEachInside(
                 leaf, (x, y) -> outsideCount[0] += getBounds().contains(x, y) ? 0 : 1));
-        return outsideCount[0] >= MIN_OTHER_CROWD_FRACTION * visitAvatarCount / visitNodeCount;
+        return outsideCount[0];
     }
 
     /** A snapshot holds an avatar from the start of the second of its login, so that one counts with its first owner. */

@@ -74,6 +74,26 @@ class PartitionTest extends SyntheticRunTestBase {
     }
 
     @Test
+    void exemptsOnlyAsManyNodesAsAnotherCrowdNeeds() {
+        run.avatarCount = 12;
+        run.durationSeconds = 135;
+        run.venues = List.of(new RunPlan.Venue("field", VENUE));
+        run.spawnX = avatarId -> SyntheticRun.ORIGIN + (avatarId <= 2 ? avatarId * 1_000_000 : 0);
+        for (int avatarId = 3; avatarId <= run.avatarCount; avatarId++) {
+            run.send(
+                    avatarId,
+                    200,
+                    new Action.Teleport(new Position(0, 0, 0), false),
+                    ActionStatus.OK,
+                    new EntityEvent.Teleported(avatarId, 200, -500_000, 0, 0));
+        }
+        // Each node had a mean of two avatars at the peak, and reports a leaf with one afterwards.
+        var leaf = new Rectangle(VENUE.minX(), VENUE.minY(), 2_100_000, VENUE.maxY());
+        run.statusDoctorBySecond = (second, status) -> status.area = second >= 3 ? List.of(leaf) : status.area;
+        assertViolates(Promise.P7, "2 of its 2 nodes still serve it");
+    }
+
+    @Test
     void rejectsEmptyVenueThatKeepsItsServers() {
         emptyVenue(135);
         assertViolates(Promise.P7, "5 of its 5 nodes still serve it");
