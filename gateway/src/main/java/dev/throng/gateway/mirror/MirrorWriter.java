@@ -83,8 +83,8 @@ final class MirrorWriter {
                 reply.keyframe(),
                 region.regionId,
                 reply.layoutId(),
-                (state, ageInFrames) ->
-                        applyState(region, state, reply.frameNumber() - ageInFrames, ageInFrames * Limits.TICK_NS));
+                (state, ageInFrames) -> applyKeyframeState(
+                        region, state, reply.frameNumber() - ageInFrames, ageInFrames * Limits.TICK_NS));
         markUnboundEntities(region, previousHandles);
         markUntracedHandoffs(region.regionId, skippedFrameCount);
         counters.increment(Counter.STREAM_KEYFRAMES);
@@ -167,16 +167,31 @@ final class MirrorWriter {
         record.read(frame, slot, word);
         int handle = region.handlesBySlot[slot];
         if (record.state != null) {
-            applyState(region, record.state, frame.frameNumber, 0);
+            applyState(region, record.state, getStatus(record.state), frame.frameNumber, 0);
         } else if (handle != EntityTable.NO_HANDLE) {
             EntityRows.applyStep(table.getRows(), handle, record.step, record.inputCount, frame.frameNumber, false);
         }
     }
 
-    private void applyState(RegionMirror region, EntityState state, long frameNumber, long ageNs) {
-        EntityStatus status = state.targetShardId() == EntityState.NO_TARGET
-                ? EntityStatus.LIVE
-                : ShardIds.isHome(state.targetShardId()) ? EntityStatus.GONE : EntityStatus.IN_TRANSIT;
+    /**
+     * A retained departure can be of any age, since a region may stop ticking and a restart replays its log. Unless the mirror was
+     * following the entity, the departure is only a hint of where to look for it.
+     */
+    private void applyKeyframeState(RegionMirror region, EntityState state, long frameNumber, long ageNs) {
+        table.readEntity(table.findHandle(state.id()), known);
+        boolean hint =
+                !known.isInWorld() && state.version() >= known.version && getStatus(state) == EntityStatus.IN_TRANSIT;
+        applyState(region, state, hint ? EntityStatus.UNKNOWN : getStatus(state), frameNumber, ageNs);
+    }
+
+    private static EntityStatus getStatus(EntityState state) {
+        if (state.targetShardId() == EntityState.NO_TARGET) {
+            return EntityStatus.LIVE;
+        }
+        return ShardIds.isHome(state.targetShardId()) ? EntityStatus.GONE : EntityStatus.IN_TRANSIT;
+    }
+
+    private void applyState(RegionMirror region, EntityState state, EntityStatus status, long frameNumber, long ageNs) {
         int handle = table.findHandle(state.id());
         if (handle != EntityTable.NO_HANDLE) {
             table.readEntity(handle, known);

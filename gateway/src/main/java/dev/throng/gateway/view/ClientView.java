@@ -33,6 +33,9 @@ public final class ClientView {
 
     private static final long SUMMARY_TIMEOUT_MS = 200;
 
+    /** An avatar that is in handoff during the keyframes of a new area appears only in the second index after them. */
+    private static final long NEW_AREA_RESUME_MS = 275;
+
     /** How often the view renews what it needs from the mirror, and asks to gather its group. */
     private static final long DEMAND_INTERVAL_MS = 200;
 
@@ -54,6 +57,7 @@ public final class ClientView {
     private final int schedulerIndex;
     private final long openedMs;
     private final boolean resumed;
+    private final long minResumeMs;
 
     /** The state in which the own avatar has yet to enter a new view. */
     private WorldNotice.@Nullable Attached unsentOwnState;
@@ -115,6 +119,7 @@ public final class ClientView {
             firstTier.requireReset();
         }
         position = PackedPosition.pack(state.position().x(), state.position().y(), 0);
+        minResumeMs = context.mirror.isCovered(position) ? 0 : NEW_AREA_RESUME_MS;
         startArea(nowMs);
         schedulerIndex = context.scheduler.addView(this, nowMs);
         context.counters.increment(Counter.VIEWS);
@@ -371,8 +376,9 @@ public final class ClientView {
     }
 
     private void writeTierChanges(SpatialIndex index, boolean covered, long frameEpoch, long nowMs) {
-        boolean endsResume =
-                resuming && !resumeSelected && (covered || nowMs - openedMs >= TierSelection.FILL_DURATION_MS);
+        boolean endsResume = resuming
+                && !resumeSelected
+                && nowMs - openedMs >= (covered ? minResumeMs : TierSelection.FILL_DURATION_MS);
         if ((endsResume || selection.isDue(index, nowMs)) && !marks.isInResumeGrace(nowMs)) {
             selection.selectEntities(index, ownHandle, position, nowMs);
             epoch = frameEpoch;

@@ -126,6 +126,9 @@ final class FirstTierSender {
             list.handles[index] = EntityTable.NO_HANDLE;
             missedMs = nowMs;
         }
+        if (entity.base.id() == list.entityIds[index]) {
+            setRegion(index, entity.getNextShardId());
+        }
         ObservedRegion region = list.regions[index];
         context.demand.addRegion(region.regionId);
         resetRequired |= region.confirmedMs > missedMs + ABSENCE_CONFIRMATION_MS;

@@ -261,6 +261,27 @@ class ViewFaultsTest {
     }
 
     @Test
+    void showsNothingOfOldDepartureFromRegionThatHasNotTickedSince() {
+        world = new FakeWorld(1, 2);
+        FakeRegion source = world.addRegion(new Rectangle(0, 0, CENTRE, CENTRE), 1);
+        world.addRegion(Rectangle.WORLD, 2);
+        world.behaviour = _ -> {};
+        world.addEntity(3, 0, 0);
+        FakeEntity departed = world.addEntity(2, CENTRE - 100, 0);
+        world.runFor(200);
+        departed.x = CENTRE + 100;
+        world.runFor(200);
+        source.stalled = true;
+        departed.forcedShardId = world.getHomeId();
+        world.runFor(15_000);
+
+        CheckedClient client = world.connectClient(world.addEntity(1, CENTRE + 200, 0), 1);
+        world.runFor(1_000);
+
+        assertThat(client.findTier(departed)).isNull();
+    }
+
+    @Test
     void ignoresReplyFromNodeThatDoesNotLeadTheRegion() {
         createWorld(1, 20);
         connectAndSettle(1);
