@@ -2,31 +2,37 @@
 
 ## Problem
 
-A simulator that passes proves little until it is shown to fail. `experiments/planted-bugs` plants 16 bugs in the product,
+A simulator that passes proves little until it is shown to fail. `experiments/planted-bugs` plants 21 bugs in the product,
 one at a time. A bug counts as caught only if the failing seed passes without it.
 
 ## Results
 
-The simulator catches all 16. These are from commit `773ee34` with `WORKLOAD=OVERLOAD`; seeds differ between commits.
+The simulator catches all 21. These are from commit `da20640`, except the two `vote-after` bugs, which are from `89670f5`;
+seeds differ between commits. The first 16 ran with `WORKLOAD=OVERLOAD`, and the five of the gateway with all workloads.
 
 | Bug | First failing seed | Caught by |
 | --- | --- | --- |
 | `commit-on-two-copies` | 1 | invariant: applied with two fsynced copies |
 | `acknowledge-before-fsync` | 1 | the same, with one |
 | `publish-before-commit` | 1 | the same, with none |
-| `skip-channel-deduplication` | 1 | a trade closes twice |
+| `skip-channel-deduplication` | 1 | a region receives an entity that it already owns |
 | `acknowledge-channel-before-commit` | 1 | progress: the channels do not drain |
 | `skip-input-deduplication` | 1 | P2: a client sees a chat that it never sent under that number |
 | `no-session-fencing` | 1 | P5: a position that the session's inputs do not explain |
 | `lose-escrow-in-handoff` | 1 | progress: the channels do not drain |
 | `reject-message-in-handoff` | 1 | P5: a push is `NOT_FOUND` while its target is online |
 | `pick-up-object-twice` | 1 | P2: a client holds an item twice |
-| `snapshot-omits-id-counter` | 1 | invariant: an entity's versions are not consecutive |
+| `snapshot-omits-id-counter` | 1 | a region allocates an identifier that is in use |
 | `accept-delayed-login` | 3 | invariant: a replaced session takes its avatar back |
-| `vote-for-shorter-log` | 2 | a leader overwrites a committed entry |
-| `admit-group-in-part` | 25 | P6: one member is refused and another admitted |
+| `vote-for-shorter-log` | 1 | a leader overwrites a committed entry |
+| `admit-group-in-part` | 5 | P6: one member is refused and another admitted |
 | `vote-after-wipe` | 5 | a leader overwrites a committed entry |
-| `vote-after-rollback` | 17 | a leader overwrites a committed entry |
+| `vote-after-rollback` | 62 | a leader overwrites a committed entry |
+| `ignore-frame-gap` | 1 | P1: a client sees a second value of one version |
+| `history-skips-frame` | 1 | the gateway's own check: a frame lacks the departure that an arrival names |
+| `send-group-chat-to-everyone` | 1 | P3: a client receives the chat of another group |
+| `mirror-accepts-older-version` | 3 | P2: an action has no final result at the audit |
+| `omit-stale-marks` | 9 | P4: a superseded version is shown without a mark |
 
 ## What the bugs changed
 
@@ -43,6 +49,11 @@ The simulator catches all 16. These are from commit `773ee34` with `WORKLOAD=OVE
 
 ## Wrong guesses
 
+- A patch that still applies may no longer plant its bug. `accept-delayed-login`, `vote-after-wipe` and `vote-after-rollback`
+  each survived 60 seeds at `da20640`. The guess was that dedicated gateways had diluted the faults, but the vote bugs also
+  survived 35 and 37 seeds with only their fault combination. Holding the messages of up-to-date replicas for 400 ms exposed
+  one of them, in 1 seed of 11, and was not kept. The cause was a second check in the product: the replaced session epoch in
+  `Attachments`, and the voter's incarnation in `Ballot`. The patches now remove both checks.
 - The first `vote-after-rollback` made restarted replicas only report that they count. It was "caught" because no
   recovery election could succeed, which is another bug. The patch now lets them count, as plain Raft does.
 - `admit-group-in-part` was first "caught" by an unrelated pickup bug of the product. Read the finding, not only the verdict.
