@@ -193,7 +193,7 @@ final class WorldCluster {
 
         private final class TickObserver implements RegionStreams {
             @Override
-            public Stream openStream(int regionId, Collection<? extends PublishedEntity> entities) {
+            public RegionStreams.Stream openStream(int regionId, Collection<? extends PublishedEntity> entities) {
                 return streams.openStream(regionId, entities);
             }
 
