@@ -122,6 +122,19 @@ Each is one run, in which the bots fell behind because other work used their cor
 - Without `AlwaysPreTouch`, equal replays gave 17 or 25 µs. The first guess was the compiler's inlining; with it, equal replays agreed within 2%.
 - The serial collector, which has no read barrier, saved 4 to 9 µs without traps, but paused for 59 to 265 ms.
 
+## A batch without a copy of its row
+
+`UpdateBatch` copied each row into five fields, to save its getters a reference load and a bounds check. That was the wrong guess: the copy, with a
+type test in every getter, took 40% of the decoder's time. The getters now read the row.
+
+The variants of `ViewBenchmark` ran at the same time on the shared Xeon machine, with 1,200 dancing views and Shenandoah. Each range covers four rounds of one run.
+
+| Variant | Decoder and listener, µs per client-tick |
+| --- | --- |
+| With the copy | 18.9 to 19.8 |
+| With the copy, and a prefetch of the first tier's previous steps; not kept | 19.0 to 20.1 |
+| With that prefetch, and without the copy | 11.0 to 11.7 |
+
 ## Not tried
 
 - Storing the versions around a change of owner by column. Every process that sees a handoff records them.

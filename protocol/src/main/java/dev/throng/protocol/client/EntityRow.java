@@ -81,10 +81,8 @@ sealed class EntityRow implements EntityView permits DecodedEntity, UpdatedRows 
         setField(GROUP_ID, source.groupId());
     }
 
-    /** It is not virtual, since the compiler does not inline a call that has three receiver classes. */
     private long getField(int field) {
-        int offset = getIndex() * FIELD_COUNT;
-        return this instanceof UpdatedRows batch ? batch.getCopiedField(field) : rows.fields[offset + field];
+        return rows.fields[getIndex() * FIELD_COUNT + field];
     }
 
     private void setField(int field, long value) {

@@ -9,13 +9,6 @@ final class UpdatedRows extends EntityRow implements UpdateBatch {
 
     private long remainingMask;
 
-    // A copy of the current row, so that a getter needs no reference load and no bounds check.
-    private long id;
-    private long version;
-    private long position;
-    private long status;
-    private long groupId;
-
     UpdatedRows() {
         super(new EntityRows(0), NO_INDEX);
     }
@@ -29,13 +22,6 @@ final class UpdatedRows extends EntityRow implements UpdateBatch {
         }
         index = firstIndex + Long.numberOfTrailingZeros(remainingMask);
         remainingMask &= remainingMask - 1;
-        long[] fields = rows.fields;
-        int offset = index * EntityRows.FIELD_COUNT;
-        groupId = fields[offset + EntityRows.GROUP_ID];
-        id = fields[offset + EntityRows.ID];
-        version = fields[offset + EntityRows.VERSION];
-        position = fields[offset + EntityRows.POSITION];
-        status = fields[offset + EntityRows.STATUS];
         return true;
     }
 
@@ -61,15 +47,5 @@ final class UpdatedRows extends EntityRow implements UpdateBatch {
         firstIndex = fromIndex;
         updatedMask = mask;
         remainingMask = mask;
-    }
-
-    long getCopiedField(int field) {
-        return switch (field) {
-            case EntityRows.ID -> id;
-            case EntityRows.VERSION -> version;
-            case EntityRows.POSITION -> position;
-            case EntityRows.STATUS -> status;
-            default -> groupId;
-        };
     }
 }
