@@ -135,6 +135,11 @@ The variants of `ViewBenchmark` ran at the same time on the shared Xeon machine,
 | With the copy, and a prefetch of the first tier's previous steps; not kept | 19.0 to 20.1 |
 | With that prefetch, and without the copy | 11.0 to 11.7 |
 
+## Heap size
+
+In one run of 1,500 dancers, about 0.35 GB was live, the bots allocated about 25 MB/s, and a collection took 0.5 to 1.6 s. A collection's work depends on the live data,
+so the heap now grows to 2 MB per bot where memory allows. For 3,500 bots that should nearly halve the number of collections. This is calculated, not measured.
+
 ## Not tried
 
 - Storing the versions around a change of owner by column. Every process that sees a handoff records them.

@@ -1,6 +1,7 @@
 package dev.throng.loadtest.run;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.OperatingSystemMXBean;
 import dev.throng.loadtest.history.Progress;
 import dev.throng.server.UsageException;
 import java.io.BufferedWriter;
@@ -143,8 +144,9 @@ final class BotWorkers implements AutoCloseable {
     }
 
     private static List<String> createCommand(WorkerLayout layout, int botCount) {
-        // A full view takes about 400 kB.
-        int heapMegabytes = Math.min(384 + 2 * botCount, 1024 + botCount);
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        int heapMegabytes = layout.computeHeapMegabytes(botCount, memoryBytes >> 20);
         List<String> command = new ArrayList<>();
         if (layout.cpus() != null) {
             command.addAll(List.of("taskset", "-c", layout.cpus().text()));
