@@ -3,7 +3,6 @@ package dev.throng.loadtest.check;
 import dev.throng.loadtest.history.HistoryRecord.RegionArea;
 import dev.throng.loadtest.history.HistoryRecord.ServerSample;
 import dev.throng.loadtest.history.Promise;
-import dev.throng.loadtest.history.RunPlan;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldStatus.TreeChange;
 import java.util.ArrayList;
@@ -13,28 +12,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Checks the split tree's history (P7): no thrashing, few repartition moves, and servers given back. */
 final class PartitionCheck implements Check {
     private static final long MIN_CYCLE_US = 60_000_000;
-    private static final long MIN_SETTLING_MS = 60_000;
-    private static final int MINUTE_SECONDS = 60;
-    private static final double MAX_MOVED_FRACTION = 0.05;
 
     private record TimedChange(long timeUs, TreeChange change) {}
 
     private record Leadership(int nodeId, RegionArea region) {}
 
-    /** The repartition moves of one report that can have affected the crowd of {@code oscillation}. */
-    private record CrowdMoves(RunPlan.Oscillation oscillation, int second, long count) {}
-
-    private record TimedSample(long timeUs, ServerSample sample) {}
-
     private final Run run;
-    private final Map<Integer, TimedSample> previousSamples = new HashMap<>();
-    private final List<CrowdMoves> crowdMoves = new ArrayList<>();
+    private final List<DriftTracker> drifts;
     private final List<VenueTracker> venues;
     private final List<TimedChange> changes = new ArrayList<>();
     private final Map<List<Long>, Long> nextChangeIndexes = new HashMap<>();
@@ -44,6 +32,9 @@ final class PartitionCheck implements Check {
 
     PartitionCheck(Run run) {
         this.run = run;
+        drifts = run.plan.oscillations().stream()
+                .map(oscillation -> new DriftTracker(run, oscillation))
+                .toList();
         venues = run.plan.venues().stream()
                 .map(venue -> new VenueTracker(run, venue))
                 .toList();
@@ -65,7 +56,7 @@ final class PartitionCheck implements Check {
         if (!(entry.record() instanceof ServerSample sample)) {
             return;
         }
-        attributeMoves(entry.timeUs(), sample);
+        drifts.forEach(drift -> drift.onSample(entry.timeUs(), sample));
         leaderships.values().removeIf(leadership -> leadership.nodeId == sample.nodeId());
         for (RegionArea region : sample.regions()) {
             leaderships.compute(
@@ -97,6 +88,7 @@ final class PartitionCheck implements Check {
                     Metric.ACTIVE_NODES,
                     second,
                     listLeavesByNode(Rectangle.WORLD).size());
+            drifts.forEach(drift -> drift.onSecond(snapshot));
             venues.forEach(venue -> venue.onSecond(snapshot, listLeavesByNode(venue.getBounds())));
         }
     }
@@ -110,7 +102,7 @@ final class PartitionCheck implements Check {
                 checkCycle(index);
             }
         }
-        run.plan.oscillations().forEach(this::checkMoves);
+        drifts.forEach(DriftTracker::checkMoves);
     }
 
     /** Returns the leaves that overlap {@code bounds}, for each node that has any. */
@@ -124,28 +116,6 @@ final class PartitionCheck implements Check {
                             .add(leaf));
         }
         return leavesByNodeId;
-    }
-
-    /** Charges a drifting crowd with all of a node's moves, except those that exceed what the node owned of that crowd. */
-    private void attributeMoves(long timeUs, ServerSample sample) {
-        TimedSample previous = previousSamples.put(sample.nodeId(), new TimedSample(timeUs, sample));
-        if (previous == null) {
-            return;
-        }
-        long moveCount = sample.repartitionMoveCount()
-                - (previous.sample.bootNonce() == sample.bootNonce() ? previous.sample.repartitionMoveCount() : 0);
-        if (moveCount == 0) {
-            return;
-        }
-        // A report and a client's route are each up to a second late.
-        var interval = new Interval(previous.timeUs - Run.SECOND_US, timeUs + Run.SECOND_US);
-        for (RunPlan.Oscillation oscillation : run.plan.oscillations()) {
-            long possibleCount = run.avatars.getAll().stream()
-                    .filter(avatar -> avatar.population.equals(oscillation.population()))
-                    .mapToLong(avatar -> avatar.countPossibleHandoffs(sample.nodeId(), interval))
-                    .sum();
-            crowdMoves.add(new CrowdMoves(oscillation, Run.toSecond(timeUs), Math.min(moveCount, possibleCount)));
-        }
     }
 
     /** Looks for the split that the merge undid, and for a later split that gives part of the same area away again. */
@@ -170,35 +140,5 @@ final class PartitionCheck implements Check {
                         merge.change.childId(),
                         first.timeUs / 1e6,
                         merge.timeUs / 1e6)));
-    }
-
-    /** A crowd has settled after two periods, and no sooner than after a minute. */
-    private void checkMoves(RunPlan.Oscillation oscillation) {
-        int settledSecond =
-                (int) Math.ceilDiv(oscillation.startMs() + Math.max(MIN_SETTLING_MS, 2 * oscillation.periodMs()), 1000);
-        int endSecond = (int) Math.min(run.endSecond, oscillation.endMs() / 1000);
-        Map<Integer, Long> moveCountBySecond = crowdMoves.stream()
-                .filter(moves -> moves.oscillation.equals(oscillation))
-                .collect(Collectors.toMap(CrowdMoves::second, CrowdMoves::count, Long::sum));
-        for (int start = settledSecond; start + MINUTE_SECONDS <= endSecond; start++) {
-            double moveCount = IntStream.range(start, start + MINUTE_SECONDS)
-                    .filter(second -> !run.excuses.isRepartitionExcused(
-                            Interval.at(second * Run.SECOND_US).extendBy(Run.SECOND_US)))
-                    .mapToDouble(second -> moveCountBySecond.getOrDefault(second, 0L))
-                    .sum();
-            long endUs = (start + MINUTE_SECONDS) * Run.SECOND_US;
-            if (moveCount > 0
-                    && moveCount >= MAX_MOVED_FRACTION * oscillation.avatarCount()
-                    && run.plan.timingChecked()) {
-                run.findings.reportTiming(
-                        Promise.P7,
-                        endUs,
-                        "repartitioning moved %.0f avatars in the minute from %d s; the limit is 5%% of the drifting crowd of %d",
-                        moveCount,
-                        start,
-                        oscillation.avatarCount());
-                start += MINUTE_SECONDS - 1;
-            }
-        }
     }
 }

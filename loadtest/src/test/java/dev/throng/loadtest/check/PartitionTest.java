@@ -13,6 +13,7 @@ import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.protocol.node.WorldStatus.TreeChange;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +53,21 @@ class PartitionTest extends SyntheticRunTestBase {
     void acceptsRepartitionMovesBeforeCrowdSettles() {
         repartitionAt(50, 2);
         assertThat(assertPasses().repartitionMoves()).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, 100, false", "200, 94, true", "100, 100, true", "50, 100, true", "100, 200, true"})
+    void exemptsOnlyMovesOfNodeThatHasJustLostDistantLeavesAlone(
+            int nearLossSecond, int distantLossSecond, boolean violated) {
+        repartitionAt(100, 2);
+        run.statusDoctorBySecond = run.statusDoctorBySecond.andThen((second, status) -> {
+            if (status.nodeId == 2) {
+                status.area = Stream.of(VENUE, new Rectangle(0, 0, 10_000, 10_000))
+                        .filter(leaf -> second < (leaf.equals(VENUE) ? nearLossSecond : distantLossSecond))
+                        .toList();
+            }
+        });
+        assertFinding(violated, Promise.P7, "repartitioning moved 5 avatars");
     }
 
     @Test
