@@ -56,6 +56,7 @@ final class LeafAssigner {
                                 (LeafLoad leaf) -> (double) weigher.applyAsInt(leaf) / leaf.getDemand())
                         .thenComparing(
                                 leaf -> leaf.regionId() != snapshot.node().regionId())
+                        .thenComparing(leaf -> leaf.history().routeMs() == 0)
                         .thenComparingInt(leaf -> -leaf.getDemand()))
                 .forEach(this::assignLeaf);
     }

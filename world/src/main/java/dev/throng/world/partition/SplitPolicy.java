@@ -32,7 +32,7 @@ final class SplitPolicy {
         int getLoad(Advertisement.Node node) {
             return switch (this) {
                 case PRESENT -> node.load();
-                case FORECAST -> node.forecastLoad();
+                case FORECAST -> node.forecastLoad() + node.peakLoad() - node.load();
                 case PEAK -> node.peakLoad();
             };
         }
