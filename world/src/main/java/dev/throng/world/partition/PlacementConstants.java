@@ -41,6 +41,11 @@ public final class PlacementConstants {
     static final double MAX_SPLIT = 1.1;
 
     static final double FASTK = 4;
+    /** A node whose forecast is this many times its demand splits above {@link #BURST_SPLIT}, since it fills within ticks. */
+    static final double BURST_FACTOR = 5;
+
+    static final double BURST_SPLIT = 0.45;
+
     static final int MAX_TARGET_COUNT = 31;
 
     /** The time constants with which a leaf's growth decays. */
@@ -82,7 +87,7 @@ public final class PlacementConstants {
     static {
         requireAscending("part sizes", VACANT, NOISE, MIN_URGENT_PART, SHARE_TOLERANCE, MIN_PART);
         requireAscending("a merge must not undo a split", LIGHT, MIN_PART, TARGET / 2);
-        requireAscending("a merge must not cause a split", TARGET, MERGE, SPLIT - NOISE);
+        requireAscending("a merge must not cause a split", BURST_SPLIT, TARGET, MERGE, SPLIT - NOISE);
         requireAscending(
                 "a node splits before requests wait",
                 SPLIT,

@@ -65,7 +65,7 @@ final class SplitPolicy {
     }
 
     static List<Transfer> planEvacuation(LoadSnapshot snapshot) {
-        return new SplitPolicy(snapshot, Basis.PRESENT, true).planLevelling(MIN_PART);
+        return new SplitPolicy(snapshot, Basis.PRESENT, true).planLevelling(MIN_URGENT_PART);
     }
 
     static List<Transfer> planSplit(LoadSnapshot snapshot) {
@@ -77,7 +77,9 @@ final class SplitPolicy {
         // With a fixed threshold, the noise on an oscillating crowd's peaks would split some node for ever.
         double threshold = recurring
                 ? Math.clamp(snapshot.trend().earlierPeak() / capacity + PEAK_MARGIN, SPLIT, MAX_SPLIT)
-                : getThreshold(snapshot);
+                : forecast > demand * PlacementConstants.BURST_FACTOR
+                        ? PlacementConstants.BURST_SPLIT
+                        : getThreshold(snapshot);
         if (demand <= threshold) {
             return List.of();
         }
