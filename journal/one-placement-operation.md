@@ -1,0 +1,76 @@
+# One placement operation
+
+## Problem
+
+Each leaf of the split tree was a Raft group. [Pooling](area-pooling.md), [parking](parking.md), [spares](pooled-regions.md) and trimming worked around that, and the
+count still grew: the full drift made 208 shards on 56 nodes. Overload was a head count, so nothing reacted to a slow node.
+
+## Decision
+
+Leaves are records, and one transfer moves them ([docs/partitioning.md](../docs/partitioning.md)). Pooling and spares need no successor. Parking became a transfer and a flag.
+Trimming became a tight box around a crowd that enters, so a venue's leaves do not reach the venue next door.
+
+A world of format 2 restarts from the initial layout. An old region knew only its own rectangle, so keeping the areas would have left hundreds of roots that never coalesce.
+`Format2Area` remains for replay alone. The extra regions write nothing, and cost their heartbeats.
+
+## Old against new
+
+`simulation/crowd-run` with `-DminStep=80`, seed 2, one run each, at f6bc6eb and 7954442 (the full field at 454eb97). Differences of 10% are noise.
+
+| Scenario, nodes, scale, capacity | Repartition moves | Handoffs | Also |
+| --- | --- | --- | --- |
+| `field` 56 1 2400 | 68,891 → 52,666 | 196,205 → 176,370 | Regions among an avatar's nearest 100: 1.62 → 1.58 |
+| `field` 16 0.1 1000 | 6,681 → 7,978 | 19,496 → 20,216 | Release 71 → 59 s |
+| `drift` 56 1 2400 | 48,612 → 39,155 | 1,737,888 → 1,844,250 | Worst settled minute 0 → 0%. Shards 208 → 63 |
+| `drift` 20 0.1 600 | 7,496 → 10,847 | 334,493 → 371,198 | Worst settled minute 0 → 1.6% |
+| `flash-mob` 40 1 2400, 70 s | 12,557 → 13,964 | 28,042 → 29,584 | Teleport p99 2,106 → 256 ms. Second hops 1,044 → 4,584 |
+| `flash-mob` 24 1 1200, 70 s | 12,003 → 13,001 | 27,419 → 28,617 | 2,208 → 408 ms. 1,611 → 3,187 |
+| `headliner` 40 0.03 600 | 9,970 → 8,370 | 22,277 → 25,060 | |
+| `market-faults` 16 0.1 600 | 22,330 → 18,337 | 187,438 → 171,013 | |
+| `sold-out` 12 0.1 500 | 3,081 → 3,864 | 14,648 → 15,902 | Release 94 → 104 s |
+| `steady-field` 12 0.1 400 | 2,455 → 1,986 | 5,492 → 4,313 | |
+| `evacuation` 24 0.2 600 | 1,943 → 1,687 | 1,655 → 1,693 | Most avatars on a node 591 → 418 |
+| `procession` 12 1 400 | 3,799 → 3,532 | 20,730 → 19,489 | |
+| `festival` 12 1 400 | 3,481 → 2,704 | 8,080 → 7,078 | |
+| `carousel` 12 1 400 | 2,668 → 2,700 | 64,443 → 55,099 | |
+| `corner-pit` 10 1 400 | 2,001 → 1,729 | 6,672 → 6,420 | |
+| `auction` 10 1 400 | 1,259 → 981 | 5,735 → 5,836 | |
+| `tides` 12 1 400 | 2,244 → 1,898 | 65,478 → 67,488 | |
+| `three-crowds` 16 1 300 | 3,366 → 2,510 | 37,995 → 31,045 | |
+| `full-cluster-faults` 14 1 300 | 6,697 → 7,403 | 70,557 → 61,300 | |
+
+`three-hours` ends with 11 shards and 179 leaves; in an earlier run the peaks of its half hours were 207, 237, 269, 290, 283 and 248 leaves, mostly dormant. One of its 18 venues
+overlapped too many nodes' leaves for 267 s, which was not analysed. `venue-after-partition` released in time on seeds 1 to 100, and 32 random oscillations with periods of 8 to 260 s settled.
+
+In the whole simulator, `three-crowds` at scale 0.5 and capacity 150 passed on 20 nodes, and missed P7 on 16: up to 57 of the 400 oscillating avatars moved in the minute of the fans' surge.
+
+`drift` at scale 0.1 on 20 nodes missed P7 on seed 1 of seeds 1 to 3: four last splits moved 10.3% of the crowd within 10 s after the second period, and none followed. A threshold of 85% for
+nodes on a route did not help: seeds 1 to 5 had 0, 23.8, 0, 2.8 and 0%.
+
+## Tuning the planner
+
+A model of the planner alone, with instant handoffs, ran the full field in seconds. Moves on 54 nodes, as the mean of two seeds:
+
+| Variant | Moves |
+| --- | --- |
+| Level by forecasts, and split from 35% if the forecast exceeds 100% | 120,557 |
+| Also require 30 points between the present loads, and smooth the forecast | 94,135 |
+| Instead forecast shrinking leaves too | 77,620 to 363,923, by the constants: leaves went back and forth, since one node judged by demand and the other by forecast |
+| No part may make its target split, and a node keeps the leaves that grow least | 43,261 |
+| The same without the early split | 47,090. The early split was dropped, except in bursts |
+
+A forecast of up to four times the demand spread 1,500 logins over all 24 nodes of a test, so it is now 2.5 times. Holding entries while their leaf's transfer commits changed
+1,143 second hops to 1,141, and was dropped.
+
+## What went wrong
+
+| Symptom | Cause |
+| --- | --- |
+| Two restarted nodes of a full cluster stayed empty for 70 s | Their regions returned only when empty, and no node had room for the last avatars. A region without leaves now returns after 3 s |
+| A drain put 150% on one node | Raft moved the leaderships before the planner ran. A leader can now name itself |
+| A burst filled a cluster to 89% | Entries took the capacity for which a transfer had been accepted |
+
+## Slow nodes
+
+Tick cost lowers capacity; stalls and late messages do not depend on load, so they empty the node. Only stalls of 20 ms count: on separate machines about 4 of 50 nodes had 20 to 50% of CPU steal
+at any time, and emptying each would move more avatars than the field has (an estimate). The thresholds have been tested in virtual time only.
