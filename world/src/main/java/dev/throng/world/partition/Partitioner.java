@@ -1,5 +1,6 @@
 package dev.throng.world.partition;
 
+import static dev.throng.world.partition.PlacementConstants.MAX_SPLIT;
 import static dev.throng.world.partition.PlacementConstants.PEAK_DELAY_MS;
 import static dev.throng.world.partition.PlacementConstants.PEAK_MARGIN;
 import static dev.throng.world.partition.PlacementConstants.ROUTE_RETENTION_MS;
@@ -98,7 +99,7 @@ public final class Partitioner {
             earlierPeak.record(nowNs, recentDemands.pollInt());
         }
         // Load within the noise around the cluster's mean is no reason to split, however long it lasts.
-        double highFraction = Math.clamp(filledFraction + PEAK_MARGIN, Capacity.HOTSPOT_ENTRY, Capacity.CROSSING);
+        double highFraction = Math.clamp(filledFraction + PEAK_MARGIN, Capacity.HOTSPOT_ENTRY, MAX_SPLIT);
         highMs = demand > capacity * highFraction ? Math.min(SUSTAINED_MS, highMs + INTERVAL_MS) : 0;
         Flow flow = nodeLoad.getFlow();
         return new LoadSnapshot.Trend(
