@@ -39,3 +39,12 @@ Migrations to standbys are fast enough for a session to move twice within a tick
 | Real processes on a shared machine, 90 sessions on 3 gateways, each fault in turn | Pass; both slow gateways were emptied, and a healthy one shed only to refill another |
 
 Partial shedding has run only in the model. The tolerances and the 40 ms limit are estimates, not measured on loaded machines.
+
+## The first full-size run
+
+The estimate of 20 ms was wrong. In `field` at scale 1 on 52 gateways (seed 8101), each gateway had redirected 2,000 to 10,000 sessions after 215 s,
+and session counts ranged from 31 to 2,540. Four machines had 36 to 42% steal. A migrated session also cost more there, since it left the loopback
+interface for the virtual network, so the targets became late in turn. The model has neither effect.
+
+A gateway now sheds for its backlog only when it is saturated, which a backlog of three ticks shows. The price is that a gateway with up to 50 ms of work
+a tick keeps its sessions; the test of unequal machines had allowed 48 ms.

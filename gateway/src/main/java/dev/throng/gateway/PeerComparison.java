@@ -35,6 +35,9 @@ record PeerComparison(Verdict verdict, int excessCount, List<Target> targets) {
     private static final int TOLERATED_DELAY_MS = 30;
     private static final int TOLERATED_BACKLOG_MS = 20;
 
+    /** A shorter backlog also occurs on gateways that keep up, where migrations would cost more than they relieve. */
+    private static final int SATURATED_BACKLOG_MS = 3 * Limits.TICK_MS;
+
     /** The tolerance is at least this fraction of the median, since the spread between gateways grows with it. */
     private static final double TOLERATED_MEDIAN_FRACTION = 0.5;
 
@@ -103,7 +106,7 @@ record PeerComparison(Verdict verdict, int excessCount, List<Target> targets) {
         if (delayRatio > 1) {
             return Verdict.SLOW;
         }
-        if (backlogRatio > 1) {
+        if (backlogRatio > 1 && lateness.backlogMs() > SATURATED_BACKLOG_MS) {
             return Verdict.OVERLOADED;
         }
         return Math.max(delayRatio, backlogRatio) > PUNCTUAL_TOLERANCE_FRACTION ? Verdict.MARGINAL : Verdict.PUNCTUAL;

@@ -66,7 +66,7 @@ class SessionBalancerTest {
                 balancer.planRedirects(advertiser.describeCurrentState(), advertisements)
                         .ifPresent(plan -> pacer.setPlan(plan, getSessionCount()));
                 advertiser.setUsableCapacity(balancer.getUsableCapacity());
-                double backlogMs = getWorkMs() > 50 ? 1_000 : getWorkMs() * random.nextDouble(0.85, 1.15);
+                double backlogMs = getWorkMs() >= 50 ? 1_000 : getWorkMs() * random.nextDouble(0.85, 1.15);
                 monitor.recordBacklog((long) (backlogMs * MS));
             }
             for (Redirect redirect; (redirect = pacer.takePlannedRedirect()) != null; redirectCount++) {
@@ -116,7 +116,7 @@ class SessionBalancerTest {
         countRedirects(120);
 
         assertThat(gateways)
-                .allSatisfy(gateway -> assertThat(gateway.getWorkMs()).isBetween(24.0, 48.0));
+                .allSatisfy(gateway -> assertThat(gateway.getWorkMs()).isStrictlyBetween(24.0, 50.0));
         assertThat(countRedirects(300)).isLessThan(SESSION_COUNT);
     }
 
