@@ -7,7 +7,11 @@ import java.util.stream.Collectors;
 
 /** Checks that a first-tier observer gets each chat once, in order and as the speaker's own client got it (P3). */
 final class ChatAudit {
-    private static final int RETAINED_CHATS = 32;
+    /** A speaker retains all chats of this many versions: 60 s, four times the longest pause of a slow reader. */
+    private static final int RETAINED_VERSIONS = 1_200;
+
+    /** A speaker retains this many chats regardless of their age. */
+    private static final int MIN_RETAINED_CHATS = 32;
 
     /** A chat in {@code version} of its speaker. */
     record Message(long version, EntityEvent.Chatted chat) {}
@@ -25,7 +29,13 @@ final class ChatAudit {
 
     /** Publishes a chat of the own avatar. Call it before {@link Session#setVersion} for its version. */
     static void publishChat(Session speaker, SpokenMessage message) {
-        speaker.recentChats = append(speaker.recentChats, message);
+        List<SpokenMessage> chats = speaker.recentChats;
+        int startIndex = 0;
+        while (chats.size() - startIndex >= MIN_RETAINED_CHATS
+                && chats.get(startIndex).message.version < message.message.version - RETAINED_VERSIONS) {
+            startIndex++;
+        }
+        speaker.recentChats = append(chats.subList(startIndex, chats.size()), message);
         speaker.lastChatVersion = Math.max(speaker.lastChatVersion, message.message.version);
     }
 
@@ -96,6 +106,7 @@ final class ChatAudit {
             relations.onGroupDelivery(speakerId, chat.groupId(), nowUs);
         }
         if (observation.entity.session != null) {
+            // A chat stays until the speaker's own client has its version; one that is evicted earlier counts as lost.
             observation.uncheckedChats =
                     append(observation.uncheckedChats, new Message(observation.getVersion(), chat));
         }
@@ -110,10 +121,9 @@ final class ChatAudit {
                         && session.rosterChangedUs < spoken.dueUs);
     }
 
-    /** Returns an immutable list of {@code message} and the latest {@code messages}, at most {@link #RETAINED_CHATS} in all. */
+    /** Returns an immutable list of {@code messages} followed by {@code message}. */
     private static <T> List<T> append(List<T> messages, T message) {
-        var appended =
-                new ArrayList<>(messages.size() < RETAINED_CHATS ? messages : messages.subList(1, RETAINED_CHATS));
+        var appended = new ArrayList<>(messages);
         appended.add(message);
         return List.copyOf(appended);
     }

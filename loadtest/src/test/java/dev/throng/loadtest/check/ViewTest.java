@@ -17,6 +17,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewTest extends SyntheticRunTestBase {
     @Test
@@ -206,6 +207,40 @@ class ViewTest extends SyntheticRunTestBase {
         run.send(1, 100, new Action.Chat(false, "hi"), ActionStatus.OK, new Chatted(100, 0, "hi"));
         doctorOnce(3, 1, 100, version -> version.withEvents(List.of()));
         assertViolates(Promise.P3, "did not get chat 100");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void acceptsChatsWhileSpeakerOrObserverIsNotReading(int slowReaderId) {
+        sendChatsDuringReadPause(slowReaderId);
+        assertPasses();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 101", "1, 390", "3, 101", "3, 390"})
+    void rejectsOnlyTheLostChatWhileSpeakerOrObserverIsNotReading(int slowReaderId, int lostTick) {
+        sendChatsDuringReadPause(slowReaderId);
+        doctorOnce(3, 1, lostTick, version -> version.withEvents(List.of()));
+        Report report = assertViolates(Promise.P3, "client 3 did not get chat " + lostTick);
+        assertThat(report.violations().get(Promise.P3)).isEqualTo(1);
+    }
+
+    /** Avatar 1 chats in every tick of the 15 s in which client {@code slowReaderId} does not read. */
+    private void sendChatsDuringReadPause(int slowReaderId) {
+        run.durationSeconds = 25;
+        run.slowReaderId = slowReaderId;
+        run.schedule(5_000, slowReaderId, client -> client.recorder.onReadingChange(false));
+        run.stall(delivery -> delivery.observerId() == slowReaderId, 5_000, 20_000, true);
+        // The backlog arrives at one version per millisecond, so that other clients run while it is partly read.
+        Function<Delivery, Integer> stalledDelayMs = run.delayMs;
+        run.delayMs = delivery -> stalledDelayMs.apply(delivery)
+                + (delivery.observerId() == slowReaderId && delivery.tick() >= 100 && delivery.tick() < 400
+                        ? delivery.tick() - 100
+                        : 0);
+        run.schedule(19_999, slowReaderId, client -> client.recorder.onReadingChange(true));
+        for (int tick = 100; tick < 400; tick++) {
+            run.send(1, tick, new Action.Chat(false, "hi"), ActionStatus.OK, new Chatted(tick, 0, "hi"));
+        }
     }
 
     @Test
