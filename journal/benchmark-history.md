@@ -151,3 +151,161 @@ Changes: parking through failures, and cleanups in the gateway. Neither was mean
 
 In the run that missed, the host took 29% of the CPU time, and a node reached 563 MB. The start of its summary was not kept, so its verdict and any safety finding are unknown. That is why the second
 comparison was made. The same seed was also overloaded on purpose, on 18 cores: it was void, with a p99 of 2.2 s, and broke no safety rule.
+
+# The figures of the first gateway design
+
+Up to b293177, sessions followed their avatars from node to node. These were its last published figures.
+
+The main number is the p99 input-to-visible latency in the worst 10 s of a surge, with every promise checked ([guarantees.md](../docs/guarantees.md)). The goal
+is 100 ms. "One machine" is a 32-core AMD EPYC virtual machine that nodes and bots share over loopback, without TLS. Its host has other
+tenants, and a run fails when they take more than about one core (`steal` in `/proc/stat`).
+
+## Against the targets
+
+| What | Target | Reached |
+| --- | --- | --- |
+| Largest passing surge | 60,000 on the field, 460,000 in all | 7,005 avatars, 6,005 of them on the field, at 78 ms |
+| Dense avatars per server core | 2,400 | 600 passed; about 1,000 is the CPU limit (extrapolated from 50 µs per avatar and tick) |
+| Worst-window p99 | 75 ms at the default capacity of 1,200 | 78 ms at capacity 1,000 |
+| Recovery from two failures, p99 | 300 ms; the promise is 500 | 379 to 1,230 ms when 700 to 1,500 avatars are hit on one machine; at most 391 ms for 300 avatars on separate machines ([below](#failures-on-one-machine)) |
+| Memory per node | 512 MB | 400 MB with 1,200 sessions, 437 MB with TLS; up to 450 MB in a market with faults |
+
+## The surge on one machine
+
+```sh
+./throng run scenarios/field.json --nodes 16 --scale 0.1 --node-capacity 1000 --seed SEED
+```
+
+It has 7,005 avatars. At commit 241d2bd, on two fresh machines, where "host wait" is the time for which the CPUs waited for their host:
+
+| Seed | Verdict | Worst-window p99 | p50 | Longest input delay | Longest tick | Nodes' CPU time | Host wait |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 51 | pass | 77 ms | 43 ms | 151 ms | 24 ms | 2,945 s | 6 s |
+| 52 | pass | 93 ms | 45 ms | 177 ms | 30 ms | 3,214 s | 356 s |
+| 53 | missed its deadlines | 6.6 s | | | 389 ms | 3,806 s | 4,575 s |
+| 53 | pass | 78 ms | 42 ms | 172 ms | 24 ms | 3,084 s | 5 s |
+| 54 | pass | 78 ms | 41 ms | 147 ms | 24 ms | 2,936 s | 4 s |
+| 55 | pass | 76 ms | 42 ms | 140 ms | 26 ms | 3,009 s | 33 s |
+
+In the passes the field spread over 14 to 16 nodes and returned to one, and voice had a p99 of at most 63 ms.
+[journal/benchmark-history.md](benchmark-history.md) has the alternating comparisons with earlier commits, the baseline among them.
+
+## The surge on separate machines
+
+`field.json` through `./throng bots` and `./throng check`, with TLS and one node on each server. The machines are virtual, with 4 cores, and joined by a software
+tunnel with a 3 ms round trip, which is added to the goal. The tunnel uses about 100 µs of each end's CPU per client and tick, and processors differ by up to a
+factor of two. One run each; the reports are in [benchmarks/reports](../benchmarks/reports).
+
+| `--scale` | Avatars, and on the field | Servers, `--node-capacity` | Load machines | Verdict | Worst-window p99 | Longest input delay |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.05 | 3,505; 2,933 | 26, 300 | 26 | pass | 86 ms | 237 ms |
+| 0.167 | 11,695; 9,880 | 50, 420 | 52 | fail: 12 missed deadlines, no safety violation | 120 ms | 481 ms |
+| 0.167 | 11,695; 9,965 | 64, 360 | 72 | fail: 1,195 missed deadlines; no safety violation | 142 ms | 913 ms |
+
+![Avatars, regions and latency over time in the run with 3,505 avatars](../docs/images/surge.png)
+
+`benchmarks/plot_surge.py` draws this plot from a report. Larger runs have not been made. [journal/separate-machines.md](separate-machines.md) has the limits, and the power-loss test.
+
+## Failures on one machine
+
+```sh
+./throng run scenarios/market-faults.json --nodes 16 --scale 0.1 --node-capacity 1000 --seed SEED
+```
+
+**This run fails on deadlines.** It has 6,000 avatars, and each double fault hits 700 to 1,500 of them. No run broke a safety rule, and all 48,000 items were conserved.
+The figures are for commit 4cef3e3 on a fresh machine.
+
+| | Seed 51 | Seed 52 | Seed 53 |
+| --- | --- | --- | --- |
+| Recovery p99, ms: kill the two busiest | 386 | 898 | 631 |
+| Pause two | 475 | 443 | 443 |
+| Wipe two | 490 | 379 | 460 |
+| Partition two | 1,230 | 616 | 697 |
+| Kill the coordinator and the busiest | 441 | 466 | 758 |
+| Roll back two | 740 | 426 | 640 |
+| One-way partition | 484 | 406 | 577 |
+| Clock skew | 215 | 132 | 139 |
+| Short pause of a gateway | 965 | 414 | 450 |
+| Longest recovery, ms | 1,294 | 1,027 | 800 |
+| p99 of the whole run, and of the worst window, ms | 93, 182 | 85, 255 | 90, 133 |
+| Missed deadlines | 2,607 | 6,367 | 10 |
+
+The machine is the limit: nodes and bots use about three quarters of its CPU time before a fault, and the resumes need more than the rest ([journal/tick-timeline.md](tick-timeline.md)).
+With 3,600 avatars, two of three runs of `benchmarks/short-market-restarts.json` passed, with a recovery p99 of 270 to 414 ms ([journal/warm-up.md](warm-up.md)).
+
+## Failures on separate machines
+
+The [audit](../audit) ran 300 avatars against 30 nodes on ten machines of 4 cores with TLS, through a power loss on two, a partition of two, the destruction of two and a power loss on all.
+At commit 241d2bd neither seed violates P1 to P8. The longest recovery was 391 ms, and the lost copies were rebuilt within 47 s. Both miss the latency goal of 102 ms, with a worst-window
+p99 of 151 and 104 ms and an overall p99 of 90 and 89 ms; just before the first of these windows, one host took 42% of a server's CPU time.
+[journal/independent-check.md](independent-check.md) has the method.
+
+## Avatars per core
+
+```sh
+./throng run benchmarks/short-steady-field.json --nodes 10 --scale 0.1 --node-capacity 750 --server-cpus 0-9 --bot-cpus 10-31
+```
+
+At commit df1c67a, 6,000 dancers on 10 cores had a worst-window p99 of 78, 79 and 86 ms; the third run missed 12 view deadlines. They used 6 cores, or 50 µs per avatar and
+tick, of which the kernel's TCP is about 20. The target's run, `steady-field.json` at scale 0.4 with `--node-capacity 3000`, overloads both sides: in one of two runs at most 11,542 of its
+24,000 avatars were online, and p99 was 21 and 46 s. A bot costs about 70 µs per tick, so 22 cores cannot play that load.
+
+One gateway thread serves 1,200 dense sessions with a p99 of 82 ms. TLS adds about 9 µs per client and tick, and saturates it at that size.
+
+The peers ran once each on one core of the same, busy, machine, at 0.67 avatars per m² and 20 Hz. They have no durability and no second server.
+
+| System | Avatars on one core | CPU per client and tick | View |
+| --- | --- | --- | --- |
+| Colyseus 0.18 | 400 | 70 µs | Nearest 100 |
+| Colyseus, hand-packed bytes | 800 | 39 µs | Nearest 100, without state synchronization |
+| Minestom | 300 | 123 µs | Nearest 100 |
+| Throng, all five replicas | 600 | 50 µs | Nearest 1,000 in two tiers, crowd summary, chat, trades and voice |
+
+[journal/throughput.md](throughput.md) has the roofline, and the comparison of epoll, io_uring and UDP.
+
+## Other runs
+
+| Command, on one machine | Result |
+| --- | --- |
+| `taskset -c 0,1 ./throng demo` | Pass; 64 avatars, worst-window p99 96 ms, and 18 s until the cluster accepts logins. It can miss the goal if other work shares the two cores |
+| `./throng run scenarios/rolling-restart.json --nodes 7 --scale 0.5 --node-capacity 400` | Pass; 1,000 avatars, worst-window p99 80 ms, longest input delay 186 ms |
+| The first 40 minutes of `./throng run scenarios/soak.json --nodes 7 --node-capacity 200 --server-cpus 0-4 --tls`, two seeds on 8 cores at 241d2bd | **Both fail**, with no safety violation. On the quiet machine, five crowd summaries counted too many avatars, and the worst-window p99 was 127 ms. Memory (441 MB a node), disks (518 MB in all) and the usual p99 (60 ms) levelled off; the region count did not. The other host took 11% of the CPU time ([details](independent-check.md#the-soak-at-241d2bd)) |
+
+## Other crowds
+
+On one machine, at commit 6225c93, with the sizes in [load-testing.md](../docs/load-testing.md#the-supplied-scenarios):
+
+| Scenario | Verdicts for seeds 101 to 103 | Worst-window p99, ms | Handoffs | kbit/s per client |
+| --- | --- | --- | --- | --- |
+| `auction.json` | pass, pass, pass | 66, 71, 83 | 6,161 to 6,867 | 168 to 170 |
+| `corner-pit.json` | pass, pass, pass | 68, 68, 76 | 6,234 to 7,694 | 170 |
+| `procession.json` | pass, pass, pass | 69, 76, 74 | 14,577 to 21,567 | 173 to 180 |
+| `carousel.json` | pass, pass, pass | 71, 72, 75 | 56,082 to 59,977 | 218 to 222 |
+| `festival.json` | pass, pass, pass | 68, 74, 68 | 7,562 to 8,009 | 176 to 177 |
+| `sold-out.json`, scale 0.1, seeds 102 and 103 | pass, pass | 83, 82 | 13,901 to 15,880 | 196 |
+
+`sold-out.json` fills 86% of the seats and refuses only whole groups. Its own seed also passed, at commit 030b8a2 with 90 ms. Adjacent regions stayed within 0.3 ms of each other in these runs.
+At commit 241d2bd, seed 201 of `sold-out.json`, `procession.json` and `tides.json` passed, with 85, 70 and 66 ms.
+They need the whole machine: `tides.json` and `festival.json`, on 16 cores each, missed the goal (368 and 313 ms).
+
+`drift.json` at scale 0.1 overloads that machine: its run was void, with 351,280 handoffs, a p99 of 534 ms and up to 525 repartition moves in a settled minute, against P7's limit of 200. In virtual time
+([method](../docs/partitioning.md#measurements)), seeds 101 to 103 have no repartition move once settled, and 320,615 to 362,269 handoffs. Fast-moving crowds also exceed the budget of 200 kbit/s per client, by up to 12%.
+
+**Moving 15,000 avatars misses its deadlines on real machines.** These runs used 60 servers and about 70 load machines like those above, at commit 6225c93. Neither broke a safety rule or refused anyone.
+
+| Scenario, `--node-capacity` | Verdict | Ticks over 50 ms; longest | Longest input delay | Worst-window p99 |
+| --- | --- | --- | --- | --- |
+| `flash-mob.json`, 480 | void: 1.4% of the bots started late | 101; 79 ms | 4.8 s | 1.7 s |
+| `evacuation.json`, 1,200 | fail | 13; 62 ms | 5.4 s | 2.4 s |
+
+Ownership of all 15,000 dancers moved within 2.4 s, but the delays lasted for over 10 s, while their sessions followed. The servers were at their CPU limit beforehand.
+[journal/separate-machines.md](separate-machines.md) has both runs.
+
+## Sizing
+
+These figures are extrapolated from the runs above. No cluster of this size has been run on real machines.
+
+- Give a node two cores and 1 GB. The default `--node-capacity` of 1,200 suits plaintext on fast cores; with TLS use 1,000 or less.
+- Regions split at 70% of capacity and aim at 50%, so plan 500 to 700 avatars a node at capacity 1,000. Entries into a hotspot stop at 85% of the cluster.
+- A 60,000 field then takes 86 to 120 nodes. An evening of 460,000 fills 600 nodes to 77%, above the split threshold; 750 nodes leave the usual slack.
+- A client in the field receives about 193 kbit/s, voice aside, so a full node sends about 200 Mbit/s to its clients.

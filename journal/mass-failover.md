@@ -132,7 +132,7 @@ A bot is now up to date only if it has also sent the inputs that were due 250 ms
 ## After the warm-up
 
 6b07824 and 4cef3e3 ran alternately on a fresh machine. Between them lie the [warm-up](warm-up.md), the bots' collector, [one region per node](area-pooling.md) and the fixes for clock steps.
-[docs/benchmarks.md](../docs/benchmarks.md#failures-on-one-machine) has each fault of the newer commit.
+[benchmark-history.md](benchmark-history.md#failures-on-one-machine) has each fault of the newer commit.
 
 | Seed | Commit | Host's CPU wait, s | Verdict | Worst-window p99, ms | Missed deadlines | Longest recovery, ms | Nodes' CPU, s |
 | --- | --- | --- | --- | --- | --- | --- | --- |

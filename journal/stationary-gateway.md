@@ -1,0 +1,43 @@
+# The stationary gateway
+
+Sessions used to follow their avatars. At full size that collapsed: a worst-window p99 of 3,049 ms, and inputs up to 57 s late. Sessions now stay on their
+gateway, which mirrors every region that they see. [docs/views.md](../docs/views.md) describes the result.
+
+## Decisions
+
+| Question | Options considered |
+| --- | --- |
+| How session threads share one mirror | A read-write lock; rows under a sequence lock; immutable snapshots of each region |
+| What a view refers to | A handle for each entity; a handle for each stay of an entity in a region |
+| How a late view finds the versions that it missed | A version byte in each row; a backward walk through the region's history |
+
+Inputs are flushed to a region twice a tick, 18 and 3 ms before it.
+
+## What failed
+
+- Lookups with boxed keys in concurrent maps showed in the session threads' profiles.
+- Catching up took time quadratic in the ticks missed, so a late thread became later.
+- A keyframe's departures can be stale. Taken as facts, they reset clients without cause in 2 of 958 simulated seeds. They are now hints (e972c1a).
+- In a real gateway the rows are in another core's cache, and a session thread spends a quarter of its time on encoding them. `ViewBenchmark` has one thread and hides this.
+
+## Cost
+
+On a quiet machine, with view format 1, the mirror took 25 ns per update for dancers and 45 ns for walkers, and mirror and views together 6.2 and 7.8 µs per
+session-tick. On a busy machine, [packing](packed-frames.md) raised the latter from 9.3 and 11.7 µs to 12.2 and 14.6 µs. The whole gateway takes 29 to 45 µs over WebSockets.
+The goal of 2,400 avatars a core allows 20.8 µs for gateway and node together. The other changes were not timed one by one.
+
+## Every attempt on separate machines
+
+All used TLS, with each gateway's bots on its machine.
+
+| Commit | Scenario, seed | Nodes, gateways | Verdict | Worst-window p99, p99, ms | Probe's p99, ms | Finding |
+| --- | --- | --- | --- | --- | --- | --- |
+| eb16cb8 | A rehearsal with 5,255 avatars | 6, 3 | Fail | 154, 91 | | One node had 49% steal |
+| e278e9b | `short-field` at scale 1, 502 | 50 of 2 cores, 42 | Void | 588, 171 | 112 to 132 | Bots saturated on the slow machines |
+| 370a7f8 | `short-field` at scale 1, 503 | 48 of 3 cores, 52 | Fail | 138, 110 | 108 to 144 | Two gateway machines had 26 to 44% steal |
+| About 1da9702 | `field`, 8101 | 48 of 3 cores, 52 | Void | 3,045, 1,101 | PROBE | [Shedding fed itself](slow-gateways.md#the-first-full-size-run) |
+| 2cfeaee | `field`, 8102 | The same machines | Void | 2,159, 221 | Not repeated | Most load machines sampled 65 to 95 ms; three had seconds at times |
+
+None broke P1 or P2. The last run is not fully explained. Two of its slow machines had 17 and 22% steal, but a third gateway had a stream p99 of 222 ms at 7%.
+Bots that share a slow machine with their gateway stay slow wherever their sessions move, so shedding cannot help in this layout, and may still harm: the run
+at 370a7f8 had no shedding and a far shorter tail. The next run should put the bots on machines of their own.
