@@ -7,9 +7,9 @@ gateway, which mirrors every region that they see. [docs/views.md](../docs/views
 
 | Question | Options considered |
 | --- | --- |
-| How session threads share one mirror | A read-write lock; rows under a sequence lock; immutable snapshots of each region |
-| What a view refers to | A handle for each entity; a handle for each stay of an entity in a region |
-| How a late view finds the versions that it missed | A version byte in each row; a backward walk through the region's history |
+| How session threads share one mirror | A read-write lock; rows under a sequence lock (chosen: neither side waits); immutable snapshots of each region |
+| What a view refers to | A handle for each entity (chosen: a handoff changes no view); a handle for each stay of an entity in a region |
+| How a late view finds the versions that it missed | A version byte in each row; a backward walk through the region's retained frames (chosen: they are the only history needed) |
 
 Inputs are flushed to a region twice a tick, 18 and 3 ms before it.
 
@@ -35,7 +35,7 @@ All used TLS, with each gateway's bots on its machine.
 | eb16cb8 | A rehearsal with 5,255 avatars | 6, 3 | Fail | 154, 91 | | One node had 49% steal |
 | e278e9b | `short-field` at scale 1, 502 | 50 of 2 cores, 42 | Void | 588, 171 | 112 to 132 | Bots saturated on the slow machines |
 | 370a7f8 | `short-field` at scale 1, 503 | 48 of 3 cores, 52 | Fail | 138, 110 | 108 to 144 | Two gateway machines had 26 to 44% steal |
-| About 1da9702 | `field`, 8101 | 48 of 3 cores, 52 | Void | 3,045, 1,101 | PROBE | [Shedding fed itself](slow-gateways.md#the-first-full-size-run) |
+| About 1da9702 | `field`, 8101 | 48 of 3 cores, 52 | Void | 3,045, 1,101 | 94 to 111 | [Shedding fed itself](slow-gateways.md#the-first-full-size-run) |
 | 2cfeaee | `field`, 8102 | The same machines | Void | 2,159, 221 | Not repeated | Most load machines sampled 65 to 95 ms; three had seconds at times |
 
 None broke P1 or P2. The last run is not fully explained. Two of its slow machines had 17 and 22% steal, but a third gateway had a stream p99 of 222 ms at 7%.

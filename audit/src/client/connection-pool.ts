@@ -264,6 +264,7 @@ export class ConnectionPool {
   }
 
   private sendPing(connection: Connection, nowMs: number): void {
+    connection.lastPingMs = nowMs;
     connection.unansweredSinceMs = Math.min(connection.unansweredSinceMs, nowMs);
     this.sendOn(connection, { type: "Ping" });
   }
