@@ -82,6 +82,17 @@ class EditableRecord {
     this.delay(durationMs, ({ session, observation }) => session === 3 && observation.type !== "input");
   }
 
+  /** Moves avatar 20 to `distance` from avatar 1, which pins it and gets its versions if `isShown`. */
+  pinStranger(distance: number, isShown: boolean): void {
+    const offset = this.findUpdates(1)[0].state.x + distance - this.findUpdates(20)[0].state.x;
+    for (const { state } of this.findUpdates(20)) state.x += offset;
+    for (const session of [20, 20 + FINAL_SESSION_OFFSET])
+      this.findMessage(session, "Attached").state.position.x += offset;
+    this.add(0, 1, { type: "sent", message: { type: "Pin", avatarId: 20, pinned: true } });
+    for (const update of isShown ? this.findUpdates(20, 19) : [])
+      this.add(update.state.version * 50 + DELIVERY_MS, 1, { ...update, state: { ...update.state } });
+  }
+
   failNode(nodeIds: number[]): void {
     this.faults.push({ action: "kill", nodeIds, startMs: 4000, endMs: 5000 });
   }
@@ -191,8 +202,8 @@ const recordEdits: { [rule: string]: (record: EditableRecord) => unknown } = {
   "needless-reset": (record) => record.add(4000, 1, { type: "received", message: { type: "ResetRequired" } }),
   "missing-neighbour": (record) => record.remove((entry) => entry.session === 3 && isUpdateOf(entry, 1)),
   "missing-member": (record) => record.findUpdates(1, 2).forEach((update) => (update.tier = 2)),
-  "missing-pin": (record) =>
-    record.add(1000, 1, { type: "sent", message: { type: "Pin", avatarId: 20, pinned: true } }),
+  "missing-pin": (record) => record.pinStranger(50_000, false),
+  "distant-stranger-shown": (record) => record.pinStranger(55_010, true),
   "missing-performer": (record) => record.findUpdates(20).forEach(({ state }) => (state.performer = true)),
   "missing-trade-partner": (record) =>
     (record.findUpdates(1, 1)[5].events = [
@@ -257,6 +268,18 @@ for (const [rule, edit] of Object.entries(recordEdits)) {
     assertRejected(record, rule);
   });
 }
+
+for (const [distance, isShown] of [
+  [50_000, true],
+  [50_010, false],
+  [54_990, true],
+  [55_010, false],
+] as const)
+  test(`passes a pin at distance=${distance} cm with isShown=${isShown}`, () => {
+    const record = createRecord();
+    record.pinStranger(distance, isShown);
+    assert.deepEqual(findViolatedRules(record), []);
+  });
 
 const rulesRecords: { [rule: string]: { [name: string]: () => EditableRecord } } = {
   "wrong-custom-result": {

@@ -25,6 +25,8 @@ export class DisplayedView {
   readonly pins = new Map<number, number>();
   /** By trade, the partner and when the trade opened. */
   readonly trades = new Map<string, { partnerId: number; sinceMs: number }>();
+  /** By partner, when the latest trade closed. */
+  readonly tradeClosureTimes = new Map<number, number>();
   firstTierCount = 0;
   markedCount = 0;
   lastFrameMs: number;
@@ -42,6 +44,13 @@ export class DisplayedView {
 
   constructor(readonly session: SessionHistory) {
     this.lastFrameMs = session.openedMs;
+  }
+
+  hasTradedSince(avatarId: number, startMs: number): boolean {
+    return (
+      (this.tradeClosureTimes.get(avatarId) ?? -Infinity) >= startMs ||
+      [...this.trades.values()].some(({ partnerId }) => partnerId === avatarId)
+    );
   }
 
   setTier(displayed: DisplayedEntity, tier: DisplayedEntity["tier"], timeMs: number): void {

@@ -9,11 +9,14 @@ const GRID_MS = 250;
 /** The promised lag of 1 s, the latency goal, and one grid step of uncertainty. */
 const WINDOW_MS = 1500;
 const NEARBY_RADIUS = 9900;
-const PERFORMER_RADIUS = 99_000;
+const PERFORMER_RADIUS = 100_000;
+const PIN_RADIUS = 50_000;
+/** An entity may stay in a view until it exceeds its radius by this factor: 550 m for a pin. */
+const EXIT_RADIUS_FACTOR = 1.1;
 const CROWD_RADIUS = 45_000;
 const MAX_CROWD_INTERVAL_MS = 1250;
 const MAX_DEPARTURE_LAG_MS = 3000;
-const DISTANCE_REASONS = ["neighbour", "object", "performer"];
+const DISTANCE_REASONS = ["neighbour", "object", "performer", "pin"];
 
 type Requirements = Map<number, { tier: 1 | 2; reason: string }>;
 
@@ -51,6 +54,12 @@ export class TierRules {
         .getVersionsBetween(startMs, timeMs)
         .some(({ publicEvents }) => publicEvents?.some(({ type }) => type === "Teleported"));
     const subject = describeSession(view.session);
+    const describeDistance = (id: number) => {
+      const [own, other] = [view.session.avatarId, id].map((entityId) =>
+        history.getEntity(entityId).findVersionAt(timeMs),
+      );
+      return `at distance=${own && other ? Math.round(getDistance(own, other)) : "unknown"} cm`;
+    };
     for (const [id, { reason }] of samples[0]) {
       const tier = Math.max(...samples.map((sample) => sample.get(id)?.tier ?? Infinity));
       const exists =
@@ -59,6 +68,7 @@ export class TierRules {
           : history.isOnline(id, startMs, timeMs);
       if (tier === Infinity || !exists) continue;
       findings.addEvidence(`requiredInTier${tier}`);
+      if (reason === "pin") findings.addEvidence("requiredPins");
       const displayed = view.entities.get(id);
       const actualTier = displayed && !displayed.isHidden ? displayed.tier : 0;
       if (actualTier !== 0 && actualTier <= tier) continue;
@@ -68,10 +78,20 @@ export class TierRules {
         "P3",
         `missing-${reason}`,
         timeMs,
-        `${subject} has entity=${id} in tier=${actualTier} instead of ${tier}`,
+        `${subject} has entity=${id} in tier=${actualTier} instead of ${tier}, ${describeDistance(id)}`,
       );
     }
+    for (const id of view.pins.keys())
+      if (this.isDistantStranger(id, view, startMs, timeMs)) findings.addEvidence("forbiddenPins");
     for (const [id, { tier }] of view.entities) {
+      if (tier && this.isDistantStranger(id, view, startMs, timeMs)) {
+        findings.reportDeadline(
+          "P3",
+          "distant-stranger-shown",
+          timeMs,
+          `${subject} has entity=${id} in tier=${tier}, ${describeDistance(id)}`,
+        );
+      }
       const goneMs = tier ? this.findDepartureMs(id, timeMs) : Infinity;
       if (timeMs - goneMs > MAX_DEPARTURE_LAG_MS && this.isJudged(view, timeMs - MAX_DEPARTURE_LAG_MS, timeMs)) {
         findings.reportDeadline(
@@ -130,6 +150,23 @@ export class TierRules {
       });
   }
 
+  /** Returns whether nothing entitled the observer to the entity at any version of either during the interval. */
+  private isDistantStranger(id: number, view: DisplayedView, startMs: number, endMs: number): boolean {
+    const entities = [view.session.avatarId, id].map((entityId) => this.context.history.getEntity(entityId));
+    const isForbiddenAt = (timeMs: number) => {
+      const [own, other] = entities.map((entity) => entity.findVersionAt(timeMs));
+      if (!own || !other || (own.groupId && own.groupId === other.groupId)) return false;
+      return getDistance(own, other) > EXIT_RADIUS_FACTOR * (other.performer ? PERFORMER_RADIUS : PIN_RADIUS);
+    };
+    return (
+      isForbiddenAt(endMs) &&
+      !view.hasTradedSince(id, startMs) &&
+      entities
+        .flatMap((entity) => entity.getVersionsBetween(startMs, endMs))
+        .every(({ firstSeenMs }) => isForbiddenAt(Math.max(startMs, firstSeenMs)))
+    );
+  }
+
   private checkCrowdInterval(timeMs: number, view: DisplayedView): void {
     const intervalMs = timeMs - view.lastCrowdMs;
     if (intervalMs > MAX_CROWD_INTERVAL_MS && this.isJudged(view, timeMs - MAX_CROWD_INTERVAL_MS, timeMs)) {
@@ -179,8 +216,9 @@ export class TierRules {
       if (itemId && distance < firstTierRadius) requirements.set(id, { tier: 1, reason: "object" });
       else if (groupId && groupId === own.groupId) requirements.set(id, { tier: 1, reason: "member" });
       else if (performer && distance < PERFORMER_RADIUS) requirements.set(id, { tier: 1, reason: "performer" });
+      else if (distance <= PIN_RADIUS && (view.pins.get(id) ?? Infinity) <= timeMs)
+        requirements.set(id, { tier: 1, reason: "pin" });
     }
-    for (const [id, sinceMs] of view.pins) if (sinceMs <= timeMs) requirements.set(id, { tier: 1, reason: "pin" });
     for (const { partnerId, sinceMs } of view.trades.values())
       if (sinceMs <= timeMs) requirements.set(partnerId, { tier: 1, reason: "trade-partner" });
     return requirements;

@@ -77,6 +77,7 @@ export class ViewRules {
     if (message.type === "Attached") {
       view.lastAttachedMs = view.lastCrowdMs = timeMs;
       view.trades.clear();
+      for (const trade of message.state.openTrades) trackTrade(timeMs, view, { type: "TradeOpened", trade });
       const ownVersion =
         view.entities.get(session.avatarId)?.version ??
         this.context.history.getEntity(session.avatarId).findVersionAt(session.openedMs)?.version ??
@@ -243,7 +244,12 @@ function trackPins(timeMs: number, { pins }: DisplayedView, message: ClientMessa
 }
 
 function trackTrade(timeMs: number, view: DisplayedView, event: EntityEvent): void {
-  if (event.type === "TradeClosed") view.trades.delete(`${event.offererId}/${event.offerSequence}`);
+  if (event.type === "TradeClosed") {
+    const key = `${event.offererId}/${event.offerSequence}`;
+    const trade = view.trades.get(key);
+    if (trade) view.tradeClosureTimes.set(trade.partnerId, timeMs);
+    view.trades.delete(key);
+  }
   if (event.type !== "TradeOpened") return;
   const { offererId, offerSequence, receiverId } = event.trade;
   view.trades.set(`${offererId}/${offerSequence}`, {
