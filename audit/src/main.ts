@@ -6,10 +6,10 @@ import { checkRun } from "./check/check";
 import { formatReport } from "./check/findings";
 import { Credentials } from "./client/credentials";
 import { AdminApi } from "./cluster/admin-api";
-import { drawFaults, FaultDriver, LOCAL_ACTIONS, type LocalAction, type PlanEntry } from "./cluster/fault-driver";
+import { FaultDriver } from "./cluster/fault-driver";
 import { readFaultFile } from "./cluster/fault-file";
+import { parsePlan } from "./cluster/fault-plan";
 import { LocalCluster } from "./cluster/local-cluster";
-import { type Operation, OPERATIONS } from "./cluster/operations";
 import { Random } from "./random";
 import { Recorder } from "./record/record-file";
 import { replayRecord } from "./record/replay";
@@ -19,8 +19,8 @@ import { WARMUP_MS, Workload } from "./workload/workload";
 
 const USAGE = `Usage: node audit.cjs COMMAND DIRECTORY [OPTIONS]
   local   Starts a cluster, records a run with faults in DIRECTORY, and checks it.
-          --throng PATH [--seed 1] [--avatars 150] [--seconds 60] [--nodes 7] [--node-capacity 100]
-          [--plan 5 (drawn faults) | --plan kill,pause+wipe,all,rolling] [--rules-api JAR]
+          --throng PATH [--seed 1] [--avatars 150] [--seconds 60] [--nodes 7] [--gateways 0] [--node-capacity 100]
+          [--plan 5 (drawn faults) | --plan kill,pause+wipe,kill:gateway,all,rolling] [--rules-api JAR]
   record  Records a run against a running cluster.
           --connect URL,... --credentials DIRECTORY [--admin URL,...] [--seed 1] [--avatars 150] [--seconds 60]
           [--rules-revision 0]
@@ -72,34 +72,26 @@ class Arguments {
   }
 }
 
-function parsePlan(plan: string, random: Random): PlanEntry[] {
-  if (/^\d+$/.test(plan)) return drawFaults(random, Number(plan));
-  return plan.split(",").map((entry) => {
-    const actions = entry.split("+") as LocalAction[];
-    if (entry === "all" || OPERATIONS.includes(entry as Operation)) return entry as PlanEntry;
-    if (actions.length <= 2 && actions.every((action) => LOCAL_ACTIONS.includes(action))) return actions;
-    throw new UsageError(
-      `--plan entry=${entry} must be "all", one of ${OPERATIONS}, or one or two of ${LOCAL_ACTIONS} joined by "+"`,
-    );
-  });
-}
-
 async function recordLocalRun(args: Arguments): Promise<void> {
   const { seed, avatarCount, durationMs } = args.prepareRun();
   const random = new Random(~seed);
-  const plan = parsePlan(args.values.plan ?? "5", random);
+  const gatewayCount = args.getInteger("gateways", 0, 0, 100);
+  if (gatewayCount === 1 || gatewayCount === 2)
+    throw new UsageError(`--gateways=${gatewayCount} must be 0 or at least 3, since two can fail at once`);
+  const plan = parsePlan(args.values.plan ?? "5", gatewayCount > 0, random);
   const rulesApiPath = plan.includes("rules") ? args.getString("rules-api") : args.values["rules-api"];
   const cluster = await LocalCluster.start({
     throngPath: resolve(args.getString("throng")),
     directory: args.directory,
     nodeCount: args.getInteger("nodes", 7, 5, 100),
+    gatewayCount,
     nodeCapacity: args.getInteger("node-capacity", 100, 1),
     rulesApiPath,
   });
   await cluster.waitUntilHealthy(START_TIMEOUT_MS);
   const recorder = new Recorder(args.recordPath);
   const environment = {
-    addresses: cluster.nodes.map((node) => node.clientAddress),
+    addresses: cluster.getClientAddresses(),
     credentials: cluster.credentials,
     recorder,
   };
@@ -107,7 +99,7 @@ async function recordLocalRun(args: Arguments): Promise<void> {
   const faultsEnd = sleep(WARMUP_MS)
     .then(() => driver.runPlan(plan))
     .then(() => sleep(5000));
-  await new Workload(environment, () => cluster.nodes.map((node) => node.admin), {
+  await new Workload(environment, () => cluster.getServers().map(({ admin }) => admin), {
     seed,
     avatarCount,
     rulesRevision: rulesApiPath ? 1 : 0,

@@ -6,7 +6,7 @@ import { checkRun } from "../src/check/check";
 import type { SentInput } from "../src/check/history";
 import { computeCatchUpMs } from "../src/check/speed-limit";
 import type { GatewayMessage, Status } from "../src/protocol/messages";
-import type { Fault } from "../src/record/notes";
+import type { Fault, FaultAction } from "../src/record/notes";
 import type { EntityObservation, Observation } from "../src/record/replay";
 import {
   createStatus,
@@ -233,7 +233,7 @@ const recordEdits: { [rule: string]: (record: EditableRecord) => unknown } = {
   ],
   "replicas-diverged": (record) => record.add(4500, 0, createStatus({ stateDivergences: 1 })),
   "tick-overrun": (record) => record.add(4500, 0, createStatus({ tickOverruns: 1 })),
-  "neighbour-skew": (record) => record.add(4500, 0, createStatus({}, -5001)),
+  "neighbour-skew": (record) => record.add(4500, 0, createStatus({}, { maxNeighbourSkewMicros: -5001 })),
   "cluster-failure": (record) => record.add(4500, 0, { type: "clusterFailure", detail: "" }),
   "wrong-close-code": (record) =>
     record.add(4500, 0, { type: "probe", name: "", expectedCode: 4005, actualCode: 4000 }),
@@ -384,6 +384,62 @@ test("suspends deadlines, but not safety, when three nodes have failed", () => {
   assert.deepEqual(findViolatedRules(record), ["item-not-conserved"]);
 });
 
+/** Session 3, on node 1 and gateway 12, waits 600 ms from 4 s. Servers 11 to 14 are dedicated gateways. */
+for (const [name, expectedRule, ...faults] of [
+  ["1.9 s into a cut link", "recovery-p99", ["cutLink", [1, 2], 2100, 9000]],
+  ["2.1 s into a cut link", "late-input", ["cutLink", [1, 2], 1900, 9000]],
+  ["4.9 s into slowCpu", "recovery-p99", ["slowCpu", [1], -900, 9000]],
+  ["5.1 s into slowNetwork", "late-input", ["slowNetwork", [1], -1100, 9000]],
+  ["while the owner is cut from another gateway", "late-input", ["cutLink", [1, 11], 4000, 9000]],
+  ["while three other gateways are down", "late-input", ["kill", [11, 13, 14], 4000, 9000]],
+  [
+    "while two nodes are down and one is slow",
+    "late-input",
+    ["kill", [2, 3], 4000, 9000],
+    ["slowCpu", [4], 4000, 9000],
+  ],
+  ["9.7 s after the third failure ended", undefined, ["kill", [2, 3], -9000, 9000], ["pause", [4], -8000, -5700]],
+  ["10.1 s after the third failure ended", "late-input", ["kill", [2, 3], -9000, 9000], ["pause", [4], -8000, -6100]],
+] satisfies [string, string | undefined, ...[FaultAction, number[], number, number][]][])
+  test(`judges a delay ${name} as ${expectedRule ?? "excused"}`, () => {
+    const record = createRecord();
+    for (const nodeId of [11, 12, 13, 14]) record.add(0, 0, createStatus({}, { nodeId, capacity: 0 }));
+    for (const [action, nodeIds, startMs, endMs] of faults) record.faults.push({ action, nodeIds, startMs, endMs });
+    record.add(0, 3, { type: "gateway", nodeId: 12 });
+    record.stallSession(600);
+    assert.deepEqual(
+      findViolatedRules(record).filter((rule) => ["late-input", "recovery-p99"].includes(rule)),
+      expectedRule ? [expectedRule] : [],
+    );
+  });
+
+for (const nodeId of [1, 2])
+  test(`excuses latency in the failover of node=${nodeId} only if the avatars use it`, () => {
+    const record = createRecord();
+    recordEdits["latency-goal"](record);
+    record.failNode([nodeId]);
+    assert.equal(findViolatedRules(record).includes("latency-goal"), nodeId !== 1);
+  });
+
+for (const [name, failedIds, absenceMs, isViolation] of [
+  ["an outage of other nodes", [2, 3, 4], 0, true],
+  ["an outage that includes its gateway", [1, 2, 3], 0, false],
+  ["an absence of 57 s", [], 57_000, true],
+  ["an absence of 60 s", [], 60_000, false],
+] satisfies [string, number[], number, boolean][])
+  test(`${isViolation ? "rejects" : "accepts"} the expiry of a session after ${name}`, () => {
+    const record = createRecord();
+    record.remove(
+      ({ session, observation }) =>
+        session === 3 + FINAL_SESSION_OFFSET || (session === 3 && observation.type === "sessionEnded"),
+    );
+    record.add(10_050, 3, { type: "input", sequence: 201, input: { dx: 0, dy: 0, dz: 0, heading: 0, action: null } });
+    record.add(10_050, 3, { type: "absence", durationMs: absenceMs });
+    record.faults.push({ action: "kill", nodeIds: failedIds, startMs: 10_050, endMs: 80_000 });
+    record.add(80_000, 3, { type: "sessionEnded", code: 4003, reason: "" });
+    assert.equal(findViolatedRules(record).includes("session-ended-without-cause"), isViolation);
+  });
+
 test("keeps the deadlines when three failed nodes are in two failure domains", () => {
   const record = createRecord();
   record.stallSession(2200);
@@ -411,6 +467,20 @@ test("accepts an old version while the gateway has marked it", () => {
   record.add(4401, 3, { type: "mark", id: 1, marked: false });
   assert.ok(!findViolatedRules(record).includes("stale-without-mark"));
 });
+
+for (const lastVersion of [149, 148])
+  test(`accepts a neighbour that leaves after version=${lastVersion} only if its next version is a teleport`, () => {
+    const record = createRecord();
+    const withheld = new Set<Observation>(record.findUpdates(1, 3).slice(lastVersion + 1));
+    record.remove(({ observation }) => withheld.has(observation));
+    record.remove(
+      ({ session, timeMs, observation }) => session === 3 && timeMs > 5000 && observation.type === "frameEnd",
+    );
+    const leaveMs = (lastVersion + 1) * 50 + DELIVERY_MS - 5;
+    record.add(leaveMs, 3, { type: "leave", id: 1 });
+    record.add(leaveMs, 3, { type: "frameEnd", header: { ageMs: 0, sendTimeMs: leaveMs, hasStart: false } });
+    assert.equal(findViolatedRules(record).includes("missing-neighbour"), lastVersion !== 149);
+  });
 
 test("does not require a neighbour that leaves the radius between grid times", () => {
   const record = createRecord();

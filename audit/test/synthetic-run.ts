@@ -89,7 +89,10 @@ export class Script {
   }
 }
 
-export function createStatus(counters: Partial<NodeStatus["counters"]> = {}, maxNeighbourSkewMicros = 0): Observation {
+export function createStatus(
+  counters: Partial<NodeStatus["counters"]> = {},
+  overrides: Partial<NodeStatus> = {},
+): Observation {
   const allCounters = { splits: 0, merges: 0, tickOverruns: 0, stateDivergences: 0, ...counters };
   return {
     type: "status",
@@ -98,9 +101,12 @@ export function createStatus(counters: Partial<NodeStatus["counters"]> = {}, max
       ready: true,
       capacity: 1000,
       load: 20,
-      maxNeighbourSkewMicros,
+      sessionCount: 20,
+      removable: false,
+      maxNeighbourSkewMicros: 0,
       shards: [],
       counters: allCounters,
+      ...overrides,
     },
   };
 }

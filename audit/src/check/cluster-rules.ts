@@ -4,6 +4,8 @@ import type { NodeStatus } from "../record/notes";
 import type { Context } from "./context";
 
 const MAX_SKEW_MICROS = 5000;
+/** A status reports the maximum skew of this much time. */
+const REPORT_MEMORY_MS = 5000;
 const MAX_STALLED_FRACTION = 0.1;
 /** Results of a probe that a fault can cause. 0 is a connection that stayed open. */
 const INCONCLUSIVE_CODES: number[] = [0, CloseCode.CONNECTION_LOST, CloseCode.UNAVAILABLE];
@@ -64,7 +66,10 @@ function checkStatuses({ history, faults, findings }: Context): void {
     findings.addEvidence("splits", getIncrease("splits"));
     findings.addEvidence("merges", getIncrease("merges"));
     if (counters.stateDivergences > 0) findings.reportSafety("P1", "replicas-diverged", timeMs, `node=${nodeId}`);
-    if (!faults.isSteady(before.timeMs - 1000, timeMs) || faults.findFailure([nodeId], before.timeMs - 10_000, timeMs))
+    if (
+      !faults.isSteady(before.timeMs - 1000, timeMs) ||
+      faults.isUnavailable(nodeId, before.timeMs - REPORT_MEMORY_MS, timeMs)
+    )
       continue;
     if (getIncrease("tickOverruns") > 0)
       findings.reportDeadline(

@@ -1,10 +1,13 @@
-/** Decides when deadlines apply, after the "Faults" table of docs/guarantees.md. */
-import type { Fault } from "../record/notes";
+/** Decides when deadlines apply, after "Excuses" in docs/guarantees.md. */
+import type { Fault, FaultAction } from "../record/notes";
 import { countLeading, type History, type Interval } from "./history";
 
 export const RECOVERY_MS = 2000;
-const RESTART_GRACE_MS = 10_000;
-const OUTAGE_GRACE_MS = 20_000;
+const SLOW_RECOVERY_MS = 5000;
+const SETTLING_MS = 10_000;
+const TOLERATED_FAILURE_COUNT = 2;
+const SLOW_ACTIONS: FaultAction[] = ["slowCpu", "slowNetwork"];
+const KILL_ACTIONS: FaultAction[] = ["kill", "wipe", "rollback", "powerCut"];
 
 class IntervalSet {
   private readonly intervals: Interval[] = [];
@@ -31,15 +34,20 @@ class IntervalSet {
 }
 
 export class FaultTimeline {
-  /** Faults that take a node away. Drains, orderly restarts and clock skew excuse nothing. */
+  /** Faults that take a server or a link away, or slow a server. Drains, orderly restarts and clock skew excuse nothing. */
   readonly failures: Fault[];
+  private readonly gatewayIds: Set<number>;
   private readonly stalls: IntervalSet;
   private readonly suspensions: IntervalSet;
   private readonly failovers: IntervalSet;
   private readonly downtimes: IntervalSet;
   private readonly drains: IntervalSet;
 
-  constructor(history: History, externalFaults: Fault[], uncertaintyMs: number) {
+  constructor(
+    history: History,
+    externalFaults: Fault[],
+    readonly uncertaintyMs: number,
+  ) {
     const faults = [...history.getNotes("fault").map(({ fault }) => fault), ...externalFaults].map((fault) => ({
       ...fault,
       startMs: fault.startMs - uncertaintyMs,
@@ -49,23 +57,25 @@ export class FaultTimeline {
       .filter(({ action }) => !["clockSkew", "drain", "restart"].includes(action))
       .sort((a, b) => a.startMs - b.startMs);
     const downtimes = this.failures.map((fault) => ({ ...fault, endMs: getRejoinMs(fault) }));
-    const outages = downtimes.flatMap(({ startMs }) => {
-      const concurrent = downtimes.filter((other) => other.startMs <= startMs && startMs <= other.endMs);
-      const lastEndMs = Math.max(
-        ...this.failures.filter((fault) => fault.startMs <= startMs).map(({ endMs }) => endMs),
-      );
-      return new Set(concurrent.flatMap<string | number>(({ nodeIds, failureDomains }) => failureDomains ?? nodeIds))
-        .size > 2
-        ? [{ startMs: startMs - 100, endMs: lastEndMs + OUTAGE_GRACE_MS }]
-        : [];
-    });
+    this.gatewayIds = new Set(
+      history.getNotes("status").flatMap(({ status }) => (status.capacity === 0 ? [status.nodeId] : [])),
+    );
+    const stops = this.failures.filter((fault) => isStopOrPartition(fault) && this.getFailedNodeIds(fault).length > 0);
+    const outages = stops
+      .filter(({ startMs }) => this.exceedsTolerance(downtimes, startMs))
+      .map(({ startMs }) => {
+        const endTimes = [startMs, ...stops.map(({ endMs }) => endMs)].filter(
+          (timeMs) => timeMs >= startMs && !this.exceedsTolerance(stops, timeMs),
+        );
+        return { startMs: startMs - 100, endMs: Math.min(...endTimes) + SETTLING_MS };
+      });
     const warmup = { startMs: -Infinity, endMs: history.getNotes("run")[0]?.warmupMs ?? 0 };
     this.stalls = new IntervalSet(
       history.getNotes("stall").map(({ timeMs, durationMs }) => ({ startMs: timeMs - durationMs, endMs: timeMs })),
     );
     this.suspensions = new IntervalSet([warmup, ...outages]);
     this.failovers = new IntervalSet(
-      this.failures.map(({ startMs }) => ({ startMs, endMs: startMs + 2 * uncertaintyMs + RECOVERY_MS })),
+      this.failures.map((fault) => ({ startMs: fault.startMs, endMs: getFailoverEndMs(fault, uncertaintyMs) })),
     );
     this.downtimes = new IntervalSet(downtimes);
     this.drains = new IntervalSet(faults.filter(({ action }) => action === "drain" || action === "restart"));
@@ -103,16 +113,41 @@ export class FaultTimeline {
     return this.isSteady(startMs, endMs) && !this.downtimes.overlaps(startMs, endMs);
   }
 
-  findFailure(nodeIds: number[], startMs: number, endMs: number): Fault | undefined {
-    return this.failures.findLast(
+  /** True if the server was failed, or catching up, at some time in the interval. */
+  isUnavailable(serverId: number, startMs: number, endMs: number): boolean {
+    return this.failures.some(
       (fault) =>
+        fault.nodeIds.includes(serverId) &&
         fault.startMs <= endMs &&
-        startMs <= fault.endMs + RECOVERY_MS &&
-        fault.nodeIds.some((id) => nodeIds.includes(id)),
+        startMs <= (fault.action === "cutLink" ? getFailoverEndMs(fault, this.uncertaintyMs) : getRejoinMs(fault)),
     );
+  }
+
+  /** Leaves out dedicated gateways, and a node that is cut only from those. */
+  getFailedNodeIds({ action, nodeIds }: Fault): number[] {
+    const failedIds = nodeIds.filter((id) => !this.gatewayIds.has(id));
+    return action === "cutLink" && failedIds.length < 2 ? [] : failedIds;
+  }
+
+  private exceedsTolerance(faults: Fault[], timeMs: number): boolean {
+    const failedUnits = faults
+      .filter((fault) => isStopOrPartition(fault) && fault.startMs <= timeMs && timeMs < fault.endMs)
+      .flatMap<string | number>((fault) => {
+        const nodeIds = this.getFailedNodeIds(fault);
+        return nodeIds.length > 0 ? (fault.failureDomains ?? nodeIds) : [];
+      });
+    return new Set(failedUnits).size > TOLERATED_FAILURE_COUNT;
   }
 }
 
+export function getFailoverEndMs({ action, startMs }: Fault, uncertaintyMs: number): number {
+  return startMs + 2 * uncertaintyMs + (SLOW_ACTIONS.includes(action) ? SLOW_RECOVERY_MS : RECOVERY_MS);
+}
+
+function isStopOrPartition({ action }: Fault): boolean {
+  return action !== "cutLink" && !SLOW_ACTIONS.includes(action);
+}
+
 function getRejoinMs({ action, endMs }: Fault): number {
-  return endMs + (action === "pause" || action.startsWith("partition") ? RECOVERY_MS : RESTART_GRACE_MS);
+  return endMs + (KILL_ACTIONS.includes(action) ? SETTLING_MS : RECOVERY_MS);
 }

@@ -3,6 +3,7 @@ import type { EntityEvent, Position } from "../protocol/messages";
 import type { Fault } from "../record/notes";
 import type { AvatarLog } from "./avatar-log";
 import type { Context } from "./context";
+import { findHit, getGatewayIds } from "./failure-hits";
 import { RECOVERY_MS } from "./fault-timeline";
 import {
   describeSession,
@@ -148,8 +149,7 @@ function checkInputDelays(context: Context): void {
       if (!faults.isInService(dueMs, endMs) || isAbsent(session, dueMs, endMs) || isCutShort(context, input, endMs))
         continue;
       const delayMs = endMs - dueMs - roundTripMs - faults.getStalledMs(dueMs, endMs);
-      const nodeIds = findServingNodes(context, input, endMs);
-      const failure = faults.findFailure(nodeIds, dueMs, endMs);
+      const failure = findHit(context, session, dueMs, endMs);
       if (failure) {
         const first = faults.failures.find((other) => failure.startMs - other.startMs <= RECOVERY_MS)!;
         const delays = getOrCreate(recoveries, first, () => new Map());
@@ -159,7 +159,7 @@ function checkInputDelays(context: Context): void {
       findings.recordMaximum(failure ? "maxRecoveryMs" : "maxInputDelayMs", delayMs);
       if (delayMs <= (failure ? RECOVERY_MS : MAX_INPUT_DELAY_MS) || dueMs < reportedUntilMs) continue;
       reportedUntilMs = endMs;
-      const detail = `${describeSession(session)} sequence=${input.sequence} waited ${Math.round(delayMs)} ms on nodes=${[...new Set(nodeIds)]}`;
+      const detail = `${describeSession(session)} sequence=${input.sequence} waited ${Math.round(delayMs)} ms on gateways=${getGatewayIds(session, dueMs, endMs)}`;
       findings.reportDeadline("P5", failure ? "slow-recovery" : "late-input", dueMs, detail);
     }
   }
@@ -195,18 +195,4 @@ function isCutShort({ history }: Context, { session, acknowledgedMs }: SentInput
       .get(session.avatarId)!
       .some((other) => other.index !== session.index && other.openedMs <= endMs && other.endedMs >= endMs)
   );
-}
-
-/** Returns the avatar's gateways and owners during the wait, and the recent leaders of any region that it entered. */
-function findServingNodes({ history, faults }: Context, { session, dueMs }: SentInput, endMs: number): number[] {
-  const gateways = session.gateways.filter(
-    ({ timeMs }, index) => timeMs <= endMs && (session.gateways[index + 1]?.timeMs ?? Infinity) >= dueMs,
-  );
-  const versions = history.getEntity(session.avatarId).getVersionsBetween(dueMs, endMs);
-  const nodeIds = [...gateways.map(({ nodeId }) => nodeId), ...versions.map(({ ownerNodeId }) => ownerNodeId)];
-  if (versions.some(({ regionId }) => regionId !== versions[0].regionId) && faults.isFailingOver(dueMs, endMs)) {
-    // Clients cannot see who led an empty region, so any failover during a handoff counts as a hit.
-    nodeIds.push(...faults.failures.findLast(({ startMs }) => startMs <= endMs)!.nodeIds);
-  }
-  return nodeIds;
 }

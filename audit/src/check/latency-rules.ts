@@ -1,6 +1,7 @@
 /** The latency goal: from an input being due until a first-tier observer has the version that includes it. */
 import type { Context } from "./context";
 import type { DisplayedEntity, DisplayedView } from "./displayed-view";
+import { findHit } from "./failure-hits";
 import { isAbsent } from "./history";
 
 const GOAL_MS = 100;
@@ -27,7 +28,10 @@ export class LatencyRules {
     if (previousSequence === undefined || lastInputSequence === undefined) return;
     for (let sequence = previousSequence + 1; sequence <= lastInputSequence; sequence++) {
       const input = this.context.logs.get(id)?.inputs.get(sequence);
-      if (!input || input.dueMs < sinceMs || !this.context.faults.isSteady(input.dueMs, timeMs)) continue;
+      if (!input || input.dueMs < sinceMs) continue;
+      const { faults } = this.context;
+      if (!faults.isInService(input.dueMs, timeMs) || faults.isStalled(input.dueMs, timeMs)) continue;
+      if ([session, input.session].some((party) => findHit(this.context, party, input.dueMs, timeMs))) continue;
       if (isAbsent(session, input.dueMs, timeMs) || isAbsent(input.session, input.dueMs, timeMs)) continue;
       const histogram = (this.histograms[Math.floor(input.dueMs / 1000)] ??= new Uint32Array(MAX_LATENCY_MS + 1));
       histogram[Math.min(MAX_LATENCY_MS, Math.ceil(timeMs - input.dueMs))]++;

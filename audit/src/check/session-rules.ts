@@ -2,8 +2,9 @@
 import { CloseCode, MAX_GROUP_SIZE, type Roster } from "../protocol/messages";
 import { describeOutcome, getEvents } from "./avatar-log";
 import type { Context } from "./context";
+import { getGatewayIds } from "./failure-hits";
 import { RECOVERY_MS } from "./fault-timeline";
-import { describeSession, getOrCreate, isAbsent, mayHaveExpired, type SessionHistory } from "./history";
+import { describeSession, EXPIRY_MS, getOrCreate, isAbsent, mayHaveExpired, type SessionHistory } from "./history";
 
 const FENCING_TIMEOUT_MS = 5000;
 const MIN_FILL_AT_REFUSAL = 0.7;
@@ -76,9 +77,20 @@ function checkSessionEnd(context: Context, session: SessionHistory): void {
     (closeCode === CloseCode.LOGGED_OUT && logoutMs < Infinity) ||
     (closeCode === CloseCode.FENCED && rivals.length > 0) ||
     (closeCode === CloseCode.EXPIRED &&
-      (logoutMs < Infinity || rivals.some((rival) => rival.logoutMs <= endedMs) || mayHaveExpired(session, endedMs)));
+      (logoutMs < Infinity || rivals.some((rival) => rival.logoutMs <= endedMs) || isExpiryAllowed(context, session)));
   if (!isExplained) findings.reportSafety("P6", "session-ended-without-cause", endedMs, detail);
   if (closeCode) findings.addEvidence(`closeCode.${closeCode}`);
+}
+
+/** A client that keeps sending and can reach its gateway never loses its session, however long its inputs wait (P5). */
+function isExpiryAllowed({ faults }: Context, session: SessionHistory): boolean {
+  if (!mayHaveExpired(session, session.endedMs)) return false;
+  const { dueMs } = session.inputs[session.acknowledgedCount] ?? session.inputs.at(-1)!;
+  return (
+    session.absences.some(({ startMs, endMs }) => endMs >= dueMs && endMs - startMs + RECOVERY_MS >= EXPIRY_MS) ||
+    (!faults.isInService(dueMs, session.endedMs) &&
+      getGatewayIds(session, dueMs, session.endedMs).every((id) => faults.isUnavailable(id, dueMs, session.endedMs)))
+  );
 }
 
 /** True if the login of `rival` can have been applied after that of `session`. */

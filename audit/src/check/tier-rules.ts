@@ -48,11 +48,7 @@ export class TierRules {
       ...gridTimes.map((gridMs) => this.findRequirements(gridMs, this.getSnapshot(gridMs), view)),
     ];
     // Selection by distance may lag a teleport, even one that ends beside the same entities.
-    const hasTeleported = (id: number) =>
-      history
-        .getEntity(id)
-        .getVersionsBetween(startMs, timeMs)
-        .some(({ publicEvents }) => publicEvents?.some(({ type }) => type === "Teleported"));
+    const hasTeleported = (id: number) => history.getEntity(id).getVersionsBetween(startMs, timeMs).some(isTeleport);
     const subject = describeSession(view.session);
     const describeDistance = (id: number) => {
       const [own, other] = [view.session.avatarId, id].map((entityId) =>
@@ -73,6 +69,15 @@ export class TierRules {
       const actualTier = displayed && !displayed.isHidden ? displayed.tier : 0;
       if (actualTier !== 0 && actualTier <= tier) continue;
       if (DISTANCE_REASONS.includes(reason) && [id, view.session.avatarId].some(hasTeleported)) continue;
+      // A stranger who teleports away leaves in place of that version, possibly before any client has seen it.
+      const nextVersion = displayed?.tier === 0 ? displayed.entity.versions[displayed.version + 1] : undefined;
+      if (
+        DISTANCE_REASONS.includes(reason) &&
+        nextVersion &&
+        nextVersion.firstSeenMs > timeMs &&
+        isTeleport(nextVersion)
+      )
+        continue;
       if (!this.isRequiredAtEveryVersion(id, actualTier, view, gridTimes.at(-1)!, timeMs)) continue;
       findings.reportDeadline(
         "P3",
@@ -233,4 +238,8 @@ export class TierRules {
       this.findDepartureMs(id, timeMs) > timeMs ? (entity.findVersionAt(timeMs) ?? []) : [],
     );
   }
+}
+
+function isTeleport({ publicEvents }: Version): boolean {
+  return publicEvents?.some(({ type }) => type === "Teleported") ?? false;
 }

@@ -90,6 +90,8 @@ export class ViewRules {
           `${describeSession(session)} was attached at version=${message.state.version} after ${ownVersion}`,
         );
       }
+    } else if (message.type === "Redirect") {
+      findings.addEvidence("redirects");
     } else if (message.type === "ResetRequired") {
       findings.addEvidence("resets");
       const wasAway = timeMs - view.lastFrameMs >= 5000 || timeMs - view.lastLongGapMs < 10_000;

@@ -13,6 +13,7 @@ import {
 } from "../protocol/messages";
 import type { Random } from "../random";
 import { type Environment, RecordedSocket } from "./recorded-socket";
+import { SilenceTimer } from "./silence-timer";
 
 export interface PoolListener {
   /** The session must now be logged in or resumed on the active connection. */
@@ -43,8 +44,6 @@ const MAX_CONNECTION_COUNT = 7;
 const CONNECT_INTERVAL_MS = 150;
 const KEEPALIVE_MS = 40_000;
 const ANSWER_TIMEOUT_MS = 5000;
-const SILENCE_TIMEOUT_MS = 240;
-const SLOW_SILENCE_TIMEOUT_MS = 1000;
 const STANDBY_TIMEOUT_MS = 200;
 const LOGIN_PING_INTERVAL_MS = 400;
 
@@ -53,9 +52,8 @@ export class ConnectionPool {
   private active: Connection | null = null;
   private migration: { connection: Connection; startMs: number } | null = null;
   private candidates: Endpoint[] = [];
-  private lastMessageMs = 0;
+  private readonly silence = new SilenceTimer();
   private suspectedSinceMs = Infinity;
-  private slowUntilMs = 0;
   private isLoggedIn = false;
   private standbysDueMs = 0;
   private connectCount = 0;
@@ -77,7 +75,7 @@ export class ConnectionPool {
 
   setReading(isReading: boolean): void {
     this.active?.socket.setReading(isReading);
-    this.lastMessageMs = this.getTimeMs();
+    this.silence.restartTimeout(this.getTimeMs());
   }
 
   closeConnections(): void {
@@ -86,11 +84,11 @@ export class ConnectionPool {
 
   poll(): void {
     const nowMs = this.getTimeMs();
-    const timeoutMs =
-      !this.isLoggedIn || this.lastMessageMs < this.slowUntilMs ? SLOW_SILENCE_TIMEOUT_MS : SILENCE_TIMEOUT_MS;
-    const isSuspect = !this.active || this.active.isDisconnected || nowMs - this.lastMessageMs >= timeoutMs;
+    const isSuspect = !this.active || this.active.isDisconnected || this.silence.hasExpired(nowMs);
     this.suspectedSinceMs = isSuspect ? Math.min(this.suspectedSinceMs, nowMs) : Infinity;
     if (nowMs >= this.nextMaintenanceMs) this.maintainConnections(nowMs);
+    if (this.active && !this.isLoggedIn && nowMs - this.active.lastSentMs >= LOGIN_PING_INTERVAL_MS)
+      this.sendPing(this.active, nowMs);
     if (isSuspect) this.failOver(nowMs);
   }
 
@@ -102,12 +100,6 @@ export class ConnectionPool {
     }
     const awaitsAnswer = standbys.some((standby) => standby.unansweredSinceMs < Infinity);
     if (!awaitsAnswer || nowMs - this.suspectedSinceMs >= STANDBY_TIMEOUT_MS) this.connectToNextAddress(nowMs);
-  }
-
-  private recordMessageTime(nowMs: number): void {
-    if (nowMs - this.lastMessageMs > SILENCE_TIMEOUT_MS / 2)
-      this.slowUntilMs = nowMs + (this.lastMessageMs < this.slowUntilMs ? 2000 : 200);
-    this.lastMessageMs = nowMs;
   }
 
   private connectToNextAddress(nowMs: number): void {
@@ -131,7 +123,7 @@ export class ConnectionPool {
     this.migration = null;
     this.connectCount = 0;
     this.suspectedSinceMs = Infinity;
-    this.lastMessageMs = this.getTimeMs();
+    this.silence.restartTimeout(this.getTimeMs());
     connection.unansweredSinceMs = Infinity;
     this.environment.recorder.writeNote(
       { type: "gateway", nodeId: connection.gateway!.nodeId },
@@ -178,6 +170,7 @@ export class ConnectionPool {
       onOpen: () => this.sendOn(connection, { type: "Hello", version: PROTOCOL_VERSION, token: this.token }),
       acceptsMessage: ([tag]) =>
         this.connections.has(connection) && (!connection.awaitsWelcome || tag === WELCOME_TAG || tag === VOICE_TAG),
+      onFragment: () => connection === this.active && this.silence.recordMessage(this.getTimeMs(), true),
       onMessage: (message) => this.handleBytes(connection, message),
       onClose: (code, reason) => this.handleClose(connection, code, reason),
     });
@@ -209,11 +202,12 @@ export class ConnectionPool {
         ? code >= CloseCode.LOGGED_OUT && code <= CloseCode.RATE_LIMITED
         : this.connections.size === 1 && (code === CloseCode.UNAUTHORIZED || code === CloseCode.UNSUPPORTED_VERSION);
     this.closeConnection(connection);
+    this.standbysDueMs = Math.max(this.standbysDueMs, this.getTimeMs() + this.random.nextInteger(1000, 3000));
     if (endsSession) this.listener.onEnd(code, reason);
   }
 
   private handleBytes(connection: Connection, message: Buffer): void {
-    if (connection === this.active) this.recordMessageTime(this.getTimeMs());
+    if (connection === this.active) this.silence.recordMessage(this.getTimeMs(), false);
     try {
       if (message[0] !== VIEW_FRAME_TAG) return this.handleMessage(connection, decode(gatewayMessage, message));
       if (connection !== this.active) throw new ProtocolError("view frame on an idle connection");
@@ -228,11 +222,10 @@ export class ConnectionPool {
     const nowMs = this.getTimeMs();
     if (message.type === "Welcome" || message.type === "Health") connection.unansweredSinceMs = Infinity;
     if (message.type === "Attached") this.isLoggedIn = true;
+    if (message.type === "Attached" || message.type === "Resumed") this.silence.recordViewStart(nowMs);
     switch (message.type) {
       case "Health":
         connection.isDisconnected = !message.connected;
-        if (connection === this.active && !this.isLoggedIn && nowMs - connection.lastSentMs >= LOGIN_PING_INTERVAL_MS)
-          this.sendPing(connection, nowMs);
         return;
       case "Welcome":
         connection.gateway = message.gateway;
@@ -241,7 +234,7 @@ export class ConnectionPool {
         else if (this.migration?.connection === connection) this.sendOn(connection, { type: "Prepare" });
         return;
       case "Redirect":
-        return this.startMigration(message.gateway);
+        return this.startMigration(message.gateway, message.alternativeIds);
       case "Ready":
         if (this.migration?.connection === connection) this.switchConnection(connection);
         return;
@@ -254,9 +247,15 @@ export class ConnectionPool {
     }
   }
 
-  private startMigration({ address }: Endpoint): void {
+  private startMigration({ address }: Endpoint, alternativeIds: number[]): void {
     if (address === this.active?.address) return;
-    let connection = [...this.connections].find((other) => other.address === address);
+    const others = [...this.connections].filter((other) => other !== this.active);
+    const isAlternative = (other: Connection) =>
+      alternativeIds.includes(
+        (other.gateway ?? this.candidates.find((candidate) => candidate.address === other.address))?.nodeId ?? 0,
+      );
+    let connection =
+      this.random.pickElement(others.filter(isAlternative)) ?? others.find((other) => other.address === address);
     if (!connection && !RecordedSocket.canConnect(address)) return;
     connection ??= this.openConnection(address);
     this.migration = { connection, startMs: this.getTimeMs() };

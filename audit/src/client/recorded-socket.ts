@@ -13,6 +13,7 @@ export interface SocketListener {
   onOpen(): void;
   /** Returns false if a message must be recorded as ignored instead of passed to `onMessage`. */
   acceptsMessage?(message: Buffer): boolean;
+  onFragment?(): void;
   onMessage(message: Buffer): void;
   onClose(code: number, reason: string): void;
 }
@@ -52,7 +53,10 @@ export class RecordedSocket {
     this.socket.on("error", (error) => (errorMessage = error.message));
     const fragments: Buffer[] = [];
     this.socket.on("message", (message: Buffer) => {
-      if (message[0] === FRAGMENT_TAG) return void fragments.push(message.subarray(1));
+      if (message[0] === FRAGMENT_TAG) {
+        fragments.push(message.subarray(1));
+        return listener.onFragment?.();
+      }
       if (message[0] === LAST_FRAGMENT_TAG) message = Buffer.concat([...fragments.splice(0), message.subarray(1)]);
       const isAccepted = listener.acceptsMessage?.(message) ?? true;
       recorder.writeEntry(session, this.id, isAccepted ? EntryKind.RECEIVED : EntryKind.IGNORED, message);

@@ -6,7 +6,7 @@ import { connect } from "node:tls";
 import { UnsecuredJWT } from "jose";
 import { Credentials } from "../client/credentials";
 import type { Recorder } from "../record/record-file";
-import { HOST, type LocalCluster, type LocalNode, PortOffset } from "./local-cluster";
+import { HOST, type LocalCluster, type LocalServer, PortOffset } from "./local-cluster";
 
 const ADMIN_ROUTES = [
   "GET /metrics",
@@ -24,6 +24,7 @@ const ADMIN_ROUTES = [
   "POST /api/tokens",
   "POST /api/faults/partition",
   "POST /api/faults/clock",
+  "POST /api/faults/links",
 ];
 const PUBLIC_PATHS = ["/health", "/ready", "/", "/console.html"];
 const REFUSAL_TIMEOUT_MS = 2000;
@@ -49,7 +50,7 @@ export class AccessProbes {
     await this.probeForeignNode();
   }
 
-  private async probeAdminRoutes({ nodeId, admin }: LocalNode): Promise<void> {
+  private async probeAdminRoutes({ nodeId, admin }: LocalServer): Promise<void> {
     const { credentials } = this.cluster;
     const foreign = new Credentials(this.foreignDirectory);
     const tokens = {
@@ -80,7 +81,7 @@ export class AccessProbes {
     }
   }
 
-  private async probeCertificates({ nodeId, basePort }: LocalNode): Promise<void> {
+  private async probeCertificates({ nodeId, basePort }: LocalServer): Promise<void> {
     const readNodePem = (directory: string) => readFileSync(join(directory, "node.pem"));
     const certificates = {
       own: readNodePem(this.cluster.credentialsDirectory),

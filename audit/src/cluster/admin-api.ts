@@ -7,8 +7,10 @@ import type { Recorder } from "../record/record-file";
 
 const REQUEST_TIMEOUT_MS = 3000;
 
-/** One node's admin API, from docs/operations.md. A failed call is an expected result of a fault, not an error. */
+/** One server's admin API, from docs/operations.md. A failed call is an expected result of a fault, not an error. */
 export class AdminApi {
+  /** True once a status has shown that the server is no dedicated gateway. */
+  isNode = false;
   private readonly agent: HttpAgent;
   private readonly sendRequest: typeof requestHttp;
   private readonly adminToken: string;
@@ -33,13 +35,17 @@ export class AdminApi {
   async getStatus(): Promise<NodeStatus | null> {
     const { statusCode, content } = await this.callRoute("GET", "/api/status");
     if (statusCode !== 200) return null;
-    const { node, ready, load, maxNeighbourSkewMicros, shards, counters } = JSON.parse(content).world;
-    const { splits, merges, tickOverruns, stateDivergences } = counters;
+    const { world, sessionCount, removable } = JSON.parse(content);
+    const { node, ready, load, maxNeighbourSkewMicros, shards, counters } = world;
+    const { splits = 0, merges = 0, tickOverruns = 0, stateDivergences = 0 } = counters;
+    this.isNode = node.capacity > 0;
     return {
       nodeId: node.nodeId,
       capacity: node.capacity,
       ready,
       load,
+      sessionCount,
+      removable,
       maxNeighbourSkewMicros,
       shards: (shards as NodeStatus["shards"]).map(({ shardId, avatarCount, healthyNodeIds }) => ({
         shardId,

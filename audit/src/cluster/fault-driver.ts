@@ -2,35 +2,22 @@
 import { cp, rename, rm } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Random } from "../random";
-import type { FaultAction } from "../record/notes";
 import type { Recorder } from "../record/record-file";
 import { waitUntil } from "../wait";
-import { type LocalCluster, type LocalNode, RECOVERY_TIMEOUT_MS } from "./local-cluster";
-import { type Operation, Operator } from "./operations";
+import { type LocalCluster, type LocalServer, rankServers } from "./local-cluster";
+import type { LocalAction, PlanEntry, PlannedFault } from "./fault-plan";
+import { Operator } from "./operations";
 
-export const LOCAL_ACTIONS = [
-  "kill",
-  "pause",
-  "wipe",
-  "rollback",
-  "partition",
-  "partitionOneWay",
-  "clockSkew",
-  "restart",
-] as const satisfies FaultAction[];
-export type LocalAction = (typeof LOCAL_ACTIONS)[number];
-/** One action for each of one or two nodes, or SIGKILL for every node. */
-export type PlannedFault = LocalAction[] | "all";
-export type PlanEntry = PlannedFault | Operation;
+interface Target {
+  action: LocalAction;
+  /** One server, or both ends of a link. */
+  servers: LocalServer[];
+}
 
 const SNAPSHOT_AGE_MS = 4000;
-
-export function drawFaults(random: Random, count: number): PlannedFault[] {
-  const drawAction = () => random.pickElement(random.nextBoolean(0.6) ? LOCAL_ACTIONS.slice(0, 4) : LOCAL_ACTIONS)!;
-  return Array.from({ length: count }, () =>
-    random.nextBoolean(0.12) ? "all" : Array.from({ length: random.nextBoolean(0.6) ? 2 : 1 }, drawAction),
-  );
-}
+const SLOW_CPU_STOPPED_MS = 60;
+const SLOW_CPU_RUNNING_MS = 40;
+const SLOW_NETWORK_DELAY_MS = 80;
 
 export class FaultDriver {
   constructor(
@@ -54,40 +41,56 @@ export class FaultDriver {
         }
         await this.cluster.waitUntilHealthy();
       } catch (error) {
-        return this.recorder.writeNote({ type: "clusterFailure", detail: `${entry}: ${error}` });
+        return this.recorder.writeNote({ type: "clusterFailure", detail: `${JSON.stringify(entry)}: ${error}` });
       }
     }
   }
 
   private async injectFault(planned: PlannedFault): Promise<void> {
-    const nodes = planned === "all" ? this.cluster.nodes : await this.chooseTargets(planned.length);
-    const targets = nodes.map((node, index) => ({
-      node,
-      action: planned === "all" ? ("kill" as const) : planned[index],
-    }));
-    const rolledBack = targets.filter(({ action }) => action === "rollback");
+    const targets = await this.chooseTargets(planned);
+    const rolledBack = targets.filter(({ action }) => action === "rollback").flatMap(({ servers }) => servers);
     await Promise.all(
-      rolledBack.map(({ node }) => this.recorder.recordFault("pause", [node.nodeId], () => copyDisk(node))),
+      rolledBack.map((node) => this.recorder.recordFault("pause", [node.nodeId], () => copyDisk(node))),
     );
     if (rolledBack.length > 0) await sleep(SNAPSHOT_AGE_MS);
     // The second of two faults is either simultaneous or lands in the first one's failover.
     const staggerMs = planned === "all" ? 0 : this.random.pickElement([0, 0, 150, 400])!;
-    const durationMs = this.random.pickElement([300, 1500, 3000, 6000, 12_000, 25_000])!;
+    const durationMs = this.random.pickElement([
+      300,
+      1500,
+      3000,
+      6000,
+      ...(planned === "all" ? [] : [12_000, 25_000]),
+    ])!;
+    const getIds = (servers: LocalServer[]) => servers.map(({ nodeId }) => nodeId);
     console.error(
-      `${(this.recorder.getTimeMs() / 1000).toFixed(1)} s: ${targets.map(({ node, action }) => `${action} ${node.nodeId}`).join(", ")} for ${durationMs} ms`,
+      `${(this.recorder.getTimeMs() / 1000).toFixed(1)} s: ${targets.map(({ servers, action }) => `${action} ${getIds(servers).join("-")}`).join(", ")} for ${durationMs} ms`,
     );
     await Promise.all(
-      targets.map(async ({ node, action }, index) => {
+      targets.map(async (target, index) => {
         await sleep(index * staggerMs);
-        await this.recorder.recordFault(action, [node.nodeId], () =>
-          this.applyFault(action, node, planned === "all" ? Math.min(durationMs, 6000) : durationMs),
+        await this.recorder.recordFault(target.action, getIds(target.servers), () =>
+          this.applyFault(target, durationMs),
         );
       }),
     );
   }
 
-  /** Usually returns the busiest node and replicas of its busiest region. */
-  private async chooseTargets(count: number): Promise<LocalNode[]> {
+  /** No server is in two targets. The other end of a cut link is the next node. */
+  private async chooseTargets(planned: PlannedFault): Promise<Target[]> {
+    if (planned === "all") return this.cluster.getServers().map((server) => ({ action: "kill", servers: [server] }));
+    const candidates = {
+      node: await this.rankNodes(),
+      gateway: await rankServers(this.cluster.gateways, "sessionCount"),
+    };
+    return planned.map(({ action, target }) => ({
+      action,
+      servers: [candidates[target].shift()!, ...(action === "cutLink" ? [candidates.node.shift()!] : [])],
+    }));
+  }
+
+  /** Usually starts with the leader and the replicas of the busiest region. */
+  private async rankNodes(): Promise<LocalServer[]> {
     const statuses = (await this.cluster.getStatuses()).filter((status) => status !== null);
     const [busiest] = statuses
       .flatMap(({ nodeId, shards }) => shards.map((shard) => ({ nodeId, ...shard })))
@@ -100,47 +103,69 @@ export class FaultDriver {
       ...aimedIds,
       ...this.random.shuffleElements(this.cluster.nodes).map((node) => node.nodeId),
     ]);
-    return [...nodeIds].slice(0, count).map((nodeId) => this.cluster.nodes.find((node) => node.nodeId === nodeId)!);
+    return [...nodeIds].map((nodeId) => this.cluster.nodes.find((node) => node.nodeId === nodeId)!);
   }
 
-  private async applyFault(action: LocalAction, node: LocalNode, durationMs: number): Promise<void> {
+  private async applyFault({ action, servers: [server, peer] }: Target, durationMs: number): Promise<void> {
     switch (action) {
-      case "pause":
-        node.sendSignal("SIGSTOP");
+      case "cutLink":
+        await Promise.all([this.setLinks(server, [peer.nodeId], 0), this.setLinks(peer, [server.nodeId], 0)]);
         await sleep(durationMs);
-        return node.sendSignal("SIGCONT");
+        await Promise.all([this.setLinks(server, [], 0), this.setLinks(peer, [], 0)]);
+        return;
+      case "slowNetwork":
+        await this.setLinks(server, [], SLOW_NETWORK_DELAY_MS);
+        await sleep(durationMs);
+        return this.setLinks(server, [], 0);
+      case "slowCpu":
+        for (const endMs = this.recorder.getTimeMs() + durationMs; this.recorder.getTimeMs() < endMs;) {
+          await pauseServer(server, SLOW_CPU_STOPPED_MS);
+          await sleep(SLOW_CPU_RUNNING_MS);
+        }
+        return;
+      case "pause":
+        return pauseServer(server, durationMs);
       case "partition":
       case "partitionOneWay": {
         const inbound = action === "partition" || this.random.nextBoolean(0.5);
-        await this.postFault(node, "partition", { inbound, outbound: action === "partition" || !inbound });
+        await this.postFault(server, "partition", { inbound, outbound: action === "partition" || !inbound });
         await sleep(durationMs);
-        return this.postFault(node, "partition", { inbound: false, outbound: false });
+        return this.postFault(server, "partition", { inbound: false, outbound: false });
       }
       case "clockSkew":
-        await this.postFault(node, "clock", {
+        await this.postFault(server, "clock", {
           offsetMs: this.random.nextInteger(-3_600_000, 3_600_000),
           driftPpm: this.random.nextInteger(-500, 500),
         });
         await sleep(durationMs);
-        return this.postFault(node, "clock", { offsetMs: 0, driftPpm: 0 });
+        return this.postFault(server, "clock", { offsetMs: 0, driftPpm: 0 });
       default:
-        await node.stop(action === "restart" ? "SIGTERM" : "SIGKILL");
-        if (action === "wipe" || action === "rollback") await rm(node.dataDirectory, { recursive: true });
-        if (action === "rollback") await rename(`${node.dataDirectory}.copy`, node.dataDirectory);
+        await server.stop(action === "restart" ? "SIGTERM" : "SIGKILL");
+        if (action === "wipe" || action === "rollback") await rm(server.dataDirectory, { recursive: true });
+        if (action === "rollback") await rename(`${server.dataDirectory}.copy`, server.dataDirectory);
         await sleep(durationMs);
-        node.start();
-        await waitUntil(async () => (await node.admin.getStatus()) !== null, RECOVERY_TIMEOUT_MS);
+        await server.startAndAwaitStatus();
     }
   }
 
-  private async postFault(node: LocalNode, route: string, body: object): Promise<void> {
-    if (await waitUntil(async () => (await node.admin.post(`/api/faults/${route}`, body)) === 200, 10_000)) return;
-    this.recorder.writeNote({ type: "clusterFailure", detail: `node=${node.nodeId} refused /api/faults/${route}` });
+  private setLinks(server: LocalServer, unreachableNodeIds: number[], sendDelayMs: number): Promise<void> {
+    return this.postFault(server, "links", { unreachableNodeIds, sendDelayMs });
+  }
+
+  private async postFault(server: LocalServer, route: string, body: object): Promise<void> {
+    if (await waitUntil(async () => (await server.admin.post(`/api/faults/${route}`, body)) === 200, 10_000)) return;
+    this.recorder.writeNote({ type: "clusterFailure", detail: `server=${server.nodeId} refused /api/faults/${route}` });
   }
 }
 
+async function pauseServer(server: LocalServer, durationMs: number): Promise<void> {
+  server.sendSignal("SIGSTOP");
+  await sleep(durationMs);
+  server.sendSignal("SIGCONT");
+}
+
 /** Pauses the node, so that the copy is a state that the disk really had. */
-async function copyDisk(node: LocalNode): Promise<void> {
+async function copyDisk(node: LocalServer): Promise<void> {
   node.sendSignal("SIGSTOP");
   await sleep(20);
   await cp(node.dataDirectory, `${node.dataDirectory}.copy`, { recursive: true });

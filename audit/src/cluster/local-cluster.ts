@@ -1,4 +1,4 @@
-/** Starts `throng node` processes on loopback with TLS, after docs/operations.md. It signals only its own children. */
+/** Starts nodes and dedicated gateways on loopback with TLS, after docs/operations.md. It signals only its own children. */
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
@@ -17,6 +17,8 @@ export interface ClusterOptions {
   throngPath: string;
   directory: string;
   nodeCount: number;
+  /** With 0, the nodes serve the clients. */
+  gatewayCount: number;
   nodeCapacity: number;
   /** The path of `throng-rules-VERSION.jar`. If set, the nodes run the audit's rules. */
   rulesApiPath: string | undefined;
@@ -24,14 +26,16 @@ export interface ClusterOptions {
 
 export const HOST = "127.0.0.1";
 export const PortOffset = { CLIENT: 0, ADMIN: 1, PEER: 2, ZOOKEEPER: 4 } as const;
+export const ENSEMBLE_NODE_IDS = [1, 2, 3, 4, 5];
 export const RECOVERY_TIMEOUT_MS = 90_000;
-/** Ports are reserved for this many nodes beyond the founders. */
-const MAX_ADDED_NODES = 8;
-const PORTS_PER_NODE = 8;
+/** Ports are reserved for this many servers beyond the initial ones. */
+const MAX_ADDED_SERVERS = 8;
+const PORTS_PER_SERVER = 8;
 const REPLICA_COUNT = 5;
+const SESSION_THREAD_COUNT = 2;
 const runProgram = promisify(execFile);
 
-export class LocalNode {
+export class LocalServer {
   private process: ChildProcess | null = null;
   private isStopping = false;
   readonly clientAddress: string;
@@ -63,6 +67,11 @@ export class LocalNode {
     });
   }
 
+  async startAndAwaitStatus(): Promise<void> {
+    this.start();
+    await waitUntil(async () => (await this.admin.getStatus()) !== null, RECOVERY_TIMEOUT_MS);
+  }
+
   sendSignal(signal: NodeJS.Signals): void {
     this.process?.kill(signal);
   }
@@ -78,13 +87,14 @@ export class LocalNode {
 
 export class LocalCluster {
   /** The members, without removed nodes. */
-  readonly nodes: LocalNode[] = [];
+  readonly nodes: LocalServer[] = [];
+  readonly gateways: LocalServer[] = [];
   readonly credentials: Credentials;
   /** Until the run starts, an exit ends the audit. */
   onUnexpectedExit: (detail: string) => void = (detail) => {
     throw new Error(detail);
   };
-  private readonly createdNodes: LocalNode[] = [];
+  private readonly createdServers: LocalServer[] = [];
   private rules: { revision: number; jarPath: string } | null = null;
 
   private constructor(
@@ -93,58 +103,85 @@ export class LocalCluster {
     private readonly basePort: number,
   ) {
     this.credentials = new Credentials(credentialsDirectory);
-    process.on("exit", () => this.createdNodes.forEach((node) => node.sendSignal("SIGKILL")));
+    process.on("exit", () => this.createdServers.forEach((node) => node.sendSignal("SIGKILL")));
   }
 
   static async start(options: ClusterOptions): Promise<LocalCluster> {
     const credentialsDirectory = join(options.directory, "credentials");
     await runProgram(options.throngPath, ["credentials", credentialsDirectory, "--hosts", HOST]);
-    const basePort = await findFreePorts((options.nodeCount + MAX_ADDED_NODES) * PORTS_PER_NODE);
+    const basePort = await findFreePorts(
+      (options.nodeCount + options.gatewayCount + MAX_ADDED_SERVERS) * PORTS_PER_SERVER,
+    );
     const cluster = new LocalCluster(options, credentialsDirectory, basePort);
     if (options.rulesApiPath) await cluster.installNextRules();
     while (cluster.nodes.length < options.nodeCount) cluster.addNode().start();
+    while (cluster.gateways.length < options.gatewayCount) cluster.addGateway().start();
     return cluster;
   }
 
   /** Returns a stopped node with an unused identifier, which is not a member. */
-  createNode(optionOverrides: Record<string, string> = {}): LocalNode {
-    const { throngPath, directory, nodeCount, nodeCapacity } = this.options;
-    const nodeId = this.createdNodes.length + 1;
-    if (nodeId > nodeCount + MAX_ADDED_NODES) throw new Error(`a run can add at most ${MAX_ADDED_NODES} nodes`);
-    const getPort = (id: number, offset: number) => this.basePort + (id - 1) * PORTS_PER_NODE + offset;
-    const dataDirectory = join(directory, `node-${nodeId}`);
+  createNode(optionOverrides: Record<string, string> = {}): LocalServer {
+    const { nodeCount, gatewayCount, nodeCapacity } = this.options;
+    return this.createServer("node", (dataDirectory) => ({
+      "data-directory": dataDirectory,
+      founders: nodeCount,
+      "node-capacity": nodeCapacity,
+      "embedded-gateway": gatewayCount === 0,
+      ...(this.rules && { rules: this.rules.jarPath }),
+      ...optionOverrides,
+    }));
+  }
+
+  /** Returns a new member, which the caller starts. */
+  addNode(): LocalServer {
+    const node = this.createNode();
+    this.nodes.push(node);
+    return node;
+  }
+
+  /** Returns a new dedicated gateway, which the caller starts. */
+  addGateway(): LocalServer {
+    const gateway = this.createServer("gateway", () => ({ "session-threads": SESSION_THREAD_COUNT }));
+    this.gateways.push(gateway);
+    return gateway;
+  }
+
+  getServers(): LocalServer[] {
+    return [...this.nodes, ...this.gateways];
+  }
+
+  getClientAddresses(): string[] {
+    return (this.gateways.length > 0 ? this.gateways : this.nodes).map(({ clientAddress }) => clientAddress);
+  }
+
+  private createServer(command: "node" | "gateway", getOptions: (dataDirectory: string) => object): LocalServer {
+    const { throngPath, directory, nodeCount, gatewayCount } = this.options;
+    const nodeId = this.createdServers.length + 1;
+    if (nodeId > nodeCount + gatewayCount + MAX_ADDED_SERVERS)
+      throw new Error(`a run can add at most ${MAX_ADDED_SERVERS} servers`);
+    const getPort = (id: number, offset: number) => this.basePort + (id - 1) * PORTS_PER_SERVER + offset;
+    const dataDirectory = join(directory, `${command}-${nodeId}`);
     const getCommand = () => {
       const options = {
         "node-id": nodeId,
         "failure-domain": `domain-${nodeId}`,
-        "data-directory": dataDirectory,
         credentials: this.credentialsDirectory,
         "client-port": getPort(nodeId, PortOffset.CLIENT),
         "admin-port": getPort(nodeId, PortOffset.ADMIN),
         "peer-port": getPort(nodeId, PortOffset.PEER),
-        ensemble: [1, 2, 3, 4, 5].map((id) => `${HOST}:${getPort(id, PortOffset.ZOOKEEPER)}`).join(","),
-        founders: nodeCount,
-        "node-capacity": nodeCapacity,
+        ensemble: ENSEMBLE_NODE_IDS.map((id) => `${HOST}:${getPort(id, PortOffset.ZOOKEEPER)}`).join(","),
         tls: true,
         "fault-injection": true,
-        ...(this.rules && { rules: this.rules.jarPath }),
-        ...optionOverrides,
+        ...getOptions(dataDirectory),
       };
-      return [throngPath, "node", ...Object.entries(options).map(([name, value]) => `--${name}=${value}`)];
+      return [throngPath, command, ...Object.entries(options).map(([name, value]) => `--${name}=${value}`)];
     };
     const admin = new AdminApi(`https://${HOST}:${getPort(nodeId, PortOffset.ADMIN)}`, this.credentials);
-    const node = new LocalNode(nodeId, dataDirectory, getPort(nodeId, 0), admin, getCommand, (detail) =>
+    const server = new LocalServer(nodeId, dataDirectory, getPort(nodeId, 0), admin, getCommand, (detail) =>
       this.onUnexpectedExit(detail),
     );
-    this.createdNodes.push(node);
-    return node;
-  }
-
-  /** Returns a new member, which the caller starts. */
-  addNode(): LocalNode {
-    const node = this.createNode();
-    this.nodes.push(node);
-    return node;
+    this.createdServers.push(server);
+    return server;
   }
 
   /** Builds the jar with which nodes start from now on, and returns its revision. */
@@ -164,25 +201,21 @@ export class LocalCluster {
     await result;
   }
 
-  async findBusiestNode(): Promise<LocalNode> {
-    const loads = (await this.getStatuses()).map((status) => status?.load ?? 0);
-    return this.nodes[loads.indexOf(Math.max(...loads))];
-  }
-
-  /** Rejects unless every node is ready and every shard has all its replicas within `timeoutMs`. */
+  /** Rejects unless every server is ready and every shard has all its replicas within `timeoutMs`. */
   async waitUntilHealthy(timeoutMs = RECOVERY_TIMEOUT_MS): Promise<void> {
     if (await waitUntil(async () => (await this.findProblems()).length === 0, timeoutMs)) return;
     throw new Error(`the cluster was not healthy within ${timeoutMs} ms: ${(await this.findProblems()).join("; ")}`);
   }
 
   getStatuses(): Promise<(NodeStatus | null)[]> {
-    return Promise.all(this.nodes.map((node) => node.admin.getStatus()));
+    return Promise.all(this.getServers().map(({ admin }) => admin.getStatus()));
   }
 
-  /** Describes each node that is not ready and each shard that lacks a replica. */
+  /** Describes each server that is not ready and each shard that lacks a replica. */
   private async findProblems(): Promise<string[]> {
     return (await this.getStatuses()).flatMap((status, index) => {
-      if (!status?.ready) return [`node=${this.nodes[index].nodeId} ${status ? "is not ready" : "does not answer"}`];
+      if (!status?.ready)
+        return [`node=${this.getServers()[index].nodeId} ${status ? "is not ready" : "does not answer"}`];
       const incomplete = status.shards.filter((shard) => shard.healthyNodeIds.length < REPLICA_COUNT);
       return incomplete.map(
         (shard) => `shard=${shard.shardId} on node=${status.nodeId} has healthyNodeIds=${shard.healthyNodeIds}`,
@@ -191,8 +224,14 @@ export class LocalCluster {
   }
 
   async stop(): Promise<void> {
-    await Promise.all(this.nodes.map((node) => node.stop("SIGKILL")));
+    await Promise.all(this.getServers().map((server) => server.stop("SIGKILL")));
   }
+}
+
+/** Returns the servers in descending order of a field of their status. */
+export async function rankServers(servers: LocalServer[], field: "load" | "sessionCount"): Promise<LocalServer[]> {
+  const values = await Promise.all(servers.map(async ({ admin }) => (await admin.getStatus())?.[field] ?? 0));
+  return servers.toSorted((a, b) => values[servers.indexOf(b)] - values[servers.indexOf(a)]);
 }
 
 /** The clients' timestamps are the evidence, so they take precedence over other processes on shared CPUs. */

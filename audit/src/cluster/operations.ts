@@ -5,10 +5,16 @@ import type { Random } from "../random";
 import type { FaultAction } from "../record/notes";
 import type { Recorder } from "../record/record-file";
 import { AccessProbes } from "./access-probes";
-import type { LocalCluster, LocalNode } from "./local-cluster";
+import { ENSEMBLE_NODE_IDS, type LocalCluster, type LocalServer, rankServers } from "./local-cluster";
 
-export const OPERATIONS = ["rolling", "drain", "add", "remove", "backup", "rules", "access"] as const;
-export type Operation = (typeof OPERATIONS)[number];
+export const OPERATIONS = ["rolling", "drain", "add", "decommission", "outage", "backup", "rules", "access"] as const;
+export const GATEWAY_OPERATIONS = ["drain:gateway", "add:gateway"] as const;
+export type Operation = (typeof OPERATIONS | typeof GATEWAY_OPERATIONS)[number];
+
+/** Longer than the 60 s after which a session without inputs expires. */
+const OUTAGE_MS = 70_000;
+/** Twice the documented 3 s in which an unavailable shard is reported. */
+const HEALTH_REPORT_MS = 6000;
 
 export class Operator {
   constructor(
@@ -22,31 +28,20 @@ export class Operator {
     const { cluster, recorder, random } = this;
     switch (operation) {
       case "rolling":
-        for (const node of random.shuffleElements(cluster.nodes)) await this.restartNode(node);
+        for (const server of random.shuffleElements(cluster.getServers())) await this.restartServer(server);
         return;
-      case "drain": {
-        const node = await cluster.findBusiestNode();
-        return this.recordStep("drain", [node], async () => {
-          await this.drainNode(node);
-          await sleep(3000);
-          await cluster.runCommand(
-            "drain",
-            node.admin.address,
-            "--cancel",
-            "--credentials",
-            cluster.credentialsDirectory,
-          );
-        });
-      }
+      case "drain":
+        return this.drainServer((await rankServers(cluster.nodes, "load"))[0]);
+      case "drain:gateway":
+        return this.drainServer((await rankServers(cluster.gateways, "sessionCount"))[0]);
       case "add":
         return cluster.addNode().start();
-      case "remove": {
-        const node = cluster.nodes.at(-1)!;
-        return this.recordStep("drain", [node], async () => {
-          await this.drainNode(node);
-          await stopOrderly(cluster.nodes.pop()!);
-        });
-      }
+      case "add:gateway":
+        return cluster.addGateway().start();
+      case "decommission":
+        return this.decommissionNode();
+      case "outage":
+        return this.stopMajority();
       case "backup":
         return this.restartCluster(() => Promise.all(cluster.nodes.map((node) => this.restoreBackup(node))));
       case "rules": {
@@ -58,19 +53,63 @@ export class Operator {
     }
   }
 
-  private async restartNode(node: LocalNode): Promise<void> {
-    await this.recordStep("restart", [node], async () => {
-      await stopOrderly(node);
-      node.start();
+  private async restartServer(server: LocalServer): Promise<void> {
+    await this.recordStep("restart", [server], async () => {
+      await stopOrderly(server);
+      server.start();
       await this.cluster.waitUntilHealthy();
     });
   }
 
-  private async drainNode(node: LocalNode): Promise<void> {
-    await this.cluster.runCommand("drain", node.admin.address, "--credentials", this.cluster.credentialsDirectory);
-    const shards = (await node.admin.getStatus())?.shards;
-    if (!shards || shards.some(({ avatarCount }) => avatarCount > 0))
-      throw new Error(`node=${node.nodeId} was drained, but has shards=${JSON.stringify(shards)}`);
+  private drainServer(server: LocalServer): Promise<void> {
+    return this.recordStep("drain", [server], async () => {
+      await this.runAdminCommand("drain", server);
+      const status = await server.admin.getStatus();
+      if (!status || status.sessionCount > 0 || status.shards.some(({ avatarCount }) => avatarCount > 0))
+        throw new Error(`server=${server.nodeId} was drained, but has status=${JSON.stringify(status)}`);
+      await sleep(3000);
+      await this.runAdminCommand("drain", server, "--cancel");
+    });
+  }
+
+  /** Deletes the busiest node outside the ensemble as soon as it is removable, which must cost no shard a replica. */
+  private async decommissionNode(): Promise<void> {
+    const { nodes } = this.cluster;
+    const node = (await rankServers(nodes, "load")).find(({ nodeId }) => !ENSEMBLE_NODE_IDS.includes(nodeId));
+    if (!node) throw new Error(`decommission needs a node other than nodeIds=${ENSEMBLE_NODE_IDS}`);
+    const statusCode = await nodes[0].admin.post("/api/decommission", {});
+    if (statusCode !== 409) throw new Error(`decommission of a ZooKeeper member got statusCode=${statusCode}, not 409`);
+    await this.recordStep("drain", [node], async () => {
+      await this.runAdminCommand("decommission", node);
+      if (!(await node.admin.getStatus())?.removable) throw new Error(`node=${node.nodeId} is not removable`);
+      const shards = (await this.cluster.getStatuses()).flatMap((status) => status?.shards ?? []);
+      const shard = shards.find(({ healthyNodeIds }) => healthyNodeIds.includes(node.nodeId));
+      if (shard) throw new Error(`node=${node.nodeId} is removable, but a replica of shard=${JSON.stringify(shard)}`);
+      nodes.splice(nodes.indexOf(node), 1);
+      await node.stop("SIGKILL");
+      await rm(node.dataDirectory, { recursive: true });
+    });
+  }
+
+  /** Kills all nodes but two for `OUTAGE_MS`. Every surviving server must report the outage. */
+  private stopMajority(): Promise<void> {
+    const stopped = this.random.shuffleElements(this.cluster.nodes).slice(2);
+    return this.recordStep("kill", stopped, async () => {
+      await Promise.all(stopped.map((node) => node.stop("SIGKILL")));
+      await sleep(HEALTH_REPORT_MS);
+      for (const { nodeId, admin } of this.cluster.getServers().filter((server) => !stopped.includes(server))) {
+        const { statusCode } = await admin.callRoute("GET", "/health/cluster");
+        if (statusCode === 503) continue;
+        const detail = `server=${nodeId} answered /health/cluster with statusCode=${statusCode} in an outage`;
+        this.recorder.writeNote({ type: "clusterFailure", detail });
+      }
+      await sleep(OUTAGE_MS - HEALTH_REPORT_MS);
+      await Promise.all(stopped.map((node) => node.startAndAwaitStatus()));
+    });
+  }
+
+  private runAdminCommand(command: string, { admin }: LocalServer, ...args: string[]): Promise<void> {
+    return this.cluster.runCommand(command, admin.address, ...args, "--credentials", this.cluster.credentialsDirectory);
   }
 
   /** Stops all nodes at once, with SIGTERM or SIGKILL by the seed, and starts them after `runWhileStopped`. */
@@ -88,7 +127,7 @@ export class Operator {
     });
   }
 
-  private async restoreBackup({ dataDirectory }: LocalNode): Promise<void> {
+  private async restoreBackup({ dataDirectory }: LocalServer): Promise<void> {
     const archivePath = `${dataDirectory}.zip`;
     await this.cluster.runCommand("backup", dataDirectory, archivePath);
     await rm(dataDirectory, { recursive: true });
@@ -96,7 +135,7 @@ export class Operator {
     await rm(archivePath);
   }
 
-  private recordStep(action: FaultAction, nodes: LocalNode[], apply: () => Promise<void>): Promise<void> {
+  private recordStep(action: FaultAction, nodes: LocalServer[], apply: () => Promise<void>): Promise<void> {
     return this.recorder.recordFault(
       action,
       nodes.map(({ nodeId }) => nodeId),
@@ -105,7 +144,7 @@ export class Operator {
   }
 }
 
-async function stopOrderly(node: LocalNode): Promise<void> {
+async function stopOrderly(node: LocalServer): Promise<void> {
   const exitStatus = await node.stop("SIGTERM");
   if (exitStatus !== 0) throw new Error(`node=${node.nodeId} exited after SIGTERM with status=${exitStatus}`);
 }

@@ -8,6 +8,9 @@ export const FAULT_ACTIONS = [
   "pause",
   "partition",
   "partitionOneWay",
+  "cutLink",
+  "slowCpu",
+  "slowNetwork",
   "clockSkew",
   "drain",
   "restart",
@@ -16,6 +19,7 @@ export type FaultAction = (typeof FAULT_ACTIONS)[number];
 
 export interface Fault {
   action: FaultAction;
+  /** Nodes and dedicated gateways; for `cutLink`, both ends. */
   nodeIds: number[];
   /** If set, these count towards an outage instead of `nodeIds`. */
   failureDomains?: string[];
@@ -27,7 +31,10 @@ export interface Fault {
 export interface NodeStatus {
   nodeId: number;
   ready: boolean;
+  /** 0 for a dedicated gateway. */
   capacity: number;
+  sessionCount: number;
+  removable: boolean;
   load: number;
   maxNeighbourSkewMicros: number;
   shards: { shardId: number; avatarCount: number; healthyNodeIds: number[] }[];

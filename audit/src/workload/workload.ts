@@ -134,7 +134,8 @@ export class Workload {
         statusCodes.filter((code) => code !== 0 && code !== 503).length < 2 &&
         (this.world.isPlaying || statusCodes.length < 6)
       ) {
-        statusCodes.push(await random.pickElement(this.getAdmins())!.post("/api/items", grant));
+        const admin = random.pickElement(this.getAdmins().filter(({ isNode }) => isNode));
+        statusCodes.push((await admin?.post("/api/items", grant)) ?? 0);
         await sleep(100);
       }
       this.environment.recorder.writeNote({ type: "grant", ...grant, confirmed: statusCodes.includes(200) });
