@@ -1,57 +1,31 @@
 package dev.throng.cli;
 
-import dev.throng.loadtest.cluster.Polling;
 import dev.throng.protocol.node.WorldStatus;
-import dev.throng.server.UsageException;
 import dev.throng.server.admin.AdminClient;
 import dev.throng.server.admin.NodeStatus;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** {@code throng decommission}. */
 @Command(
         name = "decommission",
         description =
                 "Moves a node's regions, sessions and replicas to other nodes, and waits until it may be deleted.")
-final class DecommissionCommand implements Callable<Integer> {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-
-    @Mixin
-    CredentialsOption credentials = new CredentialsOption();
-
-    @Parameters(paramLabel = "ADMIN_URL", description = "The node's admin address.")
-    String address = "";
-
-    @Option(names = "--cancel", description = "Returns the node to service.")
-    boolean cancel;
-
-    @Option(names = "--timeout-seconds", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
-    int timeoutSeconds = 600;
-
-    @Override
-    public Integer call() throws IOException {
-        UsageException.requireRange("--timeout-seconds", timeoutSeconds, 0, Integer.MAX_VALUE);
-        try (var admin = new AdminClient(credentials.getCredentials())) {
-            admin.setDecommissioning(address, !cancel);
-            if (!cancel) {
-                Polling.waitUntil(
-                        address + " to become removable; its decommission continues",
-                        Duration.ofSeconds(timeoutSeconds),
-                        POLL_INTERVAL,
-                        () -> isRemovable(admin.fetchStatus(address)));
-            }
-        }
-        System.out.println(
-                address + (cancel ? " is in service." : " is decommissioned. It and its disk may be deleted."));
-        return 0;
+final class DecommissionCommand extends OutOfServiceCommand {
+    DecommissionCommand() {
+        super(
+                600,
+                "to become removable; its decommission continues",
+                "is decommissioned. It and its disk may be deleted.");
     }
 
-    private boolean isRemovable(NodeStatus status) throws IOException {
+    @Override
+    void sendRequest(AdminClient admin) throws IOException {
+        admin.setDecommissioning(address, !cancel);
+    }
+
+    @Override
+    boolean isComplete(NodeStatus status) throws IOException {
         WorldStatus.Decommission progress = status.world().decommission();
         if (progress == null) {
             throw new IOException("the decommission of %s was cancelled".formatted(address));
