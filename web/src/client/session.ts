@@ -38,7 +38,6 @@ export class Session implements RoutedSession {
   private readonly preferSavedPosition: boolean;
   private readonly latestVoices = new Map<number, { sessionEpoch: number; sequence: number }>();
   private sessionEpoch = 0;
-  private attachRequestMs = 0;
   private voiceSequence = 0;
   private resetRequired = false;
   private open = true;
@@ -114,7 +113,6 @@ export class Session implements RoutedSession {
   }
 
   attach(connection: Connection): void {
-    this.attachRequestMs = performance.now();
     const { avatar, view, sessionId, sessionEpoch } = this;
     if (!avatar || !view) {
       const ageMs = Math.min(Math.floor(performance.now() - this.startMs), 2 ** 31 - 1);
@@ -140,9 +138,7 @@ export class Session implements RoutedSession {
     } else if (message.type === "Attached") {
       this.onAttached(message.sessionEpoch, message.state);
     } else if (message.type === "Resumed") {
-      this.onServed();
-    } else if (message.type === "ClockReply") {
-      this.view?.timer.onClockReply(message.clientTimeMs, message.gatewayTimeMs);
+      this.reportGateway();
     } else if (message.type === "ResetRequired" && this.router.active) {
       this.resetRequired = true;
       this.attach(this.router.active);
@@ -153,10 +149,7 @@ export class Session implements RoutedSession {
 
   onViewFrame(frame: Uint8Array): void {
     if (!this.view) throw new MalformedMessageError("received a view frame before Attached");
-    const nowMs = performance.now();
-    this.view.decodeFrame(frame, nowMs);
-    if (this.view.timer.tryStartClockRequest(nowMs))
-      this.router.active?.send({ type: "ClockRequest", clientTimeMs: Math.floor(performance.now()) });
+    this.view.decodeFrame(frame, performance.now());
     this.sendKeepaliveInput();
   }
 
@@ -179,8 +172,7 @@ export class Session implements RoutedSession {
       this.sendInput({ dx: 0, dy: 0, dz: 0, heading: this.avatar.predictPose().heading });
   }
 
-  private onServed(): void {
-    this.view?.timer.restart(this.attachRequestMs);
+  private reportGateway(): void {
     const endpoint = this.router.active?.endpoint;
     if (endpoint) this.events.emit("onGatewayChange", endpoint.nodeId);
   }
@@ -191,7 +183,7 @@ export class Session implements RoutedSession {
       if (sessionEpoch > this.sessionEpoch) return this.endAsFenced(sessionEpoch);
       const results = this.avatar.reset(state);
       this.view.reset();
-      this.onServed();
+      this.reportGateway();
       this.events.emit("onStateReset", state);
       this.reportResults(results);
     } else {
@@ -200,7 +192,7 @@ export class Session implements RoutedSession {
       this.lastInputMs = performance.now();
       this.view = this.createView(this.avatar);
       this.pinnedIds.forEach((avatarId) => this.setPinned(avatarId, true));
-      this.onServed();
+      this.reportGateway();
       this.events.emit("onLoggedIn", state);
     }
   }

@@ -323,7 +323,6 @@ final class ClientChannel implements ClientConnection.Handler {
                 }
             }
             case ClientMessage.Voice voice -> requireSession().onVoice(voice);
-            case ClientMessage.ClockRequest request -> requireSession().onClockRequest(request);
         }
     }
 

@@ -198,7 +198,7 @@ public final class Mirror {
         return environment.clock().nanoTime();
     }
 
-    public long toMs(long timeNs) {
+    long toMs(long timeNs) {
         return Math.floorDiv(timeNs - originNs, 1_000_000);
     }
 

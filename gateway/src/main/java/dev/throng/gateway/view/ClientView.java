@@ -56,7 +56,6 @@ public final class ClientView {
     private final TierSelection selection;
     private final int schedulerIndex;
     private final long openedMs;
-    private final long sessionStartMs;
     private final boolean resumed;
     private final long minResumeMs;
 
@@ -93,7 +92,6 @@ public final class ClientView {
         ownRegionId = attached.regionId();
         reportedVersion = attachedVersion - 1;
         openedMs = nowMs;
-        sessionStartMs = context.mirror.toMs(owner.getStartNs());
         resumed = !cursor.isEmpty();
         resuming = resumed;
         unsentOwnState = resumed ? null : attached;
@@ -336,7 +334,7 @@ public final class ClientView {
         writer.writeByte(ViewFormat.MESSAGE_TYPE);
         int ageOffset = writer.size();
         writer.writeByte(ViewFormat.UNKNOWN_AGE);
-        writer.writeVarint(nowMs - sessionStartMs);
+        writer.writeVarint(nowMs - openedMs);
         if (!started) {
             writeStart();
         }

@@ -62,11 +62,6 @@ class ConcurrentViewsTest {
         }
 
         @Override
-        public long getStartNs() {
-            return 0;
-        }
-
-        @Override
         public boolean isWritable() {
             return true;
         }

@@ -65,11 +65,6 @@ public final class ViewBenchmark {
         }
 
         @Override
-        public long getStartNs() {
-            return 0;
-        }
-
-        @Override
         public boolean isWritable() {
             return writable;
         }
