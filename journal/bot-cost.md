@@ -140,7 +140,30 @@ The variants of `ViewBenchmark` ran at the same time on the shared Xeon machine,
 In one run of 1,500 dancers, about 0.35 GB was live, the bots allocated about 25 MB/s, and a collection took 0.5 to 1.6 s. A collection's work depends on the live data,
 so the heap now grows to 2 MB per bot where memory allows. For 3,500 bots that should nearly halve the number of collections. This is calculated, not measured.
 
+## Profile over UDP
+
+One run of f72f5d5 on the shared Xeon machine cost 46 µs per bot-tick, with the profiler sampling every millisecond. It had 1,800 dancers of a shortened
+`steady-field.json` on three reserved cores, five nodes, one gateway and TLS. The profile covers 10 s. No change followed from it yet.
+
+| Part | Share | µs per bot-tick |
+| --- | --- | --- |
+| Audit of the view and of acknowledgements | 25% | 11.6 |
+| View decoder | 20% | 9.2 |
+| System calls: `write` 12.6%, `recv` 3.4%, `epoll` 3.6% | 20% | 9.0 |
+| Audit of each input, with latency and view sampling | 5% | 2.5 |
+| AES-GCM in both directions, with its setup | 5% | 2.3 |
+| Compilers 2.9%, history writer 1.3%, collector 0.7% | 5% | 2.3 |
+| The client's timers | 3% | 1.3 |
+| The rest: datagram protocol, Netty, voice and steering | 17% | 7.8 |
+
+System calls and encryption take 11 µs, which is the floor with one socket per bot and these calls. A cost of 28 µs therefore needs the other 35 µs halved.
+No method has more than 4% of the samples by itself. The two loops that prefetch rows and observations take only 5.6%, so smaller rows alone would gain little.
+
 ## Not tried
 
 - Storing the versions around a change of owner by column. Every process that sees a handoff records them.
 - Prefetching across the bots of a wheel slot.
+- Auditing a batch by column. `ViewAudit.onUpdates` takes 15.8%, more than the 11.3% of decoding the same updates. It reads each field through the cursor,
+  and passes each followed second-tier update to the general `onUpdate` (3.8%).
+- Polling a session at its next deadline instead of in every tick (2.1%).
+- A count of the local first-tier avatars instead of a scan per latency probe (1.7%), and a primitive map in `VoiceFilter` (1.4%).
