@@ -41,3 +41,13 @@ All used TLS, with each gateway's bots on its machine.
 None broke P1 or P2. The last run is not fully explained. Two of its slow machines had 17 and 22% steal, but a third gateway had a stream p99 of 222 ms at 7%.
 Bots that share a slow machine with their gateway stay slow wherever their sessions move, so shedding cannot help in this layout, and may still harm: the run
 at 370a7f8 had no shedding and a far shorter tail. The next run should put the bots on machines of their own.
+
+## Halt polling
+
+Most steal was the wake-up latency of halted virtual CPUs. On 40 machines, threads that slept every 150 µs saw up to 38% steal, and spinning threads at most 3.6%.
+Disabling the halt state enabled no polling; `haltpoll.guest_halt_poll_ns` did. These runs of f72f5d5 used polling and also changed to UDP, so neither gain is known alone.
+
+| Scenario, seed | Nodes, gateways | Verdict | Worst-window p99, p99, ms | Finding |
+| --- | --- | --- | --- | --- |
+| `short-field` at scale 1, 602 | 48 of 3 cores, 52 | Pass | 94, 90 | The slowest nodes had about 10% steal, perhaps from a host quota that polling exhausts; commit p99 20 ms |
+| `field`, 9101 | 48 of 4 cores with one offline, 52 | Fail | 105, 86 | Commit p99 11 ms, but one machine's bots were 1 s late in the worst window. The probe gave no output |
