@@ -47,6 +47,14 @@ In the whole simulator, `three-crowds` at scale 0.5 and capacity 150 passed on 2
 `drift` at scale 0.1 on 20 nodes missed P7 on seed 1 of seeds 1 to 3: four last splits moved 10.3% of the crowd within 10 s after the second period, and none followed. A threshold of 85% for
 nodes on a route did not help: seeds 1 to 5 had 0, 23.8, 0, 2.8 and 0%.
 
+## Pinning a route
+
+Without idle nodes, a node at 95% gave leaves to nodes that were light only at that phase of the oscillation. They overloaded up to a period later, and split in turn.
+A node that a surge overloaded could also shed the oscillating crowd's leaves. A node now pins the leaves of a settled route. The cost is that crossings into it wait at its peaks.
+
+With a pin that lapsed after 20 s of high load, `drift` 20 0.1 600 (280 s) went from 10.4% to 0 on seed 1, and of seeds 7 to 17 only seed 12 missed, with 6.7%: one recurring
+peak lasted over 20 s. The timeout is now 45 s.
+
 ## Tuning the planner
 
 A model of the planner alone, with instant handoffs, ran the full field in seconds. Moves on 54 nodes, as the mean of two seeds:
@@ -72,5 +80,5 @@ A forecast of up to four times the demand spread 1,500 logins over all 24 nodes 
 
 ## Slow nodes
 
-Tick cost lowers capacity; stalls and late messages do not depend on load, so they empty the node. Only stalls of 20 ms count: on separate machines about 4 of 50 nodes had 20 to 50% of CPU steal
-at any time, and emptying each would move more avatars than the field has (an estimate). The thresholds have been tested in virtual time only.
+Tick cost lowers capacity; stalls and late messages do not depend on load, so they empty the node. Only stalls of 20 ms count at once: on separate machines about 4 of 50 nodes had 20 to 50% of CPU steal
+at any time, and emptying each would move more avatars than the field has (an estimate). Shorter stalls therefore count over 20 s, for at most 5% of the nodes, and hold for 3 minutes. The thresholds have been tested in virtual time only.

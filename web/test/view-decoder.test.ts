@@ -9,6 +9,8 @@ import { formatHex, parseHex, readVectors } from "./support/vectors.js";
 
 interface Step {
   nowMs: number;
+  requestTimeMs?: number;
+  clockReply?: { clientTimeMs: number; gatewayTimeMs: number };
   frame?: string;
   cursor?: string;
   malformed?: boolean;
@@ -40,7 +42,9 @@ for (const { name, steps } of cases) {
   test(`shared view vector: ${name}`, () => {
     const callbacks: object[] = [];
     const decoder = createDecoder(callbacks);
-    for (const { nowMs, frame, cursor, malformed, expected } of steps) {
+    for (const { nowMs, requestTimeMs, clockReply, frame, cursor, malformed, expected } of steps) {
+      if (requestTimeMs !== undefined) decoder.timer.restart(requestTimeMs);
+      if (clockReply) decoder.timer.onClockReply(clockReply.clientTimeMs, clockReply.gatewayTimeMs);
       const applyStep = () =>
         frame === undefined ? decoder.checkStaleness(nowMs) : decoder.decodeFrame(parseHex(frame), nowMs);
       if (cursor !== undefined) {

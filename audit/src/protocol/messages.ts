@@ -138,6 +138,7 @@ export const clientMessage = createUnion({
   Ping: [7, {}],
   Pin: [8, { avatarId: int, pinned: bool }],
   Voice: [9, { sequence: int, frame: bytes }],
+  ClockRequest: [10, { clientTimeMs: int }],
 });
 
 export const gatewayMessage = createUnion({
@@ -151,6 +152,7 @@ export const gatewayMessage = createUnion({
   Ready: [8, {}],
   Health: [9, { connected: bool, padding: bytes }],
   Voice: [10, { speakerId: int, sessionEpoch: int, sequence: int, frame: bytes }],
+  ClockReply: [11, { clientTimeMs: int, gatewayTimeMs: int }],
 });
 
 export type Status = Decoded<typeof status>;

@@ -46,6 +46,7 @@ export const clientMessageCodec = unionOf("ClientMessage", {
   Ping: [7, {}],
   Pin: [8, { avatarId: long, pinned: boolean }],
   Voice: [9, { sequence: long, frame: bytes(1, MAX_VOICE_BYTES) }],
+  ClockRequest: [10, { clientTimeMs: long }],
 });
 export type ClientMessage = Decoded<typeof clientMessageCodec>;
 
@@ -60,6 +61,7 @@ export const gatewayMessageCodec = unionOf("GatewayMessage", {
   Ready: [8, {}],
   Health: [9, { connected: boolean, padding: bytes() }],
   Voice: [10, { speakerId: long, sessionEpoch: long, sequence: long, frame: bytes() }],
+  ClockReply: [11, { clientTimeMs: long, gatewayTimeMs: long }],
 });
 export type GatewayMessage = Decoded<typeof gatewayMessageCodec>;
 

@@ -38,6 +38,7 @@ export class Session implements RoutedSession {
   private readonly preferSavedPosition: boolean;
   private readonly latestVoices = new Map<number, { sessionEpoch: number; sequence: number }>();
   private sessionEpoch = 0;
+  private attachRequestMs = 0;
   private voiceSequence = 0;
   private resetRequired = false;
   private open = true;
@@ -113,6 +114,7 @@ export class Session implements RoutedSession {
   }
 
   attach(connection: Connection): void {
+    this.attachRequestMs = performance.now();
     const { avatar, view, sessionId, sessionEpoch } = this;
     if (!avatar || !view) {
       const ageMs = Math.min(Math.floor(performance.now() - this.startMs), 2 ** 31 - 1);
@@ -138,7 +140,9 @@ export class Session implements RoutedSession {
     } else if (message.type === "Attached") {
       this.onAttached(message.sessionEpoch, message.state);
     } else if (message.type === "Resumed") {
-      this.reportGateway();
+      this.onServed();
+    } else if (message.type === "ClockReply") {
+      this.view?.timer.onClockReply(message.clientTimeMs, message.gatewayTimeMs);
     } else if (message.type === "ResetRequired" && this.router.active) {
       this.resetRequired = true;
       this.attach(this.router.active);
@@ -149,7 +153,10 @@ export class Session implements RoutedSession {
 
   onViewFrame(frame: Uint8Array): void {
     if (!this.view) throw new MalformedMessageError("received a view frame before Attached");
-    this.view.decodeFrame(frame, performance.now());
+    const nowMs = performance.now();
+    this.view.decodeFrame(frame, nowMs);
+    if (this.view.timer.tryStartClockRequest(nowMs))
+      this.router.active?.send({ type: "ClockRequest", clientTimeMs: Math.floor(performance.now()) });
     this.sendKeepaliveInput();
   }
 
@@ -172,7 +179,8 @@ export class Session implements RoutedSession {
       this.sendInput({ dx: 0, dy: 0, dz: 0, heading: this.avatar.predictPose().heading });
   }
 
-  private reportGateway(): void {
+  private onServed(): void {
+    this.view?.timer.restart(this.attachRequestMs);
     const endpoint = this.router.active?.endpoint;
     if (endpoint) this.events.emit("onGatewayChange", endpoint.nodeId);
   }
@@ -183,7 +191,7 @@ export class Session implements RoutedSession {
       if (sessionEpoch > this.sessionEpoch) return this.endAsFenced(sessionEpoch);
       const results = this.avatar.reset(state);
       this.view.reset();
-      this.reportGateway();
+      this.onServed();
       this.events.emit("onStateReset", state);
       this.reportResults(results);
     } else {
@@ -192,7 +200,7 @@ export class Session implements RoutedSession {
       this.lastInputMs = performance.now();
       this.view = this.createView(this.avatar);
       this.pinnedIds.forEach((avatarId) => this.setPinned(avatarId, true));
-      this.reportGateway();
+      this.onServed();
       this.events.emit("onLoggedIn", state);
     }
   }

@@ -1,44 +1,67 @@
+/** The promised 250 ms, less `TOLERANCE_MS` and an allowance for a late timer. */
 const STALE_AFTER_MS = 200;
 const UNKNOWN_AGE = 255;
-/** The estimated clock offset may grow by this share of elapsed time, which follows drift but not a backlog. */
+/** Two clocks drift apart by at most this share of elapsed time. */
 const MAX_DRIFT = 1 / 400;
-/** A new gateway's first frame was sent after the previous frame arrived, so a short gap bounds its age. */
-const MAX_TRUSTED_GAP_MS = 150;
-/** A frame that is faster than all before it by this much shows that a backlog is being read. */
-const BACKLOG_STEP_MS = 20;
-const SETTLING_TIME_MS = 30;
+/** The bound is early by the delay of its request. A converted time may exceed the bound by this much. */
+const TOLERANCE_MS = 30;
+const MAX_ROUNDING_ERROR_MS = 2;
+const MIN_REQUEST_INTERVAL_MS = 100;
+const MAX_REQUEST_INTERVAL_MS = 4_000;
 
-/** Tracks, on the client's clock, when the first tier was last known to be current. */
+/**
+ * Tracks, on the client's clock, when the first tier was last known to be current. A gateway reads a request only after
+ * the client has sent it, so each request gives a lower bound on the local time of every frame, whatever is delayed.
+ */
 export class StalenessTimer {
-  private offsetMs: number | undefined;
-  private previousFrameMs = Infinity;
-  /** Until then, every frame so far may have waited in a buffer, so none shows that the first tier is current. */
-  private settledMs = -Infinity;
-  private freshMs: number | undefined;
+  /** The gateway's clock showed `gatewayMs` at or after `localMs`. */
+  private sample = { localMs: 0, gatewayMs: 0 };
+  private previousBoundMs = 0;
+  private requestDueMs = 0;
+  private requestIntervalMs = MIN_REQUEST_INTERVAL_MS;
+  private freshMs = -Infinity;
 
-  /** Notes that the current frame's `sendTimeMs` is from another clock than the previous frame's. */
-  onStart(nowMs: number): void {
-    this.offsetMs = undefined;
-    this.settledMs = nowMs - this.previousFrameMs > MAX_TRUSTED_GAP_MS ? nowMs + SETTLING_TIME_MS : -Infinity;
+  /** Starts a view, whose clock showed 0 when the gateway read the login or resume that was sent at `requestTimeMs`. */
+  restart(requestTimeMs: number): void {
+    this.sample = { localMs: requestTimeMs, gatewayMs: 0 };
+    this.previousBoundMs = this.requestDueMs = requestTimeMs;
+    this.requestIntervalMs = MIN_REQUEST_INTERVAL_MS;
   }
 
-  onOwnEntry(nowMs: number): void {
-    if (nowMs >= this.settledMs) this.freshMs = nowMs;
+  onClockReply(localMs: number, gatewayMs: number): void {
+    if (localMs > this.computeBoundMs(gatewayMs)) this.sample = { localMs, gatewayMs };
   }
 
-  onFrame(sendTimeMs: number, ageMs: number, nowMs: number): void {
-    const observedMs = nowMs - sendTimeMs;
-    if (this.offsetMs === undefined) {
-      this.offsetMs = observedMs;
-    } else {
-      if (this.offsetMs - observedMs > BACKLOG_STEP_MS) this.settledMs = nowMs + SETTLING_TIME_MS;
-      this.offsetMs = Math.min(observedMs, this.offsetMs + (nowMs - this.previousFrameMs) * MAX_DRIFT);
+  /** Returns whether a `ClockRequest` should follow the frame read at `nowMs`, which is late or has a loose bound. */
+  tryStartClockRequest(nowMs: number): boolean {
+    if (nowMs - this.previousBoundMs <= TOLERANCE_MS || nowMs < this.requestDueMs) return false;
+    this.requestDueMs = nowMs + this.requestIntervalMs;
+    this.requestIntervalMs = Math.min(2 * this.requestIntervalMs, MAX_REQUEST_INTERVAL_MS);
+    return true;
+  }
+
+  /** Returns the local time, at most `nowMs`, of a frame that was sent at `sendTimeMs`. */
+  convertToLocalMs(sendTimeMs: number, nowMs: number): number {
+    if (this.computeBoundMs(sendTimeMs) - nowMs > MAX_ROUNDING_ERROR_MS) {
+      // A frame from the future shows that a clock has stepped or stopped. It was still sent after the previous one.
+      this.sample = { localMs: this.previousBoundMs, gatewayMs: sendTimeMs };
+      this.requestDueMs = nowMs;
     }
-    this.previousFrameMs = nowMs;
-    if (ageMs !== UNKNOWN_AGE && nowMs >= this.settledMs) this.freshMs = sendTimeMs + this.offsetMs - ageMs;
+    this.previousBoundMs = this.computeBoundMs(sendTimeMs);
+    return Math.min(nowMs, this.previousBoundMs + TOLERANCE_MS);
+  }
+
+  /** A frame of unknown age leaves the timer running, unless no earlier frame has started it. */
+  onFrame(localSendTimeMs: number, ageMs: number, isFirstFrame: boolean): void {
+    if (isFirstFrame || ageMs !== UNKNOWN_AGE) this.freshMs = localSendTimeMs - ageMs;
   }
 
   isExpired(nowMs: number): boolean {
-    return this.freshMs === undefined || nowMs - this.freshMs >= STALE_AFTER_MS;
+    return nowMs - this.freshMs >= STALE_AFTER_MS;
+  }
+
+  private computeBoundMs(gatewayMs: number): number {
+    const elapsedMs = gatewayMs - this.sample.gatewayMs;
+    return this.sample.localMs + elapsedMs - Math.abs(elapsedMs) * MAX_DRIFT;
   }
 }

@@ -56,7 +56,7 @@ export class ViewDecoder {
   private readonly departedVersions = new DepartedVersions();
   private readonly firstTier: Entry[] = [];
   private readonly lists = [this.firstTier, ...Array.from({ length: LIST_COUNT - 1 }, (): Entry[] => [])];
-  private readonly timer = new StalenessTimer();
+  readonly timer = new StalenessTimer();
   private timerExpired = false;
 
   constructor(
@@ -77,10 +77,15 @@ export class ViewDecoder {
     this.checkStaleness(nowMs);
     const reader = new ByteReader(frame.subarray(1));
     const ageMs = reader.readByte();
-    const sendTimeMs = reader.readVarint();
+    const sendTimeMs = this.timer.convertToLocalMs(reader.readVarint(), nowMs);
+    if (this.firstTier.length === 0) {
+      // The first entries are reported with the staleness of this frame.
+      this.timer.onFrame(sendTimeMs, ageMs, true);
+      this.checkStaleness(nowMs);
+    }
     const entryReader = new EntryReader(new BitReader(reader));
-    while (reader.getRemainingCount() > 0) this.applyCommand(entryReader, nowMs);
-    this.timer.onFrame(sendTimeMs, ageMs, nowMs);
+    while (reader.getRemainingCount() > 0) this.applyCommand(entryReader);
+    this.timer.onFrame(sendTimeMs, ageMs, false);
     this.checkStaleness(nowMs);
     this.listener.onFrameEnd();
   }
@@ -108,17 +113,16 @@ export class ViewDecoder {
     this.listener.onViewReset();
   }
 
-  private applyCommand(entryReader: EntryReader, nowMs: number): void {
+  private applyCommand(entryReader: EntryReader): void {
     const reader = entryReader.bits.alignToByte();
     const firstByte = reader.readByte();
     const command = firstByte & 15;
     const list = this.getList(firstByte >> 4, command === Command.PROMOTE || command === Command.DEMOTE ? 1 : 0);
     switch (command) {
       case Command.START:
-        this.timer.onStart(nowMs);
         return this.start(reader.readByte(), boolean.read(reader));
       case Command.ENTER:
-        return this.enter(list, entryReader, nowMs);
+        return this.enter(list, entryReader);
       case Command.LEAVE:
         return this.leave(this.removeEntry(list, reader).entity);
       case Command.PROMOTE: {
@@ -170,7 +174,7 @@ export class ViewDecoder {
     }
   }
 
-  private enter(list: Entry[], reader: EntryReader, nowMs: number): void {
+  private enter(list: Entry[], reader: EntryReader): void {
     const id = reader.bits.readNumber();
     const snapshot = reader.readSnapshot(EMPTY_SNAPSHOT);
     const own = id === this.ownAvatarId;
@@ -183,10 +187,6 @@ export class ViewDecoder {
     if (known) {
       if (!this.detachedEntities.delete(known)) throw new MalformedMessageError(`id=${id} is already in a list`);
       return this.attach(known, list, snapshot);
-    }
-    if (own) {
-      this.timer.onOwnEntry(nowMs);
-      this.timerExpired = this.timer.isExpired(nowMs);
     }
     const tier = list === this.firstTier ? "FIRST" : "SECOND";
     const stale = tier === "FIRST" && this.timerExpired;

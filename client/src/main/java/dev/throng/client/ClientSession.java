@@ -50,6 +50,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     private @Nullable ViewTap tap;
     private @Nullable ViewDecoder decoder;
     private int sessionEpoch;
+    private long attachRequestNs;
     private long voiceSequence;
     private long logoutSequence;
     private long pollDueNs = Long.MAX_VALUE;
@@ -169,6 +170,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     public void onActivated(GatewayLink link) {
         if (avatar == null || decoder == null) {
             long ageMs = Math.min(TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNs), Integer.MAX_VALUE);
+            attachRequestNs = loop.nanoTime();
             link.sendMessage(new ClientMessage.Login(sessionId, spawn, ageMs, preferSavedPosition));
             pinnedIds.forEach(pinnedId -> link.sendMessage(new ClientMessage.Pin(pinnedId, true)));
         } else {
@@ -185,6 +187,8 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         decoder.decodeFrame(bytes, offset, length, nowNs);
         if (loggedOut) {
             end(CloseReason.LOGGED_OUT, "logged out");
+        } else if (decoder.getGatewayClock().tryStartRequest(nowNs)) {
+            sendMessage(new ClientMessage.ClockRequest(TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNs)));
         }
     }
 
@@ -206,6 +210,10 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
                 link.sendPing();
             case GatewayMessage.Attached attached -> onAttached(link, attached);
             case GatewayMessage.Resumed _ -> onServed(link);
+            case GatewayMessage.ClockReply reply
+            when decoder != null ->
+                decoder.getGatewayClock()
+                        .onReply(startNs + TimeUnit.MILLISECONDS.toNanos(reply.clientTimeMs()), reply.gatewayTimeMs());
             case GatewayMessage.ResetRequired _
             when avatar != null -> {
                 resetRequired = true;
@@ -318,11 +326,15 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     }
 
     private void onServed(GatewayLink link) {
+        if (decoder != null) {
+            decoder.getGatewayClock().restart(attachRequestNs);
+        }
         silence.onViewStarted(loop.nanoTime());
         listener.onGatewayChange(Objects.requireNonNull(link.getEndpoint()).nodeId());
     }
 
     private void sendResume(GatewayLink link, OwnAvatar own, byte[] cursor) {
+        attachRequestNs = loop.nanoTime();
         link.sendMessage(new ClientMessage.Resume(
                 sessionId,
                 sessionEpoch,

@@ -323,6 +323,7 @@ final class ClientChannel implements ClientConnection.Handler {
                 }
             }
             case ClientMessage.Voice voice -> requireSession().onVoice(voice);
+            case ClientMessage.ClockRequest request -> requireSession().onClockRequest(request);
         }
     }
 

@@ -152,6 +152,11 @@ final class Session implements ViewOwner {
         voice.speak(sessionEpoch, message);
     }
 
+    void onClockRequest(ClientMessage.ClockRequest request) {
+        channel.sendMessage(new GatewayMessage.ClockReply(
+                request.clientTimeMs(), TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - startNs)));
+    }
+
     void setPinned(long avatarId, boolean pinned) {
         boolean changed = pinned ? pinnedIds.add(avatarId) : pinnedIds.remove(avatarId);
         if (pinnedIds.size() > SessionLimits.MAX_PIN_COUNT) {
@@ -290,6 +295,11 @@ final class Session implements ViewOwner {
             view.close();
             view = null;
         }
+    }
+
+    @Override
+    public long getStartNs() {
+        return startNs;
     }
 
     @Override

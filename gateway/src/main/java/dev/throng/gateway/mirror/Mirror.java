@@ -198,7 +198,7 @@ public final class Mirror {
         return environment.clock().nanoTime();
     }
 
-    long toMs(long timeNs) {
+    public long toMs(long timeNs) {
         return Math.floorDiv(timeNs - originNs, 1_000_000);
     }
 

@@ -56,6 +56,7 @@ public final class ClientView {
     private final TierSelection selection;
     private final int schedulerIndex;
     private final long openedMs;
+    private final long sessionStartMs;
     private final boolean resumed;
     private final long minResumeMs;
 
@@ -92,6 +93,7 @@ public final class ClientView {
         ownRegionId = attached.regionId();
         reportedVersion = attachedVersion - 1;
         openedMs = nowMs;
+        sessionStartMs = context.mirror.toMs(owner.getStartNs());
         resumed = !cursor.isEmpty();
         resuming = resumed;
         unsentOwnState = resumed ? null : attached;
@@ -334,7 +336,7 @@ public final class ClientView {
         writer.writeByte(ViewFormat.MESSAGE_TYPE);
         int ageOffset = writer.size();
         writer.writeByte(ViewFormat.UNKNOWN_AGE);
-        writer.writeVarint(nowMs - openedMs);
+        writer.writeVarint(nowMs - sessionStartMs);
         if (!started) {
             writeStart();
         }

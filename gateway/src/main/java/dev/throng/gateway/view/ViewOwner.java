@@ -4,6 +4,9 @@ import dev.throng.protocol.game.Roster;
 
 /** The session of a {@link ClientView}. */
 public interface ViewOwner {
+    /** Returns when the gateway read the client's login or resume. The frames' send times count from then. */
+    long getStartNs();
+
     /** Returns whether the client keeps up. While it does not, the view sends nothing and falls behind. */
     boolean isWritable();
 

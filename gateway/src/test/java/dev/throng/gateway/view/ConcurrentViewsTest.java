@@ -62,6 +62,11 @@ class ConcurrentViewsTest {
         }
 
         @Override
+        public long getStartNs() {
+            return 0;
+        }
+
+        @Override
         public boolean isWritable() {
             return true;
         }

@@ -65,6 +65,11 @@ public final class ViewBenchmark {
         }
 
         @Override
+        public long getStartNs() {
+            return 0;
+        }
+
+        @Override
         public boolean isWritable() {
             return writable;
         }

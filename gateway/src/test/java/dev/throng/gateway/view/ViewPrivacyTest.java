@@ -39,6 +39,11 @@ class ViewPrivacyTest {
         boolean resetRequired;
 
         @Override
+        public long getStartNs() {
+            return 0;
+        }
+
+        @Override
         public boolean isWritable() {
             return true;
         }

@@ -90,4 +90,8 @@ public sealed interface ClientMessage {
             Limits.requireRange("voiceBytes", frame.length, 1, SessionLimits.MAX_VOICE_BYTES);
         }
     }
+
+    /** Asks for a {@link GatewayMessage.ClockReply}, which echoes {@code clientTimeMs}. */
+    @Tag(10)
+    record ClockRequest(long clientTimeMs) implements ClientMessage {}
 }

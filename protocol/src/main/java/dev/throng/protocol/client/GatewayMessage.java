@@ -56,4 +56,8 @@ public sealed interface GatewayMessage {
     /** A member's voice frame. A migration may repeat some; ({@code sessionEpoch}, {@code sequence}) orders them. */
     @Tag(10)
     record Voice(long speakerId, int sessionEpoch, long sequence, byte[] frame) implements GatewayMessage {}
+
+    /** Answers a {@link ClientMessage.ClockRequest}. {@code gatewayTimeMs} is on the clock of the view frames. */
+    @Tag(11)
+    record ClockReply(long clientTimeMs, long gatewayTimeMs) implements GatewayMessage {}
 }

@@ -3,53 +3,72 @@ package dev.throng.protocol.client;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Converts a sender's timestamps to local time, taking the fastest message so far as instantaneous. A message that waited
- * in a queue or a socket buffer therefore keeps its true age, although the two clocks are unrelated.
+ * Converts a gateway's timestamps to local time. A gateway reads a request only after the client has sent it, so each request gives
+ * a lower bound on the local time of every timestamp. No delay of a message or of either process makes that bound too recent.
  */
-final class SenderClock {
-    /** The offset between the clocks may grow by the elapsed time divided by this value, which absorbs drift. */
+public final class SenderClock {
+    /** Two clocks drift apart by at most one part in this many. */
     private static final int DRIFT_DIVISOR = 400;
 
-    /** A new sender's first message was sent after the previous message arrived, so a short gap bounds its age. */
-    private static final long MAX_TRUSTED_GAP_NS = TimeUnit.MILLISECONDS.toNanos(150);
+    /** The bound is early by the delay of its request. A converted time may exceed the bound, and so the true time, by this much. */
+    private static final long TOLERANCE_NS = TimeUnit.MILLISECONDS.toNanos(30);
 
-    /** A message that is faster than all before it by this much shows that a backlog is being read. */
-    private static final long BACKLOG_STEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MAX_ROUNDING_ERROR_NS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long MIN_REQUEST_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MAX_REQUEST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(4);
 
-    private static final long SETTLING_TIME_NS = TimeUnit.MILLISECONDS.toNanos(30);
+    /** The gateway's clock showed {@link #sampleGatewayMs} at or after this local time. */
+    private long sampleLocalNs;
 
-    private boolean hasMessage;
-    private boolean hasOffset;
-    private long offsetNs;
-    private long previousReceiveNs;
-    private boolean settling;
-    private long settledNs;
+    private long sampleGatewayMs;
+    private long previousBoundNs;
+    private long requestDueNs;
+    private long requestIntervalNs;
+    private boolean frameLate;
 
-    /** Notes that the next timestamp is from another sender. */
-    void restart(long nowNs) {
-        hasOffset = false;
-        settling = hasMessage && nowNs - previousReceiveNs > MAX_TRUSTED_GAP_NS;
-        settledNs = nowNs + SETTLING_TIME_NS;
+    /** Starts a view, whose clock showed 0 when the gateway read the login or resume that was sent at {@code requestTimeNs}. */
+    public void restart(long requestTimeNs) {
+        sampleLocalNs = requestTimeNs;
+        sampleGatewayMs = 0;
+        previousBoundNs = requestTimeNs;
+        requestDueNs = requestTimeNs;
+        requestIntervalNs = MIN_REQUEST_INTERVAL_NS;
+        frameLate = false;
     }
 
-    /** Returns false while every message so far may have waited, so that their local times are too recent. */
-    boolean isSettled(long nowNs) {
-        return !settling || nowNs - settledNs >= 0;
-    }
-
-    /** Returns the local time, at most {@code nowNs}, of a message that was sent at {@code sendTimeMs}. */
-    long convertToLocalNs(long sendTimeMs, long nowNs) {
-        long sendTimeNs = TimeUnit.MILLISECONDS.toNanos(sendTimeMs);
-        long observedNs = nowNs - sendTimeNs;
-        if (hasOffset && offsetNs - observedNs > BACKLOG_STEP_NS) {
-            settling = true;
-            settledNs = nowNs + SETTLING_TIME_NS;
+    public void onReply(long requestTimeNs, long gatewayTimeMs) {
+        if (requestTimeNs - computeBoundNs(gatewayTimeMs) > 0) {
+            sampleLocalNs = requestTimeNs;
+            sampleGatewayMs = gatewayTimeMs;
         }
-        offsetNs =
-                hasOffset ? Math.min(observedNs, offsetNs + (nowNs - previousReceiveNs) / DRIFT_DIVISOR) : observedNs;
-        hasOffset = true;
-        hasMessage = true;
-        previousReceiveNs = nowNs;
-        return sendTimeNs + offsetNs;
+    }
+
+    /** Returns whether to send a {@link ClientMessage.ClockRequest} now. Only its reply tells a late frame from a loose bound. */
+    public boolean tryStartRequest(long nowNs) {
+        if (!frameLate || nowNs - requestDueNs < 0) {
+            return false;
+        }
+        requestDueNs = nowNs + requestIntervalNs;
+        requestIntervalNs = Math.min(2 * requestIntervalNs, MAX_REQUEST_INTERVAL_NS);
+        return true;
+    }
+
+    /** Returns the local time, at most {@code nowNs}, of a frame that was sent at {@code sendTimeMs}. */
+    long convertToLocalNs(long sendTimeMs, long nowNs) {
+        if (computeBoundNs(sendTimeMs) - nowNs > MAX_ROUNDING_ERROR_NS) {
+            // A frame from the future shows that a clock has stepped or stopped. It was still sent after the previous
+            // one.
+            sampleLocalNs = previousBoundNs;
+            sampleGatewayMs = sendTimeMs;
+            requestDueNs = nowNs;
+        }
+        previousBoundNs = computeBoundNs(sendTimeMs);
+        frameLate = nowNs - previousBoundNs > TOLERANCE_NS;
+        return frameLate ? previousBoundNs + TOLERANCE_NS : nowNs;
+    }
+
+    private long computeBoundNs(long gatewayTimeMs) {
+        long elapsedNs = TimeUnit.MILLISECONDS.toNanos(gatewayTimeMs - sampleGatewayMs);
+        return sampleLocalNs + elapsedNs - Math.abs(elapsedNs / DRIFT_DIVISOR);
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * listener may read from the decoder, but must not decode, reset or export a cursor within a call.
  */
 public final class ViewDecoder {
-    /** The promised 250 ms, less an allowance for the network's least delay and for a late timer. */
+    /** The promised 250 ms, less the tolerance of {@link SenderClock} and an allowance for a late timer. */
     private static final long STALENESS_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final int MAX_CROWD_COLUMN_COUNT = 64;
@@ -57,6 +57,11 @@ public final class ViewDecoder {
         firstTier = lists[ViewFormat.FIRST_TIER_LIST];
     }
 
+    /** Returns the clock that dates the frames. The caller restarts it for each view, and passes it the clock replies. */
+    public SenderClock getGatewayClock() {
+        return gatewayClock;
+    }
+
     /** Applies one WebSocket message, including its leading byte 0. Throws {@link MalformedMessageException}. */
     public void decodeFrame(byte[] bytes, int offset, int length, long nowNs) {
         checkStaleness(nowNs);
@@ -64,14 +69,18 @@ public final class ViewDecoder {
         states.beginFrame();
         reader.readBounded(ViewFormat.MESSAGE_TYPE);
         int ageMs = reader.readUnsignedByte();
-        long sendTimeMs = reader.readVarint();
+        long frameFreshNs =
+                gatewayClock.convertToLocalNs(reader.readVarint(), nowNs) - TimeUnit.MILLISECONDS.toNanos(ageMs);
+        if (firstTier.isEmpty()) {
+            // The first entries are reported with the staleness of this frame.
+            freshNs = frameFreshNs;
+        }
         while (reader.hasRemaining()) {
             decodeCommand(reader.readUnsignedByte(), nowNs);
             bits.alignToByte();
         }
-        long sendTimeNs = gatewayClock.convertToLocalNs(sendTimeMs, nowNs);
-        if (ageMs != ViewFormat.UNKNOWN_AGE && gatewayClock.isSettled(nowNs)) {
-            freshNs = sendTimeNs - TimeUnit.MILLISECONDS.toNanos(ageMs);
+        if (ageMs != ViewFormat.UNKNOWN_AGE) {
+            freshNs = frameFreshNs;
             checkStaleness(nowNs);
         }
         listener.onFrameEnd();
@@ -138,7 +147,7 @@ public final class ViewDecoder {
             throw new MalformedMessageException("list=%d must be in 0..%d".formatted(listIndex, lists.length - 1));
         }
         switch (command) {
-            case ViewFormat.START -> decodeStart(nowNs);
+            case ViewFormat.START -> decodeStart();
             case ViewFormat.ENTER -> decodeEnter(listIndex, nowNs);
             case ViewFormat.LEAVE -> decodeLeave(lists[listIndex]);
             case ViewFormat.PROMOTE -> decodePromote(getSecondTierList(listIndex));
@@ -159,7 +168,7 @@ public final class ViewDecoder {
         detachedLists.clear();
     }
 
-    private void decodeStart(long nowNs) {
+    private void decodeStart() {
         int formatVersion = reader.readUnsignedByte();
         if (formatVersion != ViewFormat.VERSION) {
             throw new MalformedMessageException(
@@ -169,7 +178,6 @@ public final class ViewDecoder {
         if (!resumed && !entities.isEmpty()) {
             reset();
         }
-        gatewayClock.restart(nowNs);
         replaceShadows(firstTier);
         detachedLists.removeIf(list -> list.listEntitiesWith(EntityRow.DETACHED).isEmpty());
         for (int listIndex = ViewFormat.FIRST_TIER_LIST + 1; listIndex < lists.length; listIndex++) {
@@ -223,7 +231,6 @@ public final class ViewDecoder {
             return;
         }
         if (own) {
-            freshNs = gatewayClock.isSettled(nowNs) ? nowNs : freshNs;
             timedOut = nowNs - freshNs >= STALENESS_TIMEOUT_NS;
         }
         DecodedEntity entity = list.createEntity(entityId);

@@ -30,7 +30,8 @@ final class SessionExamples {
             new ClientMessage.Prepare(),
             new ClientMessage.Ping(),
             new ClientMessage.Pin(8, true),
-            new ClientMessage.Voice(1, new byte[] {1, 2, 3}));
+            new ClientMessage.Voice(1, new byte[] {1, 2, 3}),
+            new ClientMessage.ClockRequest(1000));
 
     static final List<GatewayMessage> GATEWAY_MESSAGES = List.of(
             new GatewayMessage.Welcome(7, GATEWAY),
@@ -59,7 +60,8 @@ final class SessionExamples {
             new GatewayMessage.Ready(),
             new GatewayMessage.Health(true, new byte[3]),
             new GatewayMessage.Health(false, new byte[0]),
-            new GatewayMessage.Voice(8, 1, 70, new byte[] {1, 2, 3}));
+            new GatewayMessage.Voice(8, 1, 70, new byte[] {1, 2, 3}),
+            new GatewayMessage.ClockReply(1000, 300));
 
     static final List<Action> ACTIONS = List.of(
             new Action.Emote(3),

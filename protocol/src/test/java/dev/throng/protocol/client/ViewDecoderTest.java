@@ -184,6 +184,18 @@ class ViewDecoderTest {
 
     private static void runStep(ViewDecoder decoder, JsonNode step) {
         long nowNs = TimeUnit.MILLISECONDS.toNanos(step.get("nowMs").asLong());
+        if (step.has("requestTimeMs")) {
+            decoder.getGatewayClock()
+                    .restart(TimeUnit.MILLISECONDS.toNanos(
+                            step.get("requestTimeMs").asLong()));
+        }
+        if (step.has("clockReply")) {
+            decoder.getGatewayClock()
+                    .onReply(
+                            TimeUnit.MILLISECONDS.toNanos(
+                                    step.at("/clockReply/clientTimeMs").asLong()),
+                            step.at("/clockReply/gatewayTimeMs").asLong());
+        }
         if (step.has("frame")) {
             byte[] frame = HEX.parseHex(step.get("frame").asText());
             decoder.decodeFrame(frame, 0, frame.length, nowNs);

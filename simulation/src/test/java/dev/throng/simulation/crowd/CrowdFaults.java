@@ -65,6 +65,16 @@ final class CrowdFaults {
         cluster.loop.scheduleAfter(Scenario.toNanos(durationSeconds), () -> repairs.forEach(Runnable::run));
     }
 
+    /** Takes {@code stolenFraction} of the node's time, in stalls of 5 to 19 ms at random intervals. */
+    void injectCpuSteal(WorldCluster.Node node, double stolenFraction, double durationSeconds) {
+        double startSeconds = 0;
+        while (startSeconds < durationSeconds) {
+            double stallSeconds = random.nextDouble(0.005, 0.019);
+            schedulePause(node, startSeconds, stallSeconds);
+            startSeconds += stallSeconds * (1 + random.nextDouble(0.1, 1.9) * (1 / stolenFraction - 1));
+        }
+    }
+
     private void schedulePause(WorldCluster.Node node, double startSeconds, double durationSeconds) {
         SimulatedThread thread = node.getThread();
         cluster.loop.scheduleAfter(Scenario.toNanos(startSeconds), thread::pause);

@@ -57,6 +57,37 @@ class SlowNodeTest {
                 .allMatch(sample -> sample.getCounter("avoided") == expectedAvoidedCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0.2", "0.4"})
+    void nodeWithCpuStealIsEmptiedOnceAndRecovers(double stolenFraction) {
+        CrowdRun run = createSettledRun(600);
+        WorldCluster.Node slowNode = findBusiestNode(run);
+        var faults = new CrowdFaults(run.cluster, 1);
+        run.cluster
+                .listRunningNodes()
+                .forEach(node ->
+                        faults.injectCpuSteal(node, node.equals(slowNode) ? stolenFraction : 0.003 * node.nodeId, 50));
+
+        assertThat(run.runUntil(70).getCounter("avoided")).isEqualTo(1);
+        assertThat(countAvatars(slowNode)).isZero();
+
+        run.runUntil(120);
+        faults.injectCpuSteal(slowNode, stolenFraction, 20);
+        CrowdRun.Sample last = run.runUntil(360);
+        assertThat(last.getCounter("avoided")).isZero();
+        assertThat(last.getCounter("avoidances")).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600, 3, 1", "600, 10, 0", "2000, 1, 0"})
+    void cpuStealAvoidsFewNodesAndOnlyWithSpareCapacity(int avatarCount, int slowCount, int expectedAvoidedCount) {
+        CrowdRun run = createSettledRun(avatarCount);
+        var faults = new CrowdFaults(run.cluster, 1);
+        run.cluster.listRunningNodes().subList(0, slowCount).forEach(node -> faults.injectCpuSteal(node, 0.3, 50));
+
+        assertThat(run.runUntil(70).getCounter("avoidances")).isEqualTo(expectedAvoidedCount);
+    }
+
     @Test
     void fullClusterKeepsUsingSlowNode() {
         CrowdRun run = createSettledRun(2_450);

@@ -2,6 +2,7 @@ package dev.throng.world.cluster;
 
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement;
+import dev.throng.world.partition.PlacementConstants;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
@@ -32,13 +33,17 @@ public final class SlownessDetector {
     /** For how long the node must be slow, or no longer slow, before its state changes. */
     private static final long CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(1_200);
 
+    /** Long stalls and late messages may have this many nodes avoided beyond the cluster's share. */
     private static final int MIN_AVOIDED_LIMIT = 2;
+
     private static final int NODES_PER_AVOIDED_NODE = 20;
 
-    private record Peer(long heardNs, double delayNs, int stallPercent, boolean reportsLate) {}
+    private record Peer(long heardNs, double delayNs, int stallPercent, int lateTickPercent, boolean reportsLate) {}
 
     private final NodeContext context;
     private final Map<Integer, Peer> peers = new TreeMap<>();
+    private final TickLateness tickLateness = new TickLateness();
+    private double medianLateTickPercent;
     private List<Integer> lateNodeIds = List.of();
     private long wakeDueNs;
     private long stalledNs;
@@ -59,12 +64,17 @@ public final class SlownessDetector {
     public void onWake(long nowNs) {
         if (nowNs - wakeDueNs >= MIN_DELAY_NS) {
             stalledNs += Math.min(MAX_DELAY_NS, nowNs - wakeDueNs);
+        } else {
+            tickLateness.onWake(nowNs - wakeDueNs);
         }
     }
 
     /** Call it at the end of each call, so that the node's own work is no stall. Its next poll is due at {@code pollDueNs}. */
     public void onReturn(long nowNs, long pollDueNs) {
         wakeDueNs = nowNs + Math.max(0, pollDueNs - nowNs);
+        if (wakeDueNs != nowNs) {
+            tickLateness.onIdle();
+        }
     }
 
     boolean isAvoided() {
@@ -72,7 +82,7 @@ public final class SlownessDetector {
     }
 
     WorldMessage.Slowness createReport() {
-        return new WorldMessage.Slowness((int) stallPercent, lateNodeIds);
+        return new WorldMessage.Slowness((int) stallPercent, tickLateness.getLatePercent(), lateNodeIds);
     }
 
     /** Takes a peer's clock sample, which was {@code delayNs} behind this node's clock. */
@@ -84,10 +94,12 @@ public final class SlownessDetector {
                         context.nanoTime(),
                         smoothValue(known == null ? 0 : known.delayNs, (double) Math.clamp(delayNs, 0, MAX_DELAY_NS)),
                         report.stallPercent(),
+                        report.lateTickPercent(),
                         report.lateNodeIds().contains(context.getNodeId())));
     }
 
     void onTick() {
+        tickLateness.onTick(medianLateTickPercent);
         long nowNs = context.nanoTime();
         if (nowNs - evaluatedNs < INTERVAL_NS - Limits.TICK_NS / 2) {
             return;
@@ -96,6 +108,7 @@ public final class SlownessDetector {
         stalledNs = 0;
         evaluatedNs = nowNs;
         peers.values().removeIf(peer -> nowNs - peer.heardNs > PEER_TIMEOUT_NS);
+        medianLateTickPercent = peers.isEmpty() ? tickLateness.getLatePercent() : findMedian(Peer::lateTickPercent);
         double lateDelayNs = findMedian(Peer::delayNs) + MIN_DELAY_NS;
         lateNodeIds = peers.entrySet().stream()
                 .filter(peer -> peer.getValue().delayNs >= lateDelayNs)
@@ -108,26 +121,33 @@ public final class SlownessDetector {
             unchangedNs = nowNs;
         }
         boolean wasAvoided = avoided;
-        avoided = slow && canBeAvoided();
+        avoided = (slow || tickLateness.isOutlier()) && canBeAvoided();
         if (avoided) {
             context.getCapacityMeter().limitToHalf();
             context.getMetrics().add("avoidances", wasAvoided ? 0 : 1);
         }
     }
 
-    /** The other nodes must have room for all avatars. If too many nodes decide at once, the higher identifiers withdraw. */
+    /**
+     * The other nodes must have room for all avatars. If too many nodes decide at once, the higher identifiers withdraw. Short stalls
+     * cost less than a full cluster, so they have tighter bounds.
+     */
     private boolean canBeAvoided() {
         List<Advertisement.Node> nodes = context.getDirectory().listAvailableNodes();
         List<Advertisement.Node> others = nodes.stream()
                 .filter(node -> node.getNodeId() != context.getNodeId()
                         && (!node.avoided() || (avoided && node.getNodeId() > context.getNodeId())))
                 .toList();
-        return nodes.size() - others.size() <= Math.max(MIN_AVOIDED_LIMIT, nodes.size() / NODES_PER_AVOIDED_NODE)
+        int shareCount = nodes.size() / NODES_PER_AVOIDED_NODE;
+        int maxAvoidedCount = slow ? MIN_AVOIDED_LIMIT + shareCount : Math.max(1, shareCount);
+        double maxFilledFraction = (slow ? Capacity.HOTSPOT_ENTRY : PlacementConstants.SPLIT)
+                + (avoided ? Capacity.CROSSING - Capacity.HOTSPOT_ENTRY : 0);
+        return nodes.size() - others.size() <= maxAvoidedCount
                 && nodes.stream().mapToLong(Advertisement.Node::avatarCount).sum()
                         <= others.stream()
                                         .mapToLong(Advertisement.Node::usableCapacity)
                                         .sum()
-                                * (avoided ? Capacity.CROSSING : Capacity.HOTSPOT_ENTRY);
+                                * maxFilledFraction;
     }
 
     private double findMedian(ToDoubleFunction<Peer> measure) {

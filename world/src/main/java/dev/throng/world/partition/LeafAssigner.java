@@ -34,9 +34,13 @@ final class LeafAssigner {
     private final Map<Integer, Bin> bins = new LinkedHashMap<>();
     private final double tolerance;
 
-    /** Unless {@code evacuating}, the node keeps what exceeds the {@code shares}, and its empty leaves. */
+    /** Unless {@code evacuating}, the node keeps what exceeds the {@code shares}, its empty leaves and the {@code pinnedLeaves}. */
     LeafAssigner(
-            LoadSnapshot snapshot, List<CutPlanner.Share> shares, ToIntFunction<LeafLoad> weigher, boolean evacuating) {
+            LoadSnapshot snapshot,
+            List<CutPlanner.Share> shares,
+            ToIntFunction<LeafLoad> weigher,
+            List<LeafLoad> pinnedLeaves,
+            boolean evacuating) {
         this.snapshot = snapshot;
         this.weigher = weigher;
         double sharedWeight = CutPlanner.sumShares(shares);
@@ -48,8 +52,9 @@ final class LeafAssigner {
         }
         shares.forEach(share -> bins.put(
                 share.regionId(), new Bin(share.regionId(), share.weight(), snapshot.listArea(share.regionId()))));
+        pinnedLeaves.forEach(leaf -> addLeaf(getBin(KEPT), leaf));
         snapshot.leaves().stream()
-                .filter(leaf -> evacuating || leaf.getDemand() > 0)
+                .filter(leaf -> evacuating || (leaf.getDemand() > 0 && !pinnedLeaves.contains(leaf)))
 
                 // The node keeps the first leaves: those that would move the most avatars for their weight.
                 .sorted(Comparator.comparingDouble(

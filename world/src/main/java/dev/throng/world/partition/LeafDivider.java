@@ -42,7 +42,7 @@ final class LeafDivider {
     /** {@code tolerance} is the fraction of the leaf's demand by which a part may miss its share for the sake of a gap. */
     LeafDivider(LeafLoad load, double tolerance, double speedX, double speedY) {
         this.leaf = load.leaf();
-        this.growing = load.getForecast() > load.getDemand() * (1 + PlacementConstants.NOISE);
+        this.growing = load.isGrowing();
         this.points = samplePoints(load.points());
         this.tolerance = tolerance;
         double ratio = Math.clamp((speedX + BASE_SPEED) / (speedY + BASE_SPEED), 1 / MAX_SPEED_RATIO, MAX_SPEED_RATIO);

@@ -45,6 +45,16 @@ public record LeafLoad(int regionId, TreeLeaf leaf, LeafHistory history, List<Cu
                 getDemand() + (int) ((Math.abs(burst) > Math.abs(growth) ? burst : growth) / GROWTH_UNIT));
     }
 
+    /** Returns whether a crowd has left this leaf on foot and is expected back. */
+    boolean isOnRoute() {
+        return history.routeMs() > 0;
+    }
+
+    /** Returns whether logins and teleports are adding to the demand. */
+    boolean isGrowing() {
+        return getForecast() > getDemand() * (1 + NOISE);
+    }
+
     /** Returns whether a crowd is entering this dormant leaf. */
     public boolean isReturnDue(int capacity) {
         return history.dormant() && getDemand() > capacity * NOISE;

@@ -31,10 +31,11 @@ record LoadSnapshot(
      *
      * @param earlierPeak the greatest demand that came on foot, up to {@link PlacementConstants#PEAK_DELAY_MS} ago
      * @param highMs for how long the demand has been high enough to make entries wait
+     * @param onRouteMs for how long the node has had a leaf to which a crowd is expected back
      * @param tenureMs the time since the node last began to lead a region
      * @param speedX the mean speed of its avatars along x, in centimetres a second
      */
-    record Trend(int earlierPeak, int highMs, long tenureMs, double speedX, double speedY) {}
+    record Trend(int earlierPeak, int highMs, int onRouteMs, long tenureMs, double speedX, double speedY) {}
 
     int getCapacity() {
         return node.usableCapacity();

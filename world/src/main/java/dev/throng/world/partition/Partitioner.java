@@ -3,8 +3,8 @@ package dev.throng.world.partition;
 import static dev.throng.world.partition.PlacementConstants.MAX_SPLIT;
 import static dev.throng.world.partition.PlacementConstants.PEAK_DELAY_MS;
 import static dev.throng.world.partition.PlacementConstants.PEAK_MARGIN;
+import static dev.throng.world.partition.PlacementConstants.PIN_TIMEOUT_MS;
 import static dev.throng.world.partition.PlacementConstants.ROUTE_RETENTION_MS;
-import static dev.throng.world.partition.PlacementConstants.SUSTAINED_MS;
 import static dev.throng.world.partition.PlacementConstants.VACANT;
 
 import dev.throng.protocol.game.Limits;
@@ -41,6 +41,7 @@ public final class Partitioner {
     private final IntArrayQueue recentDemands = new IntArrayQueue();
     private final PeakWindow earlierPeak = new PeakWindow(TimeUnit.SECONDS.toNanos(5));
     private int highMs;
+    private int onRouteMs;
     private long tickCount;
 
     public Partitioner(NodeContext context, NodeLoad nodeLoad, Advertiser advertiser) {
@@ -100,11 +101,15 @@ public final class Partitioner {
         }
         // Load within the noise around the cluster's mean is no reason to split, however long it lasts.
         double highFraction = Math.clamp(filledFraction + PEAK_MARGIN, Capacity.HOTSPOT_ENTRY, MAX_SPLIT);
-        highMs = demand > capacity * highFraction ? Math.min(SUSTAINED_MS, highMs + INTERVAL_MS) : 0;
+        highMs = demand > capacity * highFraction ? Math.min(PIN_TIMEOUT_MS, highMs + INTERVAL_MS) : 0;
+        onRouteMs = leaves.stream().anyMatch(LeafLoad::isOnRoute)
+                ? Math.min(PlacementConstants.ROUTE_SETTLING_MS, onRouteMs + INTERVAL_MS)
+                : 0;
         Flow flow = nodeLoad.getFlow();
         return new LoadSnapshot.Trend(
                 (int) earlierPeak.getPeak(nowNs, TimeUnit.MILLISECONDS.toNanos(ROUTE_RETENTION_MS)),
                 highMs,
+                onRouteMs,
                 nodeLoad.getTenureMs(),
                 flow.getSpeedX(),
                 flow.getSpeedY());

@@ -40,7 +40,8 @@ public final class PlacementConstants {
 
     static final double MAX_SPLIT = 1.1;
 
-    static final double FASTK = 4;
+    /** Pinned leaves move after all once their demand alone exceeds this. */
+    static final double MAX_PINNED = 1.25;
     /** A node whose forecast is this many times its demand splits above {@link #BURST_SPLIT}, since it fills within ticks. */
     static final double BURST_FACTOR = 5;
 
@@ -75,6 +76,12 @@ public final class PlacementConstants {
     /** A peak raises the threshold only after this delay, or the threshold would rise with the load. */
     static final int PEAK_DELAY_MS = 30_000;
 
+    /** A node that has had leaves on a route for this long pins them. */
+    static final int ROUTE_SETTLING_MS = 50_000;
+
+    /** Load that stays high for this long moves pinned leaves too. */
+    static final int PIN_TIMEOUT_MS = 45_000;
+
     /** A node advertises its peak of this window. */
     public static final int PEAK_WINDOW_MS = 120_000;
 
@@ -94,7 +101,8 @@ public final class PlacementConstants {
                 Capacity.HOTSPOT_ENTRY,
                 Capacity.ENTRY,
                 Capacity.CROSSING,
-                MAX_SPLIT);
+                MAX_SPLIT,
+                MAX_PINNED);
         requireAscending(
                 "P7: no second split within 60 s, and a release within 120 s despite two failovers",
                 60_000,

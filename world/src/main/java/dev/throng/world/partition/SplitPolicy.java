@@ -144,7 +144,7 @@ final class SplitPolicy {
         List<CutPlanner.Share> shares = targets.stream()
                 .map(node -> new CutPlanner.Share(node.regionId(), node.usableCapacity() * level - basis.getLoad(node)))
                 .toList();
-        var assigner = new LeafAssigner(snapshot, shares, basis::getWeight, evacuating);
+        var assigner = new LeafAssigner(snapshot, shares, basis::getWeight, listPinnedLeaves(), evacuating);
         List<Transfer> transfers = new ArrayList<>();
         for (Advertisement.Node node : targets) {
             List<LeafLoad> leaves = assigner.listLeaves(node.regionId());
@@ -154,6 +154,23 @@ final class SplitPolicy {
             }
         }
         return transfers;
+    }
+
+    /**
+     * Returns the leaves of a settled route, unless an idle node can take them or the overload is severe or lasting. On a busy target
+     * they would overload it at another phase of the oscillation, and each such move would cause the next.
+     */
+    private List<LeafLoad> listPinnedLeaves() {
+        List<LeafLoad> routeLeaves = snapshot.leaves().stream()
+                .filter(leaf -> leaf.isOnRoute() && !leaf.isGrowing())
+                .toList();
+        boolean pinned = !evacuating
+                && snapshot.trend().onRouteMs() >= PlacementConstants.ROUTE_SETTLING_MS
+                && snapshot.trend().highMs() < PlacementConstants.PIN_TIMEOUT_MS
+                && snapshot.node().avatarCount() <= snapshot.getCapacity()
+                && Basis.PRESENT.sumWeights(routeLeaves) <= snapshot.getCapacity() * PlacementConstants.MAX_PINNED
+                && snapshot.listTargets().stream().allMatch(node -> Basis.PEAK.getFraction(node) > VACANT);
+        return pinned ? routeLeaves : List.of();
     }
 
     /** Groups cannot be divided, so a part may be too large to relieve anybody. No part may make its target split in turn. */

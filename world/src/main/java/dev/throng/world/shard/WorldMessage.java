@@ -29,8 +29,8 @@ public sealed interface WorldMessage {
     @Tag(14)
     record ClockSample(long timeNs, boolean settled, Slowness slowness) implements ForGossip {}
 
-    /** The share of time for which the sender stalls, and the peers whose messages reach it late. */
-    record Slowness(int stallPercent, List<Integer> lateNodeIds) {}
+    /** The share of time for which the sender stalls, that of its ticks which short stalls delay, and the peers whose messages reach it late. */
+    record Slowness(int stallPercent, int lateTickPercent, List<Integer> lateNodeIds) {}
 
     /**
      * New advertisements; a heartbeat has none.

@@ -34,6 +34,7 @@ class PlannerTest {
     private long sequence;
     private int earlierPeak;
     private int highMs;
+    private int onRouteMs;
     private int usableCapacity = CAPACITY;
     private NodeState state = NodeState.ACTIVE;
     private boolean avoided;
@@ -71,6 +72,25 @@ class PlannerTest {
         assertThat(planTransfers(createLoad(WEST, 900))).isEmpty();
         highMs = PlacementConstants.SUSTAINED_MS;
         assertSingleTransfer(Transfer.Reason.SPLIT, createLoad(WEST, 900));
+    }
+
+    @Test
+    void settledRouteMovesOnlyToIdleNodesOrUnderLastingLoad() {
+        LeafLoad peak = createLoad(WEST, 980);
+        LeafLoad returned = peak.addSample(new LeafLoad.Sample(List.of(), 0, 0, 0), 100, CAPACITY)
+                .addSample(new LeafLoad.Sample(peak.points(), 980, 0, 0), 100, CAPACITY);
+        setOtherLoads(200);
+        assertSingleTransfer(Transfer.Reason.SPLIT, returned);
+
+        onRouteMs = PlacementConstants.ROUTE_SETTLING_MS;
+        assertThat(planTransfers(returned)).isEmpty();
+
+        highMs = PlacementConstants.PIN_TIMEOUT_MS;
+        assertSingleTransfer(Transfer.Reason.SPLIT, returned);
+
+        highMs = 0;
+        setOtherLoads(0);
+        assertSingleTransfer(Transfer.Reason.SPLIT, returned);
     }
 
     @Test
@@ -170,7 +190,7 @@ class PlannerTest {
         return Planner.planTransfers(new LoadSnapshot(
                 node,
                 List.of(leaves),
-                new LoadSnapshot.Trend(earlierPeak, highMs, PlacementConstants.MIN_TENURE_MS, 0, 0),
+                new LoadSnapshot.Trend(earlierPeak, highMs, onRouteMs, PlacementConstants.MIN_TENURE_MS, 0, 0),
                 directory,
                 Set.of(),
                 0,
