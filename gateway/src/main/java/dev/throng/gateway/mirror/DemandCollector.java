@@ -32,6 +32,15 @@ public final class DemandCollector {
         urgent |= demand.regionIds.add(regionId) && mirror.findRing(regionId) == null;
     }
 
+    /** Extends the region's subscription, and returns false if there is none. */
+    public boolean renewRegion(int regionId) {
+        boolean subscribed = mirror.isSubscribed(regionId);
+        if (subscribed) {
+            demand.regionIds.add(regionId);
+        }
+        return subscribed;
+    }
+
     /** Asks for the region of an avatar that is not in the mirror, if it is online. */
     public void addAbsentAvatar(long avatarId, boolean firstRequest) {
         demand.absentAvatarIds.add(avatarId);

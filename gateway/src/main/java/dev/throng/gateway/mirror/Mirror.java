@@ -208,6 +208,10 @@ public final class Mirror {
         return region == null ? null : region.ring;
     }
 
+    boolean isSubscribed(int regionId) {
+        return regions.contains(regionId);
+    }
+
     void submitDemand(Demand demand, boolean urgent) {
         demands.add(demand);
         if (urgent) {

@@ -33,9 +33,6 @@ public final class ClientView {
 
     private static final long SUMMARY_TIMEOUT_MS = 200;
 
-    /** An avatar that is in handoff during the keyframes of a new area appears only in the second index after them. */
-    private static final long NEW_AREA_RESUME_MS = 275;
-
     /** How often the view renews what it needs from the mirror, and asks to gather its group. */
     private static final long DEMAND_INTERVAL_MS = 200;
 
@@ -106,7 +103,10 @@ public final class ClientView {
         selection = new TierSelection(context, lists, interests);
         secondTier = new SecondTierSchedule(nowMs);
         for (ViewCursor.Entry entry : cursor) {
-            int flags = FirstTierList.UNVERIFIED | (entry.stale() ? FirstTierList.MARKED : 0);
+            boolean stranger = entry.entityId() != avatarId && !interests.isRelated(entry.entityId());
+            int flags = FirstTierList.UNVERIFIED
+                    | (entry.stale() ? FirstTierList.MARKED : 0)
+                    | (stranger ? FirstTierList.CLAIMED_REGION : 0);
             int regionId = entry.entityId() == avatarId ? ownRegionId : entry.regionId();
             lists.first.addEntry(
                     entry.entityId(),
@@ -121,7 +121,7 @@ public final class ClientView {
             firstTier.requireReset();
         }
         position = PackedPosition.pack(state.position().x(), state.position().y(), 0);
-        minResumeMs = context.mirror.isCovered(position) ? 0 : NEW_AREA_RESUME_MS;
+        minResumeMs = context.mirror.isCovered(position) ? 0 : CursorVerifier.NEW_AREA_DELAY_MS;
         startArea(nowMs);
         schedulerIndex = context.scheduler.addView(this, nowMs);
         context.counters.increment(Counter.VIEWS);
@@ -310,7 +310,7 @@ public final class ClientView {
         context.demand.addViewer(position);
         context.demand.addRegion(ownRegionId);
         for (ObservedRegion region : marks.getRegions()) {
-            context.demand.addRegion(region.regionId);
+            context.demand.renewRegion(region.regionId);
         }
         interests.searchAbsentAvatars();
         if (marks.getRegions().length > 1 || !owner.isWritable()) {
@@ -341,7 +341,6 @@ public final class ClientView {
             writeStart();
         }
         interests.setViewerPosition(position);
-        interests.resolveOfferAges(own, nowMs);
         firstTier.writeUpdate(own, nowMs);
         if (firstTier.isResetRequired()) {
             return false;

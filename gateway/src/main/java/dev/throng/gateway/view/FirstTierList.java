@@ -8,7 +8,7 @@ final class FirstTierList extends EntryList {
     /** The client has the gateway's stale mark. */
     static final int MARKED = 1;
 
-    /** The entry comes from a cursor, and the client has yet to prove entitled to it. */
+    /** The entry comes from a cursor, and each version that it lacks must pass the {@link CursorVerifier}. */
     static final int UNVERIFIED = 2;
 
     /** In the current frame, the entry may lack versions. */
@@ -19,6 +19,9 @@ final class FirstTierList extends EntryList {
 
     /** This view sent the client's version as a step, so the client can predict the next one. */
     static final int PREDICTED = 16;
+
+    /** Only a cursor says that this stranger is in the entry's region, so the entry must cause no subscription to it. */
+    static final int CLAIMED_REGION = 32;
 
     long[] entityIds = new long[handles.length];
 

@@ -21,17 +21,13 @@ final class FirstTierSender {
     /** An entity has left before the retained frames if its region's leader still lacks it this long after the view missed it. */
     private static final long ABSENCE_CONFIRMATION_MS = 900;
 
-    private static final long[] NO_POSITIONS = {};
-
     private final ViewContext context;
     private final ByteWriter writer;
     private final BitWriter bits;
     private final EntitySnapshot entity;
     private final FirstTierList list;
     private final Interests interests;
-
-    /** Where the own avatar has been since the cursor's version, once that is known. */
-    private long[] ownPositions = NO_POSITIONS;
+    private final CursorVerifier verifier;
 
     /** When an entity last went missing from the mirror. */
     private long missedMs;
@@ -45,6 +41,7 @@ final class FirstTierSender {
         this.context = context;
         this.list = list;
         this.interests = interests;
+        verifier = new CursorVerifier(context);
         writer = context.writer;
         bits = context.bits;
         entity = context.snapshot;
@@ -130,7 +127,10 @@ final class FirstTierSender {
             setRegion(index, entity.getNextShardId());
         }
         ObservedRegion region = list.regions[index];
-        context.demand.addRegion(region.regionId);
+        if (!demandRegion(index)) {
+            flagEntry(index, verifier.searchOwnAreas(nowMs) ? FirstTierList.ENDED : FirstTierList.BEHIND);
+            return;
+        }
         resetRequired |= region.confirmedMs > missedMs + ABSENCE_CONFIRMATION_MS;
         flagEntry(index, FirstTierList.BEHIND);
     }
@@ -145,9 +145,11 @@ final class FirstTierSender {
         }
         switch (gap <= 0 ? HistoryReader.Result.COMPLETE : context.history.findVersions(entity, gap)) {
             case COMPLETE -> {
-                if (!list.hasFlag(index, FirstTierList.UNVERIFIED) || verifyEntry(index, gap, nowMs)) {
+                if (list.hasFlag(index, FirstTierList.UNVERIFIED)) {
+                    resumeEntry(index, handle, gap, nowMs);
+                } else {
                     list.handles[index] = handle;
-                    writeVersions(index, gap);
+                    writeVersions(index, gap, Math.max(0, gap));
                 }
             }
             case PENDING -> {
@@ -163,27 +165,35 @@ final class FirstTierSender {
         }
     }
 
-    /** A cursor is the client's claim, so it could name anyone. An entry to which the client is not entitled ends without a version. */
-    private boolean verifyEntry(int index, int gap, long nowMs) {
-        long[] positions = VersionWriter.listPositions(context.history, gap, entity.position);
+    /** A stranger's entry ends before its first version out of range, and has no handle until all versions have been checked. */
+    private void resumeEntry(int index, int handle, int gap, long nowMs) {
+        boolean stranger = index > 0 && !interests.isRelated(entity.base.id());
         if (index == 0) {
-            ownPositions = positions;
+            verifier.recordOwnPositions(gap, nowMs);
+        } else if (stranger && !verifier.hasOwnPositions()) {
+            flagEntry(index, FirstTierList.BEHIND);
+            return;
         }
-        if (interests.isEntitled(entity.base, ownPositions, positions[positions.length - 1], nowMs)) {
+        int allowedCount = stranger ? verifier.countAllowedVersions(gap) : Math.max(0, gap);
+        if (allowedCount == CursorVerifier.NOT_ENTITLED) {
+            flagEntry(index, FirstTierList.ENDED);
+            return;
+        }
+        writeVersions(index, gap, allowedCount);
+        if (!stranger || !list.hasFlag(index, FirstTierList.BEHIND)) {
             list.setFlag(index, FirstTierList.UNVERIFIED, false);
-            return true;
+            list.handles[index] = handle;
         }
-        boolean undecided = ownPositions.length == 0 || interests.isTradePartner(entity.base.id());
-        flagEntry(index, undecided ? FirstTierList.BEHIND : FirstTierList.ENDED);
-        return false;
     }
 
-    private void writeVersions(int index, int gap) {
+    /** Writes up to {@code allowedCount} of the {@code gap} found versions, and ends the entry before one that is not allowed. */
+    private void writeVersions(int index, int gap, int allowedCount) {
         int fittingCount = gap <= 1
                 ? Math.max(0, gap)
                 : VersionWriter.countFitting(context.history, gap, MAX_FRAME_BYTES - writer.size());
-        int count =
-                index == 0 ? fittingCount : VersionWriter.countVisible(context.history, gap, fittingCount, interests);
+        int count = index == 0
+                ? fittingCount
+                : VersionWriter.countVisible(context.history, gap, Math.min(fittingCount, allowedCount), interests);
         if (count > 0) {
             boolean endsWithStep = VersionWriter.writeVersions(context, gap, count, interests, index == 0);
             list.setFlag(index, FirstTierList.PREDICTED, endsWithStep);
@@ -201,15 +211,26 @@ final class FirstTierSender {
 
     /** The region of an older version than the client's says nothing about its next one, and neither does a home shard. */
     private void setRegion(int index, int regionId) {
-        if (list.regions[index].regionId != regionId
-                && !ShardIds.isHome(regionId)
-                && (int) entity.version - list.sentVersions[index] >= 0) {
-            list.regions[index] = context.regions.getRegion(regionId);
-            list.regionsChanged = true;
+        if (!ShardIds.isHome(regionId) && (int) entity.version - list.sentVersions[index] >= 0) {
+            list.setFlag(index, FirstTierList.CLAIMED_REGION, false);
+            if (list.regions[index].regionId != regionId) {
+                list.regions[index] = context.regions.getRegion(regionId);
+                list.regionsChanged = true;
+            }
         }
         if (entity.status != EntityStatus.LIVE) {
-            context.demand.addRegion(list.regions[index].regionId);
+            demandRegion(index);
         }
+    }
+
+    /** Returns false if the entry's region has no subscription, and only a cursor names it. */
+    private boolean demandRegion(int index) {
+        int regionId = list.regions[index].regionId;
+        if (list.hasFlag(index, FirstTierList.CLAIMED_REGION)) {
+            return context.demand.renewRegion(regionId);
+        }
+        context.demand.addRegion(regionId);
+        return true;
     }
 
     private void flagEntry(int index, int flag) {

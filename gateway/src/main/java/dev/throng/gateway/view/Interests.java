@@ -1,18 +1,13 @@
 package dev.throng.gateway.view;
 
-import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.mirror.EntityTable;
-import dev.throng.gateway.mirror.HistoryReader;
-import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.mirror.SpatialIndex;
 import dev.throng.gateway.stream.EntityState;
 import dev.throng.gateway.stream.PackedPosition;
-import dev.throng.gateway.stream.VersionRecord;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
-import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
 import java.util.ArrayList;
@@ -29,14 +24,6 @@ final class Interests {
     /** The promised 1 km, and the distance that two avatars cover between selections. */
     private static final int PERFORMER_RANGE = 105_000;
 
-    /** What two avatars can add to their distance during an absence of 5 s. */
-    private static final int RESUME_MARGIN = 25_000;
-
-    /** An offer opens before its receiver's region has checked the reach. One that is open after this long has passed that check. */
-    private static final long OFFER_VALIDATION_MS = 600;
-
-    private record OpenTrade(Trade trade, long partnerId, long validatedMs) {}
-
     final GroupMembers members;
 
     private final ViewContext context;
@@ -45,7 +32,7 @@ final class Interests {
     /** The version as of which the initial roster and trades are current. */
     private final long attachedVersion;
 
-    private final List<OpenTrade> openTrades = new ArrayList<>(0);
+    private final List<Trade> openTrades = new ArrayList<>(0);
     private final Set<Long> pinnedIds = new LinkedHashSet<>(0);
 
     /** The members and trade partners that were not in the world at the latest selection, or have left it since. */
@@ -53,7 +40,6 @@ final class Interests {
 
     private Roster roster;
     private long viewerPosition;
-    private boolean hasOfferOfUnknownAge;
     private boolean rosterChanged;
     private boolean changed = true;
 
@@ -63,8 +49,7 @@ final class Interests {
         attachedVersion = state.version();
         roster = state.roster();
         members = new GroupMembers(context, avatarId, roster);
-        state.openTrades().forEach(this::addTrade);
-        hasOfferOfUnknownAge = state.openTrades().stream().anyMatch(trade -> trade.offererId() == avatarId);
+        openTrades.addAll(state.openTrades());
     }
 
     Roster getRoster() {
@@ -93,10 +78,10 @@ final class Interests {
                 rosterChanged = true;
                 changed = true;
             }
-            case EntityEvent.TradeOpened opened -> addTrade(opened.trade());
+            case EntityEvent.TradeOpened opened -> changed |= openTrades.add(opened.trade());
             case EntityEvent.TradeClosed closed ->
-                openTrades.removeIf(open -> open.trade.offererId() == closed.offererId()
-                        && open.trade.offerSequence() == closed.offerSequence());
+                openTrades.removeIf(trade ->
+                        trade.offererId() == closed.offererId() && trade.offerSequence() == closed.offerSequence());
             default -> {}
         }
     }
@@ -109,29 +94,13 @@ final class Interests {
         }
     }
 
-    boolean isTradePartner(long entityId) {
-        return openTrades.stream().anyMatch(open -> open.partnerId == entityId);
+    /** Returns whether the entity is a member or a trade partner, which the client sees at any distance. */
+    boolean isRelated(long entityId) {
+        return members.contains(entityId) || openTrades.stream().anyMatch(trade -> getPartnerId(trade) == entityId);
     }
 
     void onEntryEnded(long entityId) {
-        changed |= members.contains(entityId) || isTradePartner(entityId);
-    }
-
-    /** Takes the age of the offers that the view started with from the own avatar's recent versions, once the mirror has them. */
-    void resolveOfferAges(EntitySnapshot own, long nowMs) {
-        if (!hasOfferOfUnknownAge || !own.isInWorld() || own.version < attachedVersion) {
-            return;
-        }
-        int versionCount = (int) (OFFER_VALIDATION_MS / Limits.TICK_MS);
-        HistoryReader.Result result = context.history.findVersions(own, versionCount);
-        hasOfferOfUnknownAge = result == HistoryReader.Result.PENDING;
-        if (result == HistoryReader.Result.COMPLETE) {
-            openTrades.replaceAll(open -> {
-                long openedMs = nowMs - (long) findOfferAge(open.trade, versionCount) * Limits.TICK_MS;
-                return new OpenTrade(
-                        open.trade, open.partnerId, Math.min(open.validatedMs, openedMs + OFFER_VALIDATION_MS));
-            });
-        }
+        changed |= isRelated(entityId);
     }
 
     void setViewerPosition(long position) {
@@ -140,24 +109,16 @@ final class Interests {
 
     /** Returns whether the client may learn that the entity is at {@code position}. */
     boolean isVisible(EntityState entity, long position) {
-        return PackedPosition.isWithin(viewerPosition, position, getRange(entity))
-                || members.contains(entity.id())
-                || isTradePartner(entity.id());
+        return isInRange(entity, position, viewerPosition) || isRelated(entity.id());
     }
 
-    /** Returns whether the client can have had the entity in its first tier, when that stood at {@code entityPosition}. */
-    boolean isEntitled(EntityState entity, long[] ownPositions, long entityPosition, long nowMs) {
-        for (long position : ownPositions) {
-            if (PackedPosition.isWithin(position, entityPosition, getRange(entity) + RESUME_MARGIN)) {
-                return true;
-            }
-        }
-        return members.contains(entity.id())
-                || openTrades.stream().anyMatch(open -> open.partnerId == entity.id() && nowMs >= open.validatedMs);
+    /** Returns whether a stranger at {@code position} may be shown to a viewer at {@code ownPosition}. */
+    static boolean isInRange(EntityState entity, long position, long ownPosition) {
+        return PackedPosition.isWithin(ownPosition, position, entity.performer() ? PERFORMER_RANGE : PIN_RANGE);
     }
 
     /** Returns the handles of the avatars that the first tier needs now, the own one among them. */
-    IntArrayList listRequiredHandles(SpatialIndex index, int ownHandle, long ownPosition, long nowMs) {
+    IntArrayList listRequiredHandles(SpatialIndex index, int ownHandle, long ownPosition) {
         boolean firstRequest = changed;
         changed = false;
         absentIds.clear();
@@ -166,12 +127,8 @@ final class Interests {
         for (int memberIndex = 0; memberIndex < members.size(); memberIndex++) {
             addIfInWorld(handles, members.getId(memberIndex), members.readMember(memberIndex), firstRequest);
         }
-        for (OpenTrade open : openTrades) {
-            if (nowMs >= open.validatedMs) {
-                addIfInWorld(handles, open.partnerId, readAvatar(open.partnerId), firstRequest);
-            } else {
-                changed |= !addIfInPinRange(handles, open.partnerId, ownPosition);
-            }
+        for (Trade trade : openTrades) {
+            addIfInWorld(handles, getPartnerId(trade), readAvatar(getPartnerId(trade)), firstRequest);
         }
         pinnedIds.forEach(pinnedId -> addIfInPinRange(handles, pinnedId, ownPosition));
         for (int handle : index.performerHandles) {
@@ -193,29 +150,8 @@ final class Interests {
         }
     }
 
-    private static int getRange(EntityState entity) {
-        return entity.performer() ? PERFORMER_RANGE : PIN_RANGE;
-    }
-
-    /** Returns the age of the found version that opened the trade, or {@code versionCount} if none did. */
-    private int findOfferAge(Trade trade, int versionCount) {
-        var opened = new EntityEvent.TradeOpened(trade);
-        for (int age = 0; age < versionCount; age++) {
-            VersionRecord record = context.history.findRecord(age);
-            if (record != null
-                    && record.readEvents(EntityEvent.TradeOpened.class).contains(opened)) {
-                return age;
-            }
-        }
-        return versionCount;
-    }
-
-    private void addTrade(Trade trade) {
-        openTrades.add(
-                trade.offererId() == avatarId
-                        ? new OpenTrade(trade, trade.receiverId(), context.mirror.getNowMs() + OFFER_VALIDATION_MS)
-                        : new OpenTrade(trade, trade.offererId(), Mirror.NEVER_MS));
-        changed = true;
+    private long getPartnerId(Trade trade) {
+        return trade.offererId() == avatarId ? trade.receiverId() : trade.offererId();
     }
 
     private int readAvatar(long entityId) {
@@ -233,10 +169,11 @@ final class Interests {
         }
     }
 
-    private boolean addIfInPinRange(IntArrayList handles, long entityId, long ownPosition) {
+    private void addIfInPinRange(IntArrayList handles, long entityId, long ownPosition) {
         int handle = readAvatar(entityId);
-        return context.snapshot.isInWorld()
-                && PackedPosition.isWithin(context.snapshot.position, ownPosition, PIN_RANGE)
-                && handles.addInt(handle);
+        if (context.snapshot.isInWorld()
+                && PackedPosition.isWithin(context.snapshot.position, ownPosition, PIN_RANGE)) {
+            handles.addInt(handle);
+        }
     }
 }

@@ -72,7 +72,7 @@ final class TierSelection {
         context.counters.increment(Counter.VIEW_SELECTIONS);
         selectedPosition = position;
         keyframeCount = index.keyframeCount;
-        IntArrayList requiredHandles = interests.listRequiredHandles(index, ownHandle, position, nowMs);
+        IntArrayList requiredHandles = interests.listRequiredHandles(index, ownHandle, position);
         // Ranks are exact for one moment if the viewer's position is as old as the others'.
         long centre = index.findPosition(ownHandle);
         if (centre == SpatialIndex.NO_POSITION || !PackedPosition.isWithin(centre, position, MAX_INDEX_LAG)) {

@@ -10,8 +10,6 @@ import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.BitWriter;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.game.EntityEvent;
-import dev.throng.protocol.game.Limits;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the versions that a {@link HistoryReader} has found into first-tier versions for one client. */
@@ -87,26 +85,6 @@ final class VersionWriter {
             }
         }
         return stepCount > 0;
-    }
-
-    /** Returns {@code position}, and where the entity would be without each of the teleports in the found versions. */
-    static long[] listPositions(HistoryReader history, int versionCount, long position) {
-        var positions = new LongArrayList();
-        positions.addLong(position);
-        int x = PackedPosition.getX(position);
-        int y = PackedPosition.getY(position);
-        for (int age = 0; age < versionCount; age++) {
-            VersionRecord record = history.findRecord(age);
-            if (record == null) {
-                continue;
-            }
-            for (EntityEvent.Teleported teleported : record.readEvents(EntityEvent.Teleported.class)) {
-                x = Math.clamp((long) x - teleported.dx(), 0, Limits.WORLD_SIZE);
-                y = Math.clamp((long) y - teleported.dy(), 0, Limits.WORLD_SIZE);
-                positions.addLong(PackedPosition.pack(x, y, 0));
-            }
-        }
-        return positions.toLongArray();
     }
 
     private static void writeEvents(

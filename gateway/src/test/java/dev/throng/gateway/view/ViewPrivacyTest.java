@@ -8,7 +8,6 @@ import dev.throng.gateway.view.fixture.FakeWorld;
 import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.client.ViewCursor;
 import dev.throng.protocol.client.ViewFormat;
-import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
@@ -21,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client cannot learn of a distant stranger, whether it reads slowly or forges its cursor. */
@@ -160,22 +160,79 @@ class ViewPrivacyTest {
         assertThat(client.received).contains("own chat");
     }
 
-    @Test
-    void resumeRevealsNoDistantReceiverOfNewOffer() {
-        stranger.x = FAR_X;
-        world.connectClient(stranger, 2);
-        CheckedClient client = world.connectClient(own, 1);
+    @ParameterizedTest
+    @CsvSource({"49000, true", "51000, false", "74000, false"})
+    void forgedCursorGetsChatOnlyWithinPinRange(int distance, boolean expectsChat) {
+        world.behaviour = _ -> {};
+        stranger.x = own.x + distance;
         world.runFor(1_000);
-        own.addEvent(new EntityEvent.TradeOpened(new Trade(own.id(), 5, stranger.id(), 16, 0)));
-        world.runFor(100);
+        List<ViewCursor.Entry> cursor = List.of(createEntry(own), createEntry(stranger));
+        stranger.addEvent(DISTANT_CHAT);
+        world.runFor(1_000);
+
+        var client = new RawClient();
+        openView(cursor, client);
+        world.runFor(1_000);
+
+        assertThat(client.received.indexOf("distant chat") >= 0).isEqualTo(expectsChat);
+    }
+
+    @Test
+    void resumeFollowsPinnedStrangerOnlyUntilItLeavesPinRange() {
+        world.behaviour = _ -> {};
+        stranger.x = own.x + 48_000;
+        CheckedClient client = world.connectClient(own, 1);
+        client.view.setPinned(stranger.id(), true);
+        world.runFor(1_000);
+        client.disconnect();
+        world.behaviour = entity -> entity.x += entity == stranger ? 100 : 0;
+        var nearbyChat = new EntityEvent.Chatted(1, 0, "nearby chat");
+        world.runFor(500);
+        stranger.addEvent(nearbyChat);
+        world.runFor(1_000);
+        stranger.addEvent(DISTANT_CHAT);
+        world.runFor(3_000);
 
         client.connect(2);
-        world.runFor(400);
-        own.addEvent(new EntityEvent.TradeClosed(own.id(), 5, ActionStatus.OUT_OF_REACH));
         world.runFor(1_000);
 
-        assertThat(client.findTier(stranger)).isNull();
-        assertThat(client.leftIds).isEmpty();
+        assertThat(client.events).containsExactly(nearbyChat);
+        assertThat(client.leftIds).containsExactly(stranger.id());
+    }
+
+    /** A reset in one case and a leave in the other would also tell the client which region owns the stranger. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forgedCursorSubscribesToNoDistantRegion(boolean namesOwningRegion) {
+        stranger.x = FAR_X;
+        world.runFor(1_000);
+        long entityId = namesOwningRegion ? stranger.id() : stranger.id() + 1;
+        var entry = new ViewCursor.Entry(entityId, stranger.version(), stranger.getRegionId(), false);
+
+        var client = new RawClient();
+        openView(List.of(createEntry(own), entry), client);
+        world.runFor(2_000);
+
+        assertThat(world.getNode(1).mirror.getRegions()).hasSize(1);
+        assertThat(client.resetRequired).isFalse();
+    }
+
+    @Test
+    void resumeContinuesNeighbourOfPositionFromWhichOwnAvatarTeleported() {
+        CheckedClient client = world.connectClient(own, 1);
+        world.runFor(1_000);
+        client.disconnect();
+        var nearbyChat = new EntityEvent.Chatted(1, 0, "nearby chat");
+        stranger.addEvent(nearbyChat);
+        world.runFor(200);
+        teleportAvatar(own, FAR_X);
+        world.runFor(1_000);
+
+        client.connect(2);
+        world.runFor(1_000);
+
+        assertThat(client.events).contains(nearbyChat);
+        assertThat(client.leftIds).containsExactly(stranger.id());
     }
 
     @Test

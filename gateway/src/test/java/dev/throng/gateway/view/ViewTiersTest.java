@@ -231,14 +231,13 @@ class ViewTiersTest {
     }
 
     @Test
-    void showsNothingOfDistantStrangerWhoIsOfferedATrade() {
+    void showsNothingOfDistantStrangerWhoRejectsAnOffer() {
         FakeEntity stranger = world.addEntity(2, FAR_X, Y);
         world.connectClient(stranger, 1);
         CheckedClient client = world.connectClient(world.addEntity(1, 1_000, Y), 1);
         world.runFor(1_000);
 
         client.avatar.addEvent(new EntityEvent.TradeOpened(new Trade(1, 5, stranger.id(), 16, 0)));
-        world.runFor(150);
         client.avatar.addEvent(new EntityEvent.TradeClosed(1, 5, ActionStatus.OUT_OF_REACH));
         world.runFor(2_000);
 

@@ -38,7 +38,7 @@ public sealed interface EntityEvent {
     @Tag(8)
     record ItemRemoved(long itemId) implements Private {}
 
-    /** A trade has opened, as seen by either party. */
+    /** A trade has opened, as seen by either party. A rejected offer opens and closes in one version of the offerer. */
     @Tag(9)
     record TradeOpened(Trade trade) implements Private {}
 

@@ -63,17 +63,17 @@ public final class Actions {
         return state.clone();
     }
 
-    /** Applies {@code action}; {@code hint} is described in {@link InputRecords}. */
-    public void apply(Avatar actor, Action action, int hint) {
+    /** Applies {@code action} by the rules of the entry's {@code formatVersion}; {@code hint} is described in {@link InputRecords}. */
+    public void apply(Avatar actor, Action action, int hint, int formatVersion) {
         actor.actionRate += 0.2f;
-        ActionStatus status = execute(actor, action, hint);
+        ActionStatus status = execute(actor, action, hint, formatVersion);
         if (status != ActionStatus.PENDING) {
             actor.complete(actor.lastInputSequence(), status);
         }
     }
 
     /** Returns the final status, or PENDING if a message or a command completes the action. */
-    private ActionStatus execute(Avatar actor, Action action, int hint) {
+    private ActionStatus execute(Avatar actor, Action action, int hint, int formatVersion) {
         if (action instanceof Action.Targeted targeted
                 && (targeted.targetId() == actor.id || targeted.targetId() <= 0)) {
             return ActionStatus.NOT_FOUND;
@@ -92,7 +92,7 @@ public final class Actions {
                         ? ActionStatus.INVENTORY_FULL
                         : sendRequest(pickup, hint, new EntityMessage.Pickup(EntityMessage.Origin.of(actor)));
             case Action.Drop drop -> drop(actor, drop.itemId());
-            case Action.OfferTrade offer -> trades.offer(actor, offer, hint);
+            case Action.OfferTrade offer -> trades.offer(actor, offer, hint, formatVersion);
             case Action.AcceptTrade accept -> trades.accept(actor, accept);
             case Action.DeclineTrade decline -> trades.decline(actor, decline);
             case Action.CancelTrade cancel -> trades.cancel(actor, cancel, hint);

@@ -28,8 +28,12 @@ public final class Avatar extends Entity {
         int remainingMs = Limits.TRADE_TIMEOUT_MS;
         long cancelSequence;
 
-        OpenTrade(Trade trade) {
+        /** Whether {@link EntityEvent.TradeOpened} was emitted. Until then, clients and gateways do not know the trade. */
+        boolean announced;
+
+        OpenTrade(Trade trade, boolean announced) {
             this.trade = trade;
+            this.announced = announced;
         }
     }
 
@@ -47,6 +51,9 @@ public final class Avatar extends Entity {
 
     /** Format 2 never sets it, so its avatars, which can still be in a channel after an upgrade, need no conversion. */
     private static final int HAS_CLAIMS_FLAG = 2;
+
+    /** Encodes an unannounced offer in the field {@code remainingMs}, which is positive in format 2 and unused at an offerer. */
+    private static final int UNANNOUNCED_MS = 0;
 
     private int heading;
     private long lastInputSequence;
@@ -307,7 +314,10 @@ public final class Avatar extends Entity {
                 heading,
                 roster,
                 listItemIds(),
-                trades.stream().map(open -> open.trade).toList(),
+                trades.stream()
+                        .filter(open -> open.announced)
+                        .map(open -> open.trade)
+                        .toList(),
                 results.list(),
                 customState);
     }
@@ -339,7 +349,7 @@ public final class Avatar extends Entity {
         writer.writeVarint(trades.size());
         for (OpenTrade open : trades) {
             TRADE_CODEC.write(writer, open.trade);
-            writer.writeSigned(open.remainingMs);
+            writer.writeSigned(open.announced ? open.remainingMs : UNANNOUNCED_MS);
             writer.writeVarint(open.cancelSequence);
         }
         writer.writeByte(pendingTeleport == null ? 0 : 1);
@@ -370,8 +380,12 @@ public final class Avatar extends Entity {
         setRoster(ROSTER_CODEC.read(reader));
         pendingRoster = ROSTER_CODEC.read(reader);
         for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-            var open = new OpenTrade(TRADE_CODEC.read(reader));
-            open.remainingMs = reader.readSignedInt();
+            Trade trade = TRADE_CODEC.read(reader);
+            int remainingMs = reader.readSignedInt();
+            var open = new OpenTrade(trade, remainingMs != UNANNOUNCED_MS);
+            if (open.announced) {
+                open.remainingMs = remainingMs;
+            }
             open.cancelSequence = reader.readVarint();
             addTrade(open);
         }

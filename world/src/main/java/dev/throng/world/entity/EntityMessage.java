@@ -32,9 +32,9 @@ public sealed interface EntityMessage {
     @Tag(4)
     record Result(long sequence, ActionStatus status, long itemId) implements EntityMessage {}
 
-    /** Carries the offered item into escrow. */
+    /** An {@link Offer} of format 2, which is open at the offerer already and gets no {@link OfferEscrowed}. */
     @Tag(5)
-    record Offer(Trade trade, int x, int y) implements EntityMessage {}
+    record Format2Offer(Offer offer) implements EntityMessage {}
 
     @Tag(6)
     record CancelOffer(long offererId, long offerSequence) implements EntityMessage {}
@@ -56,4 +56,12 @@ public sealed interface EntityMessage {
 
     @Tag(11)
     record ItemGrant(long itemId) implements EntityMessage {}
+
+    /** Carries the offered item into escrow. */
+    @Tag(12)
+    record Offer(Trade trade, int x, int y) implements EntityMessage {}
+
+    /** Opens a trade at the offerer: the receiver was within reach, and holds the item in escrow. */
+    @Tag(13)
+    record OfferEscrowed(long offerSequence) implements EntityMessage {}
 }

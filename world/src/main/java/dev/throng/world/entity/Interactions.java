@@ -44,6 +44,9 @@ public final class Interactions {
                         new EntityMessage.Result(request.origin().sequence(), status, itemId));
             }
             case EntityMessage.Offer offer -> trades.onOffer(onlineAvatar, offer, replyHint);
+            case EntityMessage.Format2Offer legacy -> trades.tryEscrowOffer(onlineAvatar, legacy.offer(), replyHint);
+            case EntityMessage.OfferEscrowed escrowed ->
+                trades.onOfferEscrowed(requireAvatar(entity, message), escrowed.offerSequence());
             case EntityMessage.CancelOffer cancel -> {
                 if (onlineAvatar != null) {
                     trades.onCancel(onlineAvatar, cancel, replyHint);

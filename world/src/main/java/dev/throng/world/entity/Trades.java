@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Trading without locks. The offer carries the item into escrow at the receiver, whose owner alone closes the trade;
  * the outcome carries the price or the item back. An item is always in one inventory, escrow or channel.
+ *
+ * <p>Trade partners see each other at any distance, so the offerer's side opens only after the receiver's has.
  */
 public final class Trades {
     private final MessageSender sender;
@@ -36,7 +38,7 @@ public final class Trades {
         advanceTime(receiver, Limits.TRADE_TIMEOUT_MS);
     }
 
-    ActionStatus offer(Avatar offerer, Action.OfferTrade action, int regionHint) {
+    ActionStatus offer(Avatar offerer, Action.OfferTrade action, int regionHint, int formatVersion) {
         if (offerer.getTrades().size() >= Limits.MAX_OPEN_OFFERS + Limits.MAX_UNRESOLVED_ACTIONS) {
             return ActionStatus.BUSY;
         }
@@ -45,8 +47,14 @@ public final class Trades {
         }
         var trade = new Trade(
                 offerer.id, offerer.lastInputSequence(), action.targetId(), action.itemId(), action.requestedItemId());
-        open(offerer, trade);
-        sender.sendToEntity(action.targetId(), regionHint, new EntityMessage.Offer(trade, offerer.x, offerer.y));
+        var offer = new EntityMessage.Offer(trade, offerer.x, offerer.y);
+        if (formatVersion == 2) {
+            open(offerer, trade);
+            sender.sendToEntity(action.targetId(), regionHint, new EntityMessage.Format2Offer(offer));
+        } else {
+            offerer.addTrade(new Avatar.OpenTrade(trade, false));
+            sender.sendToEntity(action.targetId(), regionHint, offer);
+        }
         return ActionStatus.PENDING;
     }
 
@@ -90,6 +98,14 @@ public final class Trades {
 
     /** Receives an offer; {@code receiver} is null unless it is online. */
     void onOffer(@Nullable Avatar receiver, EntityMessage.Offer offer, int replyHint) {
+        if (tryEscrowOffer(receiver, offer, replyHint)) {
+            Trade trade = offer.trade();
+            sender.sendToEntity(trade.offererId(), replyHint, new EntityMessage.OfferEscrowed(trade.offerSequence()));
+        }
+    }
+
+    /** Opens the trade at the receiver, or returns the item and false. */
+    boolean tryEscrowOffer(@Nullable Avatar receiver, EntityMessage.Offer offer, int replyHint) {
         Trade trade = offer.trade();
         ActionStatus rejection;
         if (receiver == null) {
@@ -100,12 +116,21 @@ public final class Trades {
             rejection = ActionStatus.BUSY;
         } else {
             open(receiver, trade);
-            return;
+            return true;
         }
         sender.sendToEntity(
                 trade.offererId(),
                 replyHint,
                 new EntityMessage.TradeOutcome(trade.offerSequence(), rejection, trade.itemId()));
+        return false;
+    }
+
+    /** The trade has closed already if its outcome took a faster route. */
+    void onOfferEscrowed(Avatar offerer, long offerSequence) {
+        Avatar.OpenTrade open = find(offerer, offerer.id, offerSequence);
+        if (open != null) {
+            announce(offerer, open);
+        }
     }
 
     void onCancel(Avatar receiver, EntityMessage.CancelOffer cancel, int replyHint) {
@@ -130,6 +155,7 @@ public final class Trades {
             throw new IllegalStateException(
                     "avatarId=%d has no open offerSequence=%d".formatted(offerer.id, outcome.offerSequence()));
         }
+        announce(offerer, open);
         offerer.addItem(outcome.itemId());
         close(offerer, open, outcome.status());
         offerer.complete(outcome.offerSequence(), outcome.status());
@@ -155,8 +181,15 @@ public final class Trades {
     }
 
     private static void open(Avatar party, Trade trade) {
-        party.addTrade(new Avatar.OpenTrade(trade));
+        party.addTrade(new Avatar.OpenTrade(trade, true));
         party.emit(new EntityEvent.TradeOpened(trade));
+    }
+
+    private static void announce(Avatar offerer, Avatar.OpenTrade open) {
+        if (!open.announced) {
+            open.announced = true;
+            offerer.emit(new EntityEvent.TradeOpened(open.trade));
+        }
     }
 
     private static void close(Avatar party, Avatar.OpenTrade open, ActionStatus status) {

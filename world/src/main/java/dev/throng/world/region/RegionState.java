@@ -250,7 +250,7 @@ public final class RegionState implements ShardState {
                 observer.onInputFenced(batch.gatewayNodeId(), avatar);
             } else if (avatar != null && sequence == avatar.lastInputSequence() + 1 && avatar.applyMovement(input)) {
                 if (action != null) {
-                    actions.apply(avatar, action, hint);
+                    actions.apply(avatar, action, hint, entryFormatVersion);
                 }
             } else if ((avatar == null || sequence > avatar.lastInputSequence()) && batch.gatewayNodeId() != 0) {
                 observer.onInputDeferred(batch.records(), offset, reader.position() - offset);

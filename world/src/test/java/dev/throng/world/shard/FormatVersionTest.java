@@ -13,12 +13,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Pins the effect of log entries to their format version, since a restart replays the entries of an older build. */
 class FormatVersionTest {
-    private static final Map<Integer, String> FRAME_DIGESTS_BY_VERSION = Map.of(2, "b73a97f7", 3, "cc341d70");
+    private static final Map<Integer, String> FRAME_DIGESTS_BY_VERSION = Map.of(2, "b73a97f7", 3, "713e6d2c");
     private static final Map<Integer, String> HASH_DIGESTS_BY_VERSION =
-            Map.of(2, "cf011b55bd71868b", 3, "a75ad9d808aaae11");
+            Map.of(2, "cf011b55bd71868b", 3, "e567f60c60d073b5");
 
     /** Only the current version's snapshots are written, so older versions have no digest. */
-    private static final Map<Integer, String> SNAPSHOT_DIGESTS_BY_VERSION = Map.of(3, "87991406");
+    private static final Map<Integer, String> SNAPSHOT_DIGESTS_BY_VERSION = Map.of(3, "689a003a");
 
     private static final String FAILURE_MESSAGE = """
             formatVersion=%d has %s=%s, expected %s.

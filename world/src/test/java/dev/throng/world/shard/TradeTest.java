@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.node.FrameReference;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +41,56 @@ class TradeTest {
         world.settle();
 
         assertThat(world.getResult(OFFERER_ID, offerSequence)).isEqualTo(ActionStatus.OK);
+        assertItems(PRICE_ITEM_ID, OFFERED_ITEM_ID);
+    }
+
+    /** A gateway shows the partners of open trades at any distance. */
+    @Test
+    void opensNoTradeWithDistantReceiverWhileRejectionIsDelayed() {
+        var destination = new Position(TestWorld.SPAWN.x() + 100 * Limits.TRADE_REACH, TestWorld.SPAWN.y(), 0);
+        world.runAction(RECEIVER_ID, new Action.Teleport(destination, false));
+        world.commitCommand(REGION_B, new Command.LandTeleport(RECEIVER_ID, new FrameReference(REGION_B, 0), 0));
+        world.blockLink(REGION_B, REGION_A);
+        long offerSequence = sendOffer();
+        world.settle();
+        world.advanceShard(REGION_A, Limits.TRADE_TIMEOUT_MS);
+        assertThat(world.listEvents(OFFERER_ID, EntityEvent.TradeOpened.class)).isEmpty();
+        assertThat(world.getState(OFFERER_ID).openTrades()).isEmpty();
+
+        world.healLinks();
+        world.settle();
+
+        assertThat(world.getResult(OFFERER_ID, offerSequence)).isEqualTo(ActionStatus.OUT_OF_REACH);
+        assertItems(OFFERED_ITEM_ID, PRICE_ITEM_ID);
+    }
+
+    @Test
+    void opensTradeAtOffererInHandoffOnceReceiverHasEscrowedIt() {
+        world.blockLink(REGION_A, REGION_B);
+        sendOffer();
+        world.startHandoff(OFFERER_ID, REGION_C);
+        world.settle();
+        assertThat(world.getState(OFFERER_ID).openTrades()).isEmpty();
+
+        world.healLinks();
+        world.settle();
+
+        assertThat(world.getState(OFFERER_ID).openTrades()).hasSize(1);
+        assertThat(world.listEvents(OFFERER_ID, EntityEvent.TradeOpened.class)).hasSize(1);
+    }
+
+    @Test
+    void opensTradeOnceWhenOutcomeOvertakesEscrowNotice() {
+        world.blockLink(REGION_B, REGION_A);
+        long offerSequence = sendOffer();
+        world.settle();
+        world.runAction(RECEIVER_ID, new Action.AcceptTrade(OFFERER_ID, offerSequence, PRICE_ITEM_ID));
+        assertThat(world.getResult(OFFERER_ID, offerSequence)).isEqualTo(ActionStatus.OK);
+
+        world.healLinks();
+        world.settle();
+
+        assertThat(world.listEvents(OFFERER_ID, EntityEvent.TradeOpened.class)).hasSize(1);
         assertItems(PRICE_ITEM_ID, OFFERED_ITEM_ID);
     }
 
