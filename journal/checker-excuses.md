@@ -38,3 +38,17 @@ So the cost is constant per avatar. In a generated history of 46,000 avatars and
 - Simulator seeds 4, 9 and 14 held pinned strangers 16 to 50 km away. That was a leak in the gateway.
 - Seeds 8 and 12 recorded a slow disk as a pause, which the node visibly survived. It is now recorded as a slow server.
 - Checking the offered load during faults voided seed 2. That was the checker's error: a bot that awaits its logout sends nothing.
+
+## Second review
+
+A reviewer who wrote none of the excuses compared each with the contract's text. Each change has a doctored history on both sides of its limit.
+
+| Excuse | Verdict |
+| --- | --- |
+| A node counted toward an outage for 10 s after its restart, and 2 s after a pause | Removed. Only stopped or isolated nodes count, and the injector ends a kill only when the node is ready. One failure 9 s after two restarts had excused the whole cluster |
+| No deadline in the warm-up | Narrowed. The contract exempts only latency there. Every supplied scenario logs its crowd in during the warm-up, so P6's login deadline was never judged. It now is. The other deadlines measure parts of the latency and recur later; their misses are reported as `warmupMisses`. A wait that outlasts the warm-up counts in full |
+| A pin may be shown up to 550 m | Removed. The lag of 1.1 s already covers a selection, and the gateway has no hysteresis there |
+| A venue may keep as many nodes as it ever had at least | Narrowed to the initial partition. In a reused world, a venue that never gave back a node was its own baseline |
+| A venue's node that serves another crowd | Kept. It is left out of both the peak and the remainder, and is bounded by that crowd's size |
+| `DriftTracker`'s attribution | Kept. Both limits are upper bounds of the crowd's moves. It trusts the nodes' counter, and misses a near leaf that is lost and regained between two samples |
+| An outage excuses every region | Kept, since P5 covers only two failures. It hides a violation of P8's "a stalled region delays no other" during an outage: histories do not name a shard's replicas |

@@ -33,7 +33,10 @@ final class DeadlineCheck implements Check {
                 case UNMARKED_STALENESS -> Promise.P4;
                 case INPUT_UNACKNOWLEDGED -> Promise.P5;
             };
-            run.findings.reportTiming(
+            boolean periodic =
+                    missed.kind() == DeadlineKind.SECOND_TIER_RATE || missed.kind() == DeadlineKind.CROWD_SUMMARY_RATE;
+            Findings findings = periodic ? run.selectFindings(endUs) : run.findings;
+            findings.reportTiming(
                     promise,
                     endUs,
                     "client %d %s (%d ms)",

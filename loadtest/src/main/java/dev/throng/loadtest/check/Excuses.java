@@ -9,13 +9,12 @@ import dev.throng.protocol.node.Rectangle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every reason for which the checker does not judge a wait, or extends its deadline: an untimed run, the warm-up, a
+ * Every reason for which the checker does not judge a wait, or extends its deadline: an untimed run, a
  * deliberate absence, a failure and an outage. docs/guarantees.md lists them, and {@code ExcusesTest} has a violation
  * just outside each. An excuse covers a bounded interval, and the rest of a wait that outlasts it is judged.
  */
@@ -40,18 +39,16 @@ final class Excuses {
 
     private final RunPlan plan;
     private final AvatarRegistry avatars;
-    private final List<Interval> warmup;
     private final long scenarioEndUs;
     private final List<Fault> failures = new ArrayList<>();
 
     /** From when more than two nodes are stopped or isolated, until {@link #SETTLING_US} after at most two are. */
     private final List<Interval> outages = new ArrayList<>();
 
-    Excuses(RunPlan plan, AvatarRegistry avatars, Interval judged) {
+    Excuses(RunPlan plan, AvatarRegistry avatars, long scenarioEndUs) {
         this.plan = plan;
         this.avatars = avatars;
-        warmup = List.of(new Interval(-Interval.OPEN_US, judged.startUs()));
-        scenarioEndUs = judged.endUs();
+        this.scenarioEndUs = scenarioEndUs;
     }
 
     void onFaultStarted(Fault fault) {
@@ -62,16 +59,15 @@ final class Excuses {
             fault.incidentUs = failures.getLast().incidentUs;
         }
         failures.add(fault);
-        if (!isOutageOpen()
-                && countsTowardOutage(fault)
-                && exceedsTolerance(fault.startUs, Excuses::getUnavailableInterval)) {
+        if (!isOutageOpen() && exceedsTolerance(fault.startUs)) {
             outages.add(new Interval(fault.startUs, Interval.OPEN_US));
-            tryCloseOutage(fault.startUs);
         }
     }
 
     void onFaultEnded(Fault fault) {
-        tryCloseOutage(fault.endUs);
+        if (isOutageOpen() && !exceedsTolerance(fault.endUs)) {
+            outages.add(new Interval(outages.removeLast().startUs(), fault.endUs + SETTLING_US));
+        }
     }
 
     boolean isOutage(Interval interval) {
@@ -84,19 +80,13 @@ final class Excuses {
         return wait.findLongestPartOutside(outages);
     }
 
-    /** Returns the part of {@code wait} after the warm-up, or null if it does not start within the scenario. */
-    @Nullable
-    Interval removeWarmup(Interval wait) {
-        Interval part = wait.findLongestPartOutside(warmup);
-        return part != null && part.startUs() < scenarioEndUs ? part : null;
+    boolean startsInScenario(Interval wait) {
+        return wait.startUs() < scenarioEndUs;
     }
 
     /** Returns whether a state that takes all of {@code interval} to establish is required at its end. */
     boolean isTimed(Interval interval) {
-        return plan.timingChecked()
-                && interval.startUs() >= warmup.getFirst().endUs()
-                && interval.startUs() < scenarioEndUs
-                && !isOutage(interval);
+        return plan.timingChecked() && startsInScenario(interval) && !isOutage(interval);
     }
 
     /** Judges the longest part of a wait for a periodic update in which no failure hit either avatar. */
@@ -240,11 +230,11 @@ final class Excuses {
 
     /** Judges the longest unexcused part of {@code wait}. A {@code hit} before its deadline extends that by 2 s. */
     private boolean isOverdue(Interval wait, long limitUs, Stream<Interval> excused, Predicate<Interval> hit) {
-        Interval judged = plan.timingChecked() && wait.getDurationUs() > limitUs ? removeWarmup(wait) : null;
-        Interval part = judged == null
-                ? null
-                : judged.findLongestPartOutside(
-                        Stream.concat(outages.stream(), excused).toList());
+        if (!plan.timingChecked() || wait.getDurationUs() <= limitUs || !startsInScenario(wait)) {
+            return false;
+        }
+        Interval part = wait.findLongestPartOutside(
+                Stream.concat(outages.stream(), excused).toList());
         return part != null
                 && part.getDurationUs()
                         > limitUs + (hit.test(Interval.at(part.startUs()).extendBy(limitUs)) ? RECOVERY_US : 0);
@@ -260,7 +250,7 @@ final class Excuses {
 
     private boolean isGatewayLost(Avatar avatar, Interval interval) {
         return failures.stream()
-                .anyMatch(failure -> (failure.isStop() || failure.effect == Effect.ISOLATED)
+                .anyMatch(failure -> isStopOrIsolation(failure)
                         && failure.getInterval().overlaps(interval)
                         && avatar.wasServedBy(failure.serverIds, failure.getInterval()));
     }
@@ -338,14 +328,13 @@ final class Excuses {
         };
     }
 
-    private static boolean countsTowardOutage(Fault failure) {
-        return (failure.isStop() || failure.effect == Effect.ISOLATED) && !failure.nodeIds.isEmpty();
+    private static boolean isStopOrIsolation(Fault failure) {
+        return failure.isStop() || failure.effect == Effect.ISOLATED;
     }
 
-    private boolean exceedsTolerance(long timeUs, Function<Fault, Interval> intervalOf) {
+    private boolean exceedsTolerance(long timeUs) {
         return failures.stream()
-                        .filter(failure -> countsTowardOutage(failure)
-                                && intervalOf.apply(failure).endUs() > timeUs)
+                        .filter(failure -> isStopOrIsolation(failure) && failure.endUs > timeUs)
                         .flatMap(failure -> failure.nodeIds.stream())
                         .distinct()
                         .count()
@@ -354,11 +343,5 @@ final class Excuses {
 
     private boolean isOutageOpen() {
         return !outages.isEmpty() && outages.getLast().endUs() == Interval.OPEN_US;
-    }
-
-    private void tryCloseOutage(long timeUs) {
-        if (isOutageOpen() && !exceedsTolerance(timeUs, Fault::getInterval)) {
-            outages.add(new Interval(outages.removeLast().startUs(), timeUs + SETTLING_US));
-        }
     }
 }

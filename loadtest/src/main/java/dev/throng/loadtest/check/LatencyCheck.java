@@ -192,19 +192,22 @@ final class LatencyCheck implements Check {
             return;
         }
         run.series.raise(Metric.MAX_INPUT_DELAY_MS, wait.startUs(), wait.getDurationUs() / 1e3);
-        Interval judged = run.excuses.removeWarmup(wait);
-        if (judged == null) {
+        if (!run.excuses.startsInScenario(wait)) {
             return;
         }
-        run.series.raise(Metric.MAX_INPUT_DELAY_MS, judged.startUs(), judged.getDurationUs() / 1e3);
-        if (run.plan.timingChecked() && judged.getDurationUs() > MAX_INPUT_DELAY_US + run.getRoundTripUs()) {
-            run.findings.reportTiming(
-                    Promise.P5,
-                    judged.startUs(),
-                    "an input of avatar %d, owned by node %d and hit by no fault, was acknowledged after %d ms; the limit is 500 ms",
-                    avatar.id,
-                    avatar.findOwnerNodeId(dueUs),
-                    judged.getDurationUs() / 1000);
+        if (run.isWarmup(wait.startUs()) && !run.isWarmup(wait.endUs())) {
+            run.series.raise(
+                    Metric.MAX_INPUT_DELAY_MS, run.firstJudgedSecond * Run.SECOND_US, wait.getDurationUs() / 1e3);
+        }
+        if (run.plan.timingChecked() && wait.getDurationUs() > MAX_INPUT_DELAY_US + run.getRoundTripUs()) {
+            run.selectFindings(wait.endUs())
+                    .reportTiming(
+                            Promise.P5,
+                            wait.startUs(),
+                            "an input of avatar %d, owned by node %d and hit by no fault, was acknowledged after %d ms; the limit is 500 ms",
+                            avatar.id,
+                            avatar.findOwnerNodeId(dueUs),
+                            wait.getDurationUs() / 1000);
         }
     }
 

@@ -30,6 +30,8 @@ final class PartitionCheck implements Check {
     /** The regions with an area. A region whose leader is down keeps its entry until another node reports it. */
     private final Map<Integer, Leadership> leaderships = new TreeMap<>();
 
+    private boolean splitReported;
+
     PartitionCheck(Run run) {
         this.run = run;
         drifts = run.plan.oscillations().stream()
@@ -56,6 +58,7 @@ final class PartitionCheck implements Check {
         if (!(entry.record() instanceof ServerSample sample)) {
             return;
         }
+        splitReported |= sample.splitCount() > 0;
         drifts.forEach(drift -> drift.onSample(entry.timeUs(), sample));
         leaderships.values().removeIf(leadership -> leadership.nodeId == sample.nodeId());
         for (RegionArea region : sample.regions()) {
@@ -89,7 +92,7 @@ final class PartitionCheck implements Check {
                     second,
                     listLeavesByNode(Rectangle.WORLD).size());
             drifts.forEach(drift -> drift.onSecond(snapshot));
-            venues.forEach(venue -> venue.onSecond(snapshot, listLeavesByNode(venue.getBounds())));
+            venues.forEach(venue -> venue.onSecond(snapshot, listLeavesByNode(venue.getBounds()), !splitReported));
         }
     }
 

@@ -22,6 +22,9 @@ final class RecoveryTracker {
     /** By the start of an incident, the longest wait of each hit avatar. */
     private final Map<Long, Long2LongHashMap> waitsUs = new TreeMap<>();
 
+    /** The same for the waits that ended in the warm-up. */
+    private final Map<Long, Long2LongHashMap> warmupWaitsUs = new TreeMap<>();
+
     RecoveryTracker(Run run) {
         this.run = run;
     }
@@ -33,23 +36,28 @@ final class RecoveryTracker {
             return false;
         }
         run.series.raise(Metric.MAX_RECOVERY_MS, wait.startUs(), wait.getDurationUs() / 1e3);
-        Interval judged = run.excuses.removeWarmup(wait);
-        if (judged != null) {
-            Long2LongHashMap waits = waitsUs.computeIfAbsent(failure.incidentUs, _ -> new Long2LongHashMap(-1));
-            waits.put(avatar.id, Math.max(judged.getDurationUs(), waits.get(avatar.id)));
+        if (run.excuses.startsInScenario(wait)) {
+            Long2LongHashMap waits = (run.isWarmup(wait.endUs()) ? warmupWaitsUs : waitsUs)
+                    .computeIfAbsent(failure.incidentUs, _ -> new Long2LongHashMap(-1));
+            waits.put(avatar.id, Math.max(wait.getDurationUs(), waits.get(avatar.id)));
         }
         return true;
     }
 
     void checkLimits() {
-        waitsUs.forEach((incidentUs, waits) -> {
-            Report.Distribution recovery = getDistribution(incidentUs);
+        checkLimits(waitsUs, run.findings);
+        checkLimits(warmupWaitsUs, run.warmupMisses);
+    }
+
+    private void checkLimits(Map<Long, Long2LongHashMap> waitsByIncident, Findings findings) {
+        waitsByIncident.forEach((incidentUs, waits) -> {
+            Report.Distribution recovery = getDistribution(waits);
             int allowanceMs = run.plan.clientRoundTripMs();
             if (run.plan.timingChecked()
                     && (recovery.p99() > MAX_P99_MS + allowanceMs || recovery.max() > MAX_MS + allowanceMs)) {
                 long slowestId = Collections.max(
                         waits.keySet(), Comparator.comparingLong((Long id) -> waits.get(id.longValue())));
-                run.findings.reportTiming(
+                findings.reportTiming(
                         Promise.P5,
                         incidentUs,
                         "the %d avatars that a fault hit resumed in %.0f ms (p99), avatar %d in %.0f ms; the limits are 500 ms and 2 s",
@@ -62,8 +70,8 @@ final class RecoveryTracker {
     }
 
     Report.Distribution getWorstDistribution() {
-        return waitsUs.keySet().stream()
-                .map(this::getDistribution)
+        return waitsUs.values().stream()
+                .map(RecoveryTracker::getDistribution)
                 .reduce(
                         new Report.Distribution(0, 0, 0),
                         (first, second) -> new Report.Distribution(
@@ -80,7 +88,7 @@ final class RecoveryTracker {
                         fault.serverIds,
                         run.excuses.isOutage(Interval.at(fault.startUs)),
                         getWaitsUs(fault.incidentUs).size(),
-                        getDistribution(fault.incidentUs)))
+                        getDistribution(getWaitsUs(fault.incidentUs))))
                 .toList();
     }
 
@@ -88,9 +96,9 @@ final class RecoveryTracker {
         return waitsUs.getOrDefault(incidentUs, new Long2LongHashMap(-1));
     }
 
-    private Report.Distribution getDistribution(long incidentUs) {
+    private static Report.Distribution getDistribution(Long2LongHashMap waits) {
         var histogram = new Histogram(3);
-        getWaitsUs(incidentUs).forEachLong((_, waitUs) -> histogram.recordValue(waitUs));
+        waits.forEachLong((_, waitUs) -> histogram.recordValue(waitUs));
         return WindowedLatency.toDistribution(histogram);
     }
 }

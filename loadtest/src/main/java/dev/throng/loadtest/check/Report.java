@@ -25,6 +25,7 @@ public record Report(
         Map<String, String> unchecked,
         List<String> findings,
         List<FindingKind> findingKinds,
+        List<FindingKind> warmupMisses,
         double latencyGoalMs,
         boolean latencyGoalMet,
         boolean quotable,
@@ -74,7 +75,7 @@ public record Report(
             int peakSecond,
             NavigableMap<Integer, Long> countsBySecond) {
         String formatLine() {
-            return "kind        %s: %d in seconds %d to %d, %d of them in second %d: %s"
+            return "%s: %d in seconds %d to %d, %d of them in second %d: %s"
                     .formatted(
                             promise,
                             count,
@@ -215,7 +216,10 @@ public record Report(
                 .collect(Collectors.groupingBy(
                         name -> unchecked.getOrDefault(name, ""), LinkedHashMap::new, Collectors.joining(", ")))
                 .forEach((reason, names) -> lines.add("unchecked   %s: %s".formatted(names, reason)));
-        findingKinds.stream().filter(kind -> kind.count > 1).forEach(kind -> lines.add(kind.formatLine()));
+        warmupMisses.forEach(kind -> lines.add("warm-up     " + kind.formatLine()));
+        findingKinds.stream()
+                .filter(kind -> kind.count > 1)
+                .forEach(kind -> lines.add("kind        " + kind.formatLine()));
         findings.forEach(finding -> lines.add("  " + finding));
         lines.addAll(StageTables.formatLines(stages));
         return String.join("\n", lines);

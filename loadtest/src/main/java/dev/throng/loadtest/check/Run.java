@@ -15,13 +15,17 @@ final class Run {
     final RunPlan plan;
     final TimeSeries series = new TimeSeries();
     final Findings findings = new Findings(series);
+
+    /** The deadlines that were missed within the warm-up. They are reported, but are no violations. */
+    final Findings warmupMisses = new Findings(new TimeSeries());
+
     final AvatarRegistry avatars = new AvatarRegistry(series);
     final GroundObjects objects = new GroundObjects();
     final PositionHistory positions = new PositionHistory(avatars);
     final Excuses excuses;
     final FaultSchedule faults;
 
-    /** Latency and deadlines are judged in the seconds from {@code firstJudgedSecond} until {@code endSecond}. */
+    /** Latency is judged in the seconds from {@code firstJudgedSecond} until {@code endSecond}. */
     final int firstJudgedSecond;
 
     final int endSecond;
@@ -33,7 +37,7 @@ final class Run {
         this.plan = plan;
         firstJudgedSecond = (int) Math.ceilDiv(plan.warmupMs(), 1000);
         endSecond = (int) Math.ceilDiv(plan.durationMs(), 1000);
-        excuses = new Excuses(plan, avatars, new Interval(firstJudgedSecond * SECOND_US, endSecond * SECOND_US));
+        excuses = new Excuses(plan, avatars, endSecond * SECOND_US);
         faults = new FaultSchedule(avatars, excuses);
     }
 
@@ -55,6 +59,15 @@ final class Run {
         } else {
             elements.forEach(consumer);
         }
+    }
+
+    boolean isWarmup(long timeUs) {
+        return timeUs < firstJudgedSecond * SECOND_US;
+    }
+
+    /** Returns the findings that take a miss of a latency rule whose wait ended at {@code endUs}. */
+    Findings selectFindings(long endUs) {
+        return isWarmup(endUs) ? warmupMisses : findings;
     }
 
     boolean isJudgedSecond(int second) {

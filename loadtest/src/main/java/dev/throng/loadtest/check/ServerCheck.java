@@ -84,25 +84,27 @@ final class ServerCheck implements Check {
         if (overrunCount > 0
                 && run.series.sum(Metric.HANDOFFS, Run.toSecond(startUs) - 1, Run.toSecond(timeUs) + 2) > 0
                 && !run.excuses.isOverrunExcused(new Interval(startUs, timeUs))) {
-            run.findings.reportTiming(
-                    Promise.P7,
-                    timeUs,
-                    "node %d overran %d ticks while avatars were changing owners; its longest took %.1f ms",
-                    sample.nodeId(),
-                    overrunCount,
-                    sample.maxTickUs() / 1e3);
+            run.selectFindings(timeUs)
+                    .reportTiming(
+                            Promise.P7,
+                            timeUs,
+                            "node %d overran %d ticks while avatars were changing owners; its longest took %.1f ms",
+                            sample.nodeId(),
+                            overrunCount,
+                            sample.maxTickUs() / 1e3);
         }
     }
 
     private void checkSkew(ServerSample sample, long timeUs) {
         run.series.raise(Metric.MAX_NEIGHBOUR_SKEW_MS, timeUs, sample.maxNeighbourSkewUs() / 1e3);
         if (sample.maxNeighbourSkewUs() > MAX_SKEW_US) {
-            run.findings.reportTiming(
-                    Promise.P8,
-                    timeUs,
-                    "node %d ticks %.1f ms apart from a neighbour; the limit is 5 ms",
-                    sample.nodeId(),
-                    sample.maxNeighbourSkewUs() / 1e3);
+            run.selectFindings(timeUs)
+                    .reportTiming(
+                            Promise.P8,
+                            timeUs,
+                            "node %d ticks %.1f ms apart from a neighbour; the limit is 5 ms",
+                            sample.nodeId(),
+                            sample.maxNeighbourSkewUs() / 1e3);
         }
     }
 

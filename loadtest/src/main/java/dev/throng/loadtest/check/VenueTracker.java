@@ -28,8 +28,8 @@ final class VenueTracker {
 
     private List<Report.Leaf> peakLeaves = List.of();
 
-    /** The fewest nodes seen: a venue that lies on a cut of the initial partition cannot have fewer. */
-    private int baselineNodeCount = Integer.MAX_VALUE;
+    /** The fewest nodes seen before any split, or 0: a venue that lies on a cut of the initial partition cannot have fewer. */
+    private int baselineNodeCount;
 
     /** The peaks since the venue last gave its servers back. */
     private int visitAvatarCount;
@@ -65,7 +65,7 @@ final class VenueTracker {
     }
 
     /** {@code leavesByNode} has the leaves that overlap the venue. */
-    void onSecond(Snapshot snapshot, Map<Integer, List<Rectangle>> leavesByNode) {
+    void onSecond(Snapshot snapshot, Map<Integer, List<Rectangle>> leavesByNode, boolean initialPartition) {
         long timeUs = snapshot.getTimeUs();
         int second = Run.toSecond(timeUs);
         int avatarCount = snapshot.countInside(getBounds());
@@ -84,7 +84,9 @@ final class VenueTracker {
         peakNodeCount = Math.max(peakNodeCount, nodeCount);
         visitAvatarCount = Math.max(visitAvatarCount, avatarCount);
         visitNodeCount = Math.max(visitNodeCount, nodeCount);
-        baselineNodeCount = nodeCount == 0 ? baselineNodeCount : Math.min(baselineNodeCount, nodeCount);
+        if (initialPartition && nodeCount > 0 && (baselineNodeCount == 0 || nodeCount < baselineNodeCount)) {
+            baselineNodeCount = nodeCount;
+        }
         run.series.set("venue." + venue.name() + ".avatars", second, avatarCount);
         run.series.set("venue." + venue.name() + ".nodes", second, nodeCount);
         if (visitAvatarCount == 0 || avatarCount > MAX_EMPTY_FRACTION * visitAvatarCount) {
@@ -120,7 +122,7 @@ final class VenueTracker {
     }
 
     private int getAllowedNodeCount(int formerNodeCount) {
-        return Math.max(baselineNodeCount, (int) (MAX_KEPT_FRACTION * formerNodeCount));
+        return Math.max(Math.max(1, baselineNodeCount), (int) (MAX_KEPT_FRACTION * formerNodeCount));
     }
 
     /** Counts the nodes that serve another crowd, up to as many as that crowd would fill at the venue's mean peak load. */

@@ -33,8 +33,8 @@ final class ViewCheck implements Check {
 
     private static final double MIN_MARGIN = 25;
 
-    /** An avatar may leave a view this much farther out than it enters, so that it does not flicker at the limit. */
-    private static final double MAX_EXIT_FACTOR = 1.1;
+    /** No promise hides a performer just beyond its radius, and gateways select it early. */
+    private static final int MAX_PERFORMER_DISTANCE = 110_000;
 
     private final Run run;
     private final LatencyCheck latency;
@@ -155,15 +155,15 @@ final class ViewCheck implements Check {
             streamPinned()
                     .filter(pinned -> firstTierIds.contains(pinned.id)
                             || sample.secondTierIds().contains(pinned.id))
-                    .filter(pinned -> isAlwaysBeyond(
-                            pinned, MAX_EXIT_FACTOR * (pinned.performer ? PERFORMER_RADIUS : PIN_RADIUS)))
-                    .forEach(pinned -> run.findings.reportTiming(
-                            Promise.P3,
-                            timeUs,
-                            "the view of client %d holds pinned avatar %d, %.0f m away; a pin reaches 500 m",
-                            observer.id,
-                            pinned.id,
-                            snapshots.getLast().getDistance(observer, pinned) / 100));
+                    .filter(pinned -> isAlwaysBeyond(pinned, pinned.performer ? MAX_PERFORMER_DISTANCE : PIN_RADIUS))
+                    .forEach(pinned -> run.selectFindings(timeUs)
+                            .reportTiming(
+                                    Promise.P3,
+                                    timeUs,
+                                    "the view of client %d holds pinned avatar %d, %.0f m away; a pin reaches 500 m",
+                                    observer.id,
+                                    pinned.id,
+                                    snapshots.getLast().getDistance(observer, pinned) / 100));
         }
 
         private Stream<Avatar> streamPinned() {
@@ -195,12 +195,13 @@ final class ViewCheck implements Check {
                                                 snapshots.get(index).getDistance(observer, seen.x(), seen.y()) + margin
                                                         <= radii.applyAsDouble(index))
                                 && !run.excuses.isVicinityHit(observer, VIEW_RADIUS, last, interval)) {
-                            run.findings.reportTiming(
-                                    Promise.P3,
-                                    timeUs,
-                                    "the first tier of client %d lacks object %d, which lay among its nearest 100 avatars for 1 s",
-                                    observer.id,
-                                    seen.objectId());
+                            run.selectFindings(timeUs)
+                                    .reportTiming(
+                                            Promise.P3,
+                                            timeUs,
+                                            "the first tier of client %d lacks object %d, which lay among its nearest 100 avatars for 1 s",
+                                            observer.id,
+                                            seen.objectId());
                         }
                     });
         }
@@ -252,15 +253,16 @@ final class ViewCheck implements Check {
         }
 
         private void reportMissing(String scope, Avatar avatar, String reason) {
-            run.findings.reportTiming(
-                    Promise.P3,
-                    timeUs,
-                    "the %s of client %d lacks avatar %d, %.1f m away, which has been %s for 1 s",
-                    scope,
-                    observer.id,
-                    avatar.id,
-                    snapshots.getLast().getDistance(observer, avatar) / 100,
-                    reason);
+            run.selectFindings(timeUs)
+                    .reportTiming(
+                            Promise.P3,
+                            timeUs,
+                            "the %s of client %d lacks avatar %d, %.1f m away, which has been %s for 1 s",
+                            scope,
+                            observer.id,
+                            avatar.id,
+                            snapshots.getLast().getDistance(observer, avatar) / 100,
+                            reason);
         }
     }
 }

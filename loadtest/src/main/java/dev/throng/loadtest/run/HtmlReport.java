@@ -72,8 +72,8 @@ final class HtmlReport {
                     new Line("usage.steal.max", "steal")),
             new Plot("Server CPU (cores)", new Line("serverCpuSeconds", "all nodes")),
             new Plot("Lag of the bots behind their schedule (ms)", new Line("botLagP99Ms", "p99")));
-    private static final Set<String> NON_FIGURE_FIELD_NAMES =
-            Set.of("formatVersion", "scenario", "verdict", "unchecked", "findings", "timeSeries", "events");
+    private static final Set<String> NON_FIGURE_FIELD_NAMES = Set.of(
+            "formatVersion", "scenario", "verdict", "unchecked", "findings", "warmupMisses", "timeSeries", "events");
 
     /** By key of the report's {@code unchecked}, the paths of the figures that depend on it, besides its violations. */
     private static final Map<String, List<String>> DEPENDENT_PATHS = Map.of(
@@ -113,6 +113,16 @@ final class HtmlReport {
         page.appendList(
                 "Findings",
                 report.path("findings").valueStream().map(JsonNode::asText).toList());
+        page.appendList(
+                "Missed in the warm-up",
+                report.path("warmupMisses")
+                        .valueStream()
+                        .map(kind -> "%s, %d times: %s"
+                                .formatted(
+                                        kind.path("promise").asText(),
+                                        kind.path("count").asLong(),
+                                        kind.path("pattern").asText()))
+                        .toList());
         page.appendList(
                 "Unchecked",
                 report.path("unchecked")

@@ -82,8 +82,8 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"KILL, 13900, false", "KILL, 14100, true", "PAUSE, 5900, false", "PAUSE, 6100, true"})
-    void returnedNodesCountTowardOutageWhileTheyCatchUp(FaultKind kind, int thirdFailureMs, boolean violated) {
+    @CsvSource({"KILL, 3900, false", "KILL, 4100, true", "PAUSE, 3900, false", "PAUSE, 4100, true"})
+    void returnedNodesDoNotCountTowardOutage(FaultKind kind, int thirdFailureMs, boolean violated) {
         run.injectFault(kind, 3_000, 4_000, 4, 5);
         run.injectFault(FaultKind.KILL, thirdFailureMs, 500_000, 3);
         stallAvatar(1, thirdFailureMs, thirdFailureMs + 3_000);
@@ -183,18 +183,28 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"2450, false", "2550, true"})
-    void warmupExcusesOnlyItsPartOfWait(int endMs, boolean violated) {
+    @CsvSource({"1950, false", "2050, true"})
+    void warmupExcusesOnlyInputDelayThatEndsInIt(int endMs, boolean violated) {
         stallAvatar(3, 1_000, endMs);
-        assertFinding(violated, Promise.P5, LATE_INPUT);
+        assertViolationOrWarmupMiss(violated, Promise.P5, LATE_INPUT);
     }
 
     @ParameterizedTest
-    @CsvSource({"2450, false", "2550, true"})
-    void warmupExcusesOnlyItsPartOfRecovery(int endMs, boolean violated) {
+    @CsvSource({"1950, false", "2050, true"})
+    void warmupExcusesOnlyRecoveryThatEndsInIt(int endMs, boolean violated) {
         run.injectFault(FaultKind.PAUSE, 1_000, 1_500, 2);
         stallAvatar(3, 1_000, endMs);
-        assertFinding(violated, Promise.P5, "that a fault hit resumed");
+        assertViolationOrWarmupMiss(violated, Promise.P5, "that a fault hit resumed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1400, false", "1600, true"})
+    void warmupExcusesNoLateAnswerToLogin(int answerMs, boolean violated) {
+        run.schedule(500, () -> {
+            FakeClient client = run.startSession(9);
+            run.schedule(answerMs, () -> client.recorder.onClosed(CloseReason.REFUSED, "no capacity"));
+        });
+        assertFinding(violated, Promise.P6, "got its first answer");
     }
 
     @ParameterizedTest
@@ -628,6 +638,16 @@ class ExcusesTest extends SyntheticRunTestBase {
         run.send(3, 100, TELEPORT, ActionStatus.REFUSED);
 
         assertFinding(violated, Promise.P6, "was refused with only");
+    }
+
+    private void assertViolationOrWarmupMiss(boolean violated, Promise promise, String text) {
+        Report report = run.check();
+        assertThat(report.findings().stream().anyMatch(finding -> finding.contains(text)))
+                .isEqualTo(violated);
+        if (!violated) {
+            assertThat(report.warmupMisses()).anyMatch(kind -> kind.pattern().contains(text));
+            assertThat(report.formatSummary()).containsPattern("warm-up +%s: .*%s".formatted(promise, text));
+        }
     }
 
     private void injectOutage(int startMs, int endMs) {

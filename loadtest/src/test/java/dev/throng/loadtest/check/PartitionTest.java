@@ -115,6 +115,17 @@ class PartitionTest extends SyntheticRunTestBase {
         assertViolates(Promise.P7, "5 of its 5 nodes still serve it");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, true"})
+    void exemptsNodesThatVenueAlwaysHadOnlyInInitialPartition(long splitCount, boolean violated) {
+        emptyVenue(135);
+        run.statusDoctorBySecond = (_, status) -> {
+            status.area = List.of(VENUE);
+            status.counters.put(WorldStatus.SPLITS, splitCount);
+        };
+        assertFinding(violated, Promise.P7, "5 of its 5 nodes still serve it");
+    }
+
     @Test
     void acceptsEmptyVenueThatReleasesItsServers() {
         emptyVenue(125);

@@ -99,7 +99,7 @@ class ViewTest extends SyntheticRunTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"549, false", "551, true"})
+    @CsvSource({"499, false", "501, true"})
     void rejectsPinThatRevealsDistantAvatar(int distanceMetres, boolean violated) {
         pinAt(distanceMetres);
         assertFinding(violated, Promise.P3, "client 3 holds pinned avatar 4");
