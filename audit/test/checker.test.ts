@@ -93,6 +93,19 @@ class EditableRecord {
       this.add(update.state.version * 50 + DELIVERY_MS, 1, { ...update, state: { ...update.state } });
   }
 
+  /** Avatar 1 sees its offer to avatar 20 open in `openVersion`, and close as out of reach in `closeVersion`. */
+  rejectOffer(openVersion: number, closeVersion: number): void {
+    const key = { offererId: 1, offerSequence: 4 };
+    const updates = this.findUpdates(1, 1);
+    updates[openVersion].events = [
+      { type: "TradeOpened", trade: { ...key, receiverId: 20, itemId: 101, requestedItemId: 0 } },
+    ];
+    updates[closeVersion].events = [
+      ...updates[closeVersion].events,
+      { type: "TradeClosed", ...key, status: "OUT_OF_REACH" },
+    ];
+  }
+
   failNode(nodeIds: number[]): void {
     this.faults.push({ action: "kill", nodeIds, startMs: 4000, endMs: 5000 });
   }
@@ -203,7 +216,8 @@ const recordEdits: { [rule: string]: (record: EditableRecord) => unknown } = {
   "missing-neighbour": (record) => record.remove((entry) => entry.session === 3 && isUpdateOf(entry, 1)),
   "missing-member": (record) => record.findUpdates(1, 2).forEach((update) => (update.tier = 2)),
   "missing-pin": (record) => record.pinStranger(50_000, false),
-  "distant-stranger-shown": (record) => record.pinStranger(55_010, true),
+  "distant-stranger-shown": (record) => record.pinStranger(50_010, true),
+  "rejected-offer-was-open": (record) => record.rejectOffer(5, 6),
   "missing-performer": (record) => record.findUpdates(20).forEach(({ state }) => (state.performer = true)),
   "missing-trade-partner": (record) =>
     (record.findUpdates(1, 1)[5].events = [
@@ -270,10 +284,8 @@ for (const [rule, edit] of Object.entries(recordEdits)) {
 }
 
 for (const [distance, isShown] of [
-  [50_000, true],
+  [49_990, true],
   [50_010, false],
-  [54_990, true],
-  [55_010, false],
 ] as const)
   test(`passes a pin at distance=${distance} cm with isShown=${isShown}`, () => {
     const record = createRecord();
@@ -398,6 +410,8 @@ for (const [name, expectedRule, ...faults] of [
     ["kill", [2, 3], 4000, 9000],
     ["slowCpu", [4], 4000, 9000],
   ],
+  ["0.1 s after two other nodes have restarted", "late-input", ["kill", [2, 3], 1000, 3900], ["kill", [4], 4000, 9000]],
+  ["0.1 s before two other nodes have restarted", undefined, ["kill", [2, 3], 1000, 4100], ["kill", [4], 4000, 9000]],
   ["9.7 s after the third failure ended", undefined, ["kill", [2, 3], -9000, 9000], ["pause", [4], -8000, -5700]],
   ["10.1 s after the third failure ended", "late-input", ["kill", [2, 3], -9000, 9000], ["pause", [4], -8000, -6100]],
 ] satisfies [string, string | undefined, ...[FaultAction, number[], number, number][]][])
@@ -468,19 +482,40 @@ test("accepts an old version while the gateway has marked it", () => {
   assert.ok(!findViolatedRules(record).includes("stale-without-mark"));
 });
 
-for (const lastVersion of [149, 148])
-  test(`accepts a neighbour that leaves after version=${lastVersion} only if its next version is a teleport`, () => {
-    const record = createRecord();
-    const withheld = new Set<Observation>(record.findUpdates(1, 3).slice(lastVersion + 1));
+/** Avatar 3 teleports at 7.5 s, and no client sees that before 8.1 s. It leaves the view of avatar 1, which is sampled at 8.02 s. */
+for (const [distance, lastVersion, leaveMs, isViolation] of [
+  [50_100, 149, 7515, false],
+  [49_900, 149, 7515, true],
+  [50_100, 148, 7515, true],
+  [50_100, 149, 7490, true],
+] as const)
+  test(`${isViolation ? "rejects" : "accepts"} a leave at ${leaveMs} ms after version=${lastVersion} for a teleport of ${distance} cm`, () => {
+    const destination = { x: 100_180 + distance, y: 100_000, z: 0 };
+    const landing = { type: "Teleported", actorId: 3, actorSequence: 150, dx: distance, dy: 0, dz: 0 } as const;
+    const record = createRecord((script) => {
+      script.addAction(3, 150, { type: "Teleport", destination, withGroup: false }, "OK", landing);
+      for (const avatarId of [1, 2]) Object.assign(script.getStep(avatarId, 150), { action: undefined, events: [] });
+    });
+    const withheld = new Set<Observation>(record.findUpdates(3, 1).slice(lastVersion + 1));
     record.remove(({ observation }) => withheld.has(observation));
-    record.remove(
-      ({ session, timeMs, observation }) => session === 3 && timeMs > 5000 && observation.type === "frameEnd",
+    record.delay(4100, (entry) => entry.timeMs > 7500 && isUpdateOf(entry, 3));
+    record.add(leaveMs, 1, { type: "leave", id: 3 });
+    assert.equal(
+      record
+        .check()
+        .violations.some(
+          ({ rule, examples }) =>
+            rule === "missing-neighbour" && examples.some((example) => /avatar=1 .*entity=3/.test(example)),
+        ),
+      isViolation,
     );
-    const leaveMs = (lastVersion + 1) * 50 + DELIVERY_MS - 5;
-    record.add(leaveMs, 3, { type: "leave", id: 1 });
-    record.add(leaveMs, 3, { type: "frameEnd", header: { ageMs: 0, sendTimeMs: leaveMs, hasStart: false } });
-    assert.equal(findViolatedRules(record).includes("missing-neighbour"), lastVersion !== 149);
   });
+
+test("accepts a rejected offer that opens and closes in one version", () => {
+  const record = createRecord();
+  record.rejectOffer(5, 5);
+  assert.ok(!findViolatedRules(record).includes("rejected-offer-was-open"));
+});
 
 test("does not require a neighbour that leaves the radius between grid times", () => {
   const record = createRecord();

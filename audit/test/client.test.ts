@@ -10,6 +10,7 @@ import { ConnectionPool } from "../src/client/connection-pool";
 import type { Credentials } from "../src/client/credentials";
 import { SilenceTimer } from "../src/client/silence-timer";
 import { decode, encode } from "../src/protocol/codec";
+import { GatewayClock } from "../src/protocol/gateway-clock";
 import { clientMessage, gatewayMessage, type GatewayMessage } from "../src/protocol/messages";
 import { Random } from "../src/random";
 import { Recorder } from "../src/record/record-file";
@@ -47,8 +48,26 @@ for (const [name, record, expiryMs] of [
     assertExpiresAt(timer, expiryMs);
   });
 
-/** Starts a gateway on loopback that answers only `Hello`. */
-async function startMockGateway(context: TestContext, nodeId: number) {
+test("dates a delayed first frame by the Resume, until a ClockReply shows that the gateway read it late", () => {
+  const clock = new GatewayClock(1000);
+  clock.recordReceived({ type: "Resumed" });
+  assert.equal(clock.dateFrame(1300, 0), 1030);
+  assert.deepEqual(
+    [1300, 1399, 1400, 1599, 1600].map((nowMs) => clock.takeRequest(nowMs)),
+    [true, false, true, false, true],
+  );
+  clock.recordReceived({ type: "ClockReply", clientTimeMs: 1600, gatewayTimeMs: 305 });
+  assert.equal(clock.dateFrame(1660, 355), 1660);
+});
+
+test("dates a frame like its predecessor after the gateway's clock has stepped", () => {
+  const clock = new GatewayClock(1000);
+  assert.equal(clock.dateFrame(1400, 400), 1400);
+  assert.equal(clock.dateFrame(1500, 60_000), 1429);
+});
+
+/** Starts a gateway on loopback that answers at most `Hello`. */
+async function startMockGateway(context: TestContext, nodeId: number, answersHello = true) {
   const server = new WebSocketServer({ host: "127.0.0.1", port: 0 });
   context.after(() => server.close());
   await once(server, "listening");
@@ -63,11 +82,48 @@ async function startMockGateway(context: TestContext, nodeId: number) {
   server.on("connection", (socket) =>
     socket.on("message", (bytes: Buffer) => {
       receivedTypes.push(decode(clientMessage, bytes).type);
-      if (receivedTypes.at(-1) === "Hello") sendMessage({ type: "Welcome", avatarId: 1, gateway: endpoint });
+      if (answersHello && receivedTypes.at(-1) === "Hello")
+        sendMessage({ type: "Welcome", avatarId: 1, gateway: endpoint });
     }),
   );
   return { endpoint, receivedTypes, sendMessage };
 }
+
+function createPool(context: TestContext, addresses: string[], getTimeMs: () => number, onMessage = () => {}) {
+  const directory = mkdtempSync(join(tmpdir(), "throng-audit-"));
+  const recorder = new Recorder(join(directory, "record.bin"));
+  recorder.getTimeMs = getTimeMs;
+  const environment = { addresses, credentials: {} as Credentials, recorder };
+  const pool = new ConnectionPool(environment, 1, "", new Random(1), {
+    onSwitch() {},
+    onFrame() {},
+    onEnd() {},
+    onMessage,
+  });
+  context.after(() => {
+    pool.closeConnections();
+    recorder.close();
+    rmSync(directory, { recursive: true });
+  });
+  return pool;
+}
+
+test("tries every address once before it repeats one", async (context) => {
+  const gateways = await Promise.all([1, 2, 3, 4, 5, 6].map((nodeId) => startMockGateway(context, nodeId, false)));
+  let nowMs = 0;
+  const pool = createPool(
+    context,
+    gateways.map(({ endpoint }) => endpoint.address),
+    () => nowMs,
+  );
+  const getHelloCounts = () => gateways.map(({ receivedTypes }) => receivedTypes.length);
+  for (let attemptCount = 1; attemptCount <= gateways.length; attemptCount++, nowMs += 150) {
+    pool.poll();
+    assert.ok(await waitUntil(() => getHelloCounts().reduce((sum, count) => sum + count) === attemptCount, TIMEOUT_MS));
+    pool.closeConnections();
+  }
+  assert.deepEqual(getHelloCounts(), [1, 1, 1, 1, 1, 1]);
+});
 
 for (const [alternativeIds, expectedId] of [
   [[2, 4], 2],
@@ -76,23 +132,14 @@ for (const [alternativeIds, expectedId] of [
   test(`prepares gateway ${expectedId} on a Redirect to 3 with alternativeIds=${alternativeIds} and a standby on 2`, async (context) => {
     const gateways = await Promise.all([1, 2, 3].map((nodeId) => startMockGateway(context, nodeId)));
     const [active, standby, target] = gateways;
-    const directory = mkdtempSync(join(tmpdir(), "throng-audit-"));
-    const recorder = new Recorder(join(directory, "record.bin"));
     let nowMs = 0;
-    recorder.getTimeMs = () => nowMs;
     let isResumed = false;
-    const environment = { addresses: [active.endpoint.address], credentials: {} as Credentials, recorder };
-    const pool = new ConnectionPool(environment, 1, "", new Random(1), {
-      onSwitch() {},
-      onFrame() {},
-      onEnd() {},
-      onMessage: () => (isResumed = true),
-    });
-    context.after(() => {
-      pool.closeConnections();
-      recorder.close();
-      rmSync(directory, { recursive: true });
-    });
+    const pool = createPool(
+      context,
+      [active.endpoint.address],
+      () => nowMs,
+      () => (isResumed = true),
+    );
     pool.poll();
     assert.ok(await waitUntil(() => active.receivedTypes.includes("Hello"), TIMEOUT_MS));
     active.sendMessage({ type: "StandbyCandidates", gateways: [standby.endpoint], delayMs: 0 });

@@ -164,7 +164,7 @@ export function generateRun(script: Script): Entry[] {
           type: "crowd",
           summary: { minX: 0, minY: 0, cellSize: 5000, columnCount: 1, counts: [20] },
         });
-      add(timeMs, own.id, { type: "frameEnd", header: { ageMs: 0, sendTimeMs: timeMs, hasStart: tick === 0 } });
+      add(timeMs, own.id, { type: "frameEnd", header: { ageMs: 0, sendTimeMs: timeMs } });
     }
     if (tick % 20 === 0) add(timeMs, 0, createStatus());
     if (tick !== 90) continue;

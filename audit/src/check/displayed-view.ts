@@ -1,8 +1,10 @@
 /** What an application on one session would show, rebuilt in the second pass. */
+import { GatewayClock } from "../protocol/gateway-clock";
 import type { FrameHeader } from "../protocol/view-decoder";
 import type { EntityHistory, SessionHistory } from "./history";
 
 const TIMER_MS = 200;
+const UNKNOWN_AGE = 255;
 
 export interface DisplayedEntity {
   entity: EntityHistory;
@@ -37,13 +39,13 @@ export class DisplayedView {
   nextSampleMs = 0;
   /** Set when the own avatar enters, until the end of that frame. */
   hasOwnEntry = false;
-  private settledMs = -Infinity;
-  private clockOffsetMs = 0;
+  readonly clock: GatewayClock;
   private timerExpiryMs = 0;
   private lastUnexpiredMs = 0;
 
   constructor(readonly session: SessionHistory) {
     this.lastFrameMs = session.openedMs;
+    this.clock = new GatewayClock(session.openedMs);
   }
 
   hasTradedSince(avatarId: number, startMs: number): boolean {
@@ -72,17 +74,12 @@ export class DisplayedView {
   }
 
   /** The timer of docs/view-protocol.md. */
-  applyFrame(nowMs: number, { ageMs, sendTimeMs, hasStart }: FrameHeader): void {
+  applyFrame(nowMs: number, { ageMs, sendTimeMs }: FrameHeader): void {
     this.lastUnexpiredMs = this.getLastUnexpiredMs(nowMs);
-    const observedMs = nowMs - sendTimeMs;
     const gapMs = nowMs - this.lastFrameMs;
-    if (hasStart) this.settledMs = gapMs > 150 && this.settledMs > -Infinity ? nowMs + 30 : nowMs;
-    else if (this.clockOffsetMs - observedMs > 20) this.settledMs = nowMs + 30;
-    this.clockOffsetMs = hasStart ? observedMs : Math.min(observedMs, this.clockOffsetMs + gapMs / 400);
-    if (nowMs >= this.settledMs) {
-      if (ageMs !== 255) this.timerExpiryMs = sendTimeMs + this.clockOffsetMs - ageMs + TIMER_MS;
-      else if (this.hasOwnEntry) this.timerExpiryMs = nowMs + TIMER_MS;
-    }
+    const sentMs = this.clock.dateFrame(nowMs, sendTimeMs);
+    if (ageMs !== UNKNOWN_AGE) this.timerExpiryMs = sentMs - ageMs + TIMER_MS;
+    else if (this.hasOwnEntry) this.timerExpiryMs = sentMs + TIMER_MS;
     this.hasOwnEntry = false;
     if (gapMs >= 5000) this.lastLongGapMs = nowMs;
     this.lastFrameMs = nowMs;

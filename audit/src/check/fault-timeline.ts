@@ -62,7 +62,7 @@ export class FaultTimeline {
     );
     const stops = this.failures.filter((fault) => isStopOrPartition(fault) && this.getFailedNodeIds(fault).length > 0);
     const outages = stops
-      .filter(({ startMs }) => this.exceedsTolerance(downtimes, startMs))
+      .filter(({ startMs }) => this.exceedsTolerance(stops, startMs))
       .map(({ startMs }) => {
         const endTimes = [startMs, ...stops.map(({ endMs }) => endMs)].filter(
           (timeMs) => timeMs >= startMs && !this.exceedsTolerance(stops, timeMs),

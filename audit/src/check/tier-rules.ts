@@ -2,7 +2,7 @@
 import { FIRST_OBJECT_ID, getDistance } from "../protocol/messages";
 import type { CrowdSummary } from "../protocol/view-decoder";
 import type { Context } from "./context";
-import type { DisplayedView } from "./displayed-view";
+import type { DisplayedEntity, DisplayedView } from "./displayed-view";
 import { describeSession, getOrCreate, isPresent, type Version } from "./history";
 
 const GRID_MS = 250;
@@ -11,8 +11,8 @@ const WINDOW_MS = 1500;
 const NEARBY_RADIUS = 9900;
 const PERFORMER_RADIUS = 100_000;
 const PIN_RADIUS = 50_000;
-/** An entity may stay in a view until it exceeds its radius by this factor: 550 m for a pin. */
-const EXIT_RADIUS_FACTOR = 1.1;
+/** No promise hides a performer just beyond its radius. */
+const MAX_PERFORMER_DISTANCE = 110_000;
 const CROWD_RADIUS = 45_000;
 const MAX_CROWD_INTERVAL_MS = 1250;
 const MAX_DEPARTURE_LAG_MS = 3000;
@@ -69,15 +69,7 @@ export class TierRules {
       const actualTier = displayed && !displayed.isHidden ? displayed.tier : 0;
       if (actualTier !== 0 && actualTier <= tier) continue;
       if (DISTANCE_REASONS.includes(reason) && [id, view.session.avatarId].some(hasTeleported)) continue;
-      // A stranger who teleports away leaves in place of that version, possibly before any client has seen it.
-      const nextVersion = displayed?.tier === 0 ? displayed.entity.versions[displayed.version + 1] : undefined;
-      if (
-        DISTANCE_REASONS.includes(reason) &&
-        nextVersion &&
-        nextVersion.firstSeenMs > timeMs &&
-        isTeleport(nextVersion)
-      )
-        continue;
+      if (DISTANCE_REASONS.includes(reason) && displayed && this.hasLeftByTeleport(displayed, view, timeMs)) continue;
       if (!this.isRequiredAtEveryVersion(id, actualTier, view, gridTimes.at(-1)!, timeMs)) continue;
       findings.reportDeadline(
         "P3",
@@ -138,6 +130,24 @@ export class TierRules {
       );
   }
 
+  /** A stranger who teleports out of range leaves instead of that version, possibly before any client has seen it. */
+  private hasLeftByTeleport(
+    { entity, version, tier, sinceMs }: DisplayedEntity,
+    view: DisplayedView,
+    timeMs: number,
+  ): boolean {
+    const { history, logs } = this.context;
+    const next = entity.versions[version + 1];
+    if (tier !== 0 || !next || next.firstSeenMs <= timeMs) return false;
+    const wasSentBeforeLeave = next.publicEvents?.some(
+      (event) =>
+        event.type === "Teleported" &&
+        (logs.get(event.actorId)?.inputs.get(event.actorSequence)?.dueMs ?? Infinity) <= sinceMs,
+    );
+    const ownVersions = history.getEntity(view.session.avatarId).getVersionsBetween(sinceMs - WINDOW_MS, timeMs);
+    return !!wasSentBeforeLeave && ownVersions.some((own) => getDistance(own, next) > PIN_RADIUS);
+  }
+
   /** Returns whether each version of the entity and the observer requires a better tier. A backlog outruns the grid. */
   private isRequiredAtEveryVersion(
     id: number,
@@ -161,7 +171,7 @@ export class TierRules {
     const isForbiddenAt = (timeMs: number) => {
       const [own, other] = entities.map((entity) => entity.findVersionAt(timeMs));
       if (!own || !other || (own.groupId && own.groupId === other.groupId)) return false;
-      return getDistance(own, other) > EXIT_RADIUS_FACTOR * (other.performer ? PERFORMER_RADIUS : PIN_RADIUS);
+      return getDistance(own, other) > (other.performer ? MAX_PERFORMER_DISTANCE : PIN_RADIUS);
     };
     return (
       isForbiddenAt(endMs) &&

@@ -1,5 +1,12 @@
 /** The second pass: P3 order, privacy and resets, and P4 staleness, for every update of every session. */
-import { type ClientMessage, type EntityEvent, type GatewayMessage, getDistance, TICK_MS } from "../protocol/messages";
+import {
+  type ClientMessage,
+  type EntityEvent,
+  type GatewayMessage,
+  getDistance,
+  type Status,
+  TICK_MS,
+} from "../protocol/messages";
 import type { FrameHeader } from "../protocol/view-decoder";
 import type { EntityObservation, Observation } from "../record/replay";
 import type { Context } from "./context";
@@ -14,6 +21,7 @@ const MAX_SECOND_TIER_LAG_MS = 600;
 const SECOND_TIER_RADIUS = 10_000;
 const MAX_STALE_FRACTION = 0.001;
 const SAMPLE_INTERVAL_MS = 2000;
+const REJECTION_STATUSES: Status[] = ["NOT_FOUND", "OUT_OF_REACH", "BUSY"];
 
 export class ViewRules {
   private readonly views = new Map<number, DisplayedView>();
@@ -50,6 +58,7 @@ export class ViewRules {
       case "received":
         return this.applyMessage(timeMs, view, observation.message);
       case "sent":
+        view.clock.recordSent(timeMs, observation.message);
         return trackPins(timeMs, view, observation.message);
       case "sessionEnded":
         this.views.delete(index);
@@ -74,6 +83,7 @@ export class ViewRules {
   private applyMessage(timeMs: number, view: DisplayedView, message: GatewayMessage): void {
     const { findings, faults } = this.context;
     const { session } = view;
+    view.clock.recordReceived(message);
     if (message.type === "Attached") {
       view.lastAttachedMs = view.lastCrowdMs = timeMs;
       view.trades.clear();
@@ -139,13 +149,29 @@ export class ViewRules {
       if (tier === 1) {
         this.latency.addSample(timeMs, view, displayed, state.version);
         if (lastInputSequence === undefined) this.checkEventAudience(timeMs, view, displayed, state.version, events);
-        else for (const event of events) trackTrade(timeMs, view, event);
+        else this.applyOwnEvents(timeMs, view, events);
       }
     }
     if (state.version < displayed.version) return;
     if (displayed.isHidden) displayed.sinceMs = displayed.unmarkedMs = timeMs;
     displayed.isHidden = false;
     displayed.version = state.version;
+  }
+
+  /** An open trade shows the partner at any distance, so an offer that is rejected must never be open. */
+  private applyOwnEvents(timeMs: number, view: DisplayedView, events: readonly EntityEvent[]): void {
+    for (const event of events) {
+      if (event.type !== "TradeClosed" || !REJECTION_STATUSES.includes(event.status)) continue;
+      this.context.findings.addEvidence("rejectedOffers");
+      if (view.trades.has(getTradeKey(event)))
+        this.context.findings.reportSafety(
+          "P3",
+          "rejected-offer-was-open",
+          timeMs,
+          `${describeSession(view.session)} had an open trade before ${JSON.stringify(event)}`,
+        );
+    }
+    for (const event of events) trackTrade(timeMs, view, event);
   }
 
   /** Called before a displayed version is replaced or marked, and for samples of the view. */
@@ -247,15 +273,19 @@ function trackPins(timeMs: number, { pins }: DisplayedView, message: ClientMessa
 
 function trackTrade(timeMs: number, view: DisplayedView, event: EntityEvent): void {
   if (event.type === "TradeClosed") {
-    const key = `${event.offererId}/${event.offerSequence}`;
+    const key = getTradeKey(event);
     const trade = view.trades.get(key);
-    if (trade) view.tradeClosureTimes.set(trade.partnerId, timeMs);
+    if (trade && !REJECTION_STATUSES.includes(event.status)) view.tradeClosureTimes.set(trade.partnerId, timeMs);
     view.trades.delete(key);
   }
   if (event.type !== "TradeOpened") return;
-  const { offererId, offerSequence, receiverId } = event.trade;
-  view.trades.set(`${offererId}/${offerSequence}`, {
+  const { offererId, receiverId } = event.trade;
+  view.trades.set(getTradeKey(event.trade), {
     partnerId: offererId === view.session.avatarId ? receiverId : offererId,
     sinceMs: timeMs,
   });
+}
+
+function getTradeKey({ offererId, offerSequence }: { offererId: number; offerSequence: number }): string {
+  return `${offererId}/${offerSequence}`;
 }

@@ -57,6 +57,8 @@ export class ConnectionPool {
   private isLoggedIn = false;
   private standbysDueMs = 0;
   private connectCount = 0;
+  /** The addresses that the current failover has tried, until it has tried all. */
+  private readonly triedAddresses = new Set<string>();
   private nextConnectMs = 0;
   private nextMaintenanceMs = 0;
 
@@ -106,8 +108,11 @@ export class ConnectionPool {
     if (nowMs < this.nextConnectMs) return;
     const known = new Set([...this.environment.addresses, ...this.candidates.map(({ address }) => address)]);
     for (const { address } of this.connections) known.delete(address);
-    const address = this.random.pickElement([...known].filter(RecordedSocket.canConnect));
+    const addresses = [...known].filter(RecordedSocket.canConnect);
+    if (addresses.every((other) => this.triedAddresses.has(other))) this.triedAddresses.clear();
+    const address = this.random.pickElement(addresses.filter((other) => !this.triedAddresses.has(other)));
     if (!address) return;
+    this.triedAddresses.add(address);
     this.openConnection(address);
     const backoffMs = ++this.connectCount >= 8 ? Math.min(1000, 25 * 2 ** (this.connectCount - 8)) : 0;
     this.nextConnectMs = nowMs + CONNECT_INTERVAL_MS + this.random.nextFraction() * backoffMs;
@@ -122,6 +127,7 @@ export class ConnectionPool {
     this.active = connection;
     this.migration = null;
     this.connectCount = 0;
+    this.triedAddresses.clear();
     this.suspectedSinceMs = Infinity;
     this.silence.restartTimeout(this.getTimeMs());
     connection.unansweredSinceMs = Infinity;

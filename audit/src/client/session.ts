@@ -1,9 +1,11 @@
 /** One login of one avatar: resending, resuming, resets and fencing, after docs/protocol.md. */
 import { randomInt } from "node:crypto";
 import { encode } from "../protocol/codec";
+import { GatewayClock } from "../protocol/gateway-clock";
 import {
   type AvatarState,
   clientMessage,
+  type ClientMessage,
   CloseCode,
   type EntityEvent,
   type GatewayMessage,
@@ -46,6 +48,7 @@ export class Session {
   private readonly sessionId = randomInt(1, 2 ** 48);
   private readonly startMs = performance.now();
   private readonly pool: ConnectionPool;
+  private readonly clock = new GatewayClock(0);
   private sessionEpoch = 0;
   private acknowledgedSequence = 0;
   private regionId = 0;
@@ -71,7 +74,7 @@ export class Session {
     this.pool = new ConnectionPool(environment, this.index, token, random, {
       onSwitch: () => this.attachSession(),
       onFrame: (frame) => {
-        this.view.decodeFrame(frame);
+        this.dateFrame(this.view.decodeFrame(frame).sendTimeMs);
         if (this.isFenced) this.endSession(CloseCode.FENCED, "SessionStarted has a greater epoch");
       },
       onMessage: (message) => this.handleMessage(message),
@@ -157,7 +160,7 @@ export class Session {
     const { sessionId, sessionEpoch, regionId, acknowledgedSequence, pendingInputs, state } = this;
     if (!state) {
       const ageMs = Math.floor(performance.now() - this.startMs);
-      return this.pool.send({
+      return this.sendAttachRequest({
         type: "Login",
         sessionId,
         spawn: this.options.spawn,
@@ -166,7 +169,7 @@ export class Session {
       });
     }
     const cursor = this.needsReset ? "" : this.view.getCursor();
-    this.pool.send({
+    this.sendAttachRequest({
       type: "Resume",
       sessionId,
       sessionEpoch,
@@ -182,7 +185,19 @@ export class Session {
     }
   }
 
+  private sendAttachRequest(message: ClientMessage): void {
+    this.clock.recordSent(this.environment.recorder.getTimeMs(), message);
+    this.pool.send(message);
+  }
+
+  private dateFrame(sendTimeMs: number): void {
+    const nowMs = this.environment.recorder.getTimeMs();
+    this.clock.dateFrame(nowMs, sendTimeMs);
+    if (this.clock.takeRequest(nowMs)) this.pool.send({ type: "ClockRequest", clientTimeMs: Math.floor(nowMs) });
+  }
+
   private handleMessage(message: GatewayMessage): void {
+    this.clock.recordReceived(message);
     if (message.type === "Attached") {
       this.state = message.state;
       this.sessionEpoch = message.sessionEpoch;

@@ -1,21 +1,10 @@
 /** The faults and operations of a local run, named by `--plan` or drawn from the seed. */
 import type { Random } from "../random";
-import type { FaultAction } from "../record/notes";
+import { DISK_ACTIONS, SERVER_ACTIONS } from "../record/notes";
 import { UsageError } from "../usage-error";
 import { GATEWAY_OPERATIONS, type Operation, OPERATIONS } from "./operations";
 
-const GATEWAY_ACTIONS = [
-  "kill",
-  "pause",
-  "partition",
-  "partitionOneWay",
-  "cutLink",
-  "slowCpu",
-  "slowNetwork",
-  "clockSkew",
-  "restart",
-] as const satisfies FaultAction[];
-const NODE_ACTIONS = [...GATEWAY_ACTIONS, "wipe", "rollback"] as const satisfies FaultAction[];
+const NODE_ACTIONS = [...SERVER_ACTIONS, ...DISK_ACTIONS] as const;
 
 export type LocalAction = (typeof NODE_ACTIONS)[number];
 export interface ServerFault {
@@ -28,7 +17,7 @@ export type PlanEntry = PlannedFault | Operation;
 
 export function parsePlan(plan: string, hasGateways: boolean, random: Random): PlanEntry[] {
   const faults = new Map<string, ServerFault>(NODE_ACTIONS.map((action) => [action, { action, target: "node" }]));
-  if (hasGateways) for (const action of GATEWAY_ACTIONS) faults.set(`${action}:gateway`, { action, target: "gateway" });
+  if (hasGateways) for (const action of SERVER_ACTIONS) faults.set(`${action}:gateway`, { action, target: "gateway" });
   if (/^\d+$/.test(plan)) return Array.from({ length: Number(plan) }, () => drawFault([...faults.values()], random));
   const singleEntries = ["all", ...OPERATIONS, ...(hasGateways ? GATEWAY_OPERATIONS : [])] as const;
   return plan.split(",").map((entry) => {

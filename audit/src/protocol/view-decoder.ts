@@ -52,7 +52,6 @@ export interface ViewListener {
 export interface FrameHeader {
   ageMs: number;
   sendTimeMs: number;
-  hasStart: boolean;
 }
 
 const enum Command {
@@ -205,11 +204,10 @@ export class ViewDecoder {
   decodeFrame(frame: Buffer): FrameHeader {
     const reader = new FrameReader(frame);
     reader.readByte();
-    const header = { ageMs: reader.readByte(), sendTimeMs: reader.readVarint(), hasStart: false };
+    const header = { ageMs: reader.readByte(), sendTimeMs: reader.readVarint() };
     while (reader.hasRemaining()) {
       const firstByte = reader.readByte();
       const command = firstByte & 15;
-      header.hasStart ||= command === Command.START;
       this.applyCommand(command, this.getList(firstByte >> 4), reader);
     }
     return header;

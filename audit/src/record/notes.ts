@@ -1,10 +1,8 @@
 /** What a record holds besides wire bytes. */
 
-export const FAULT_ACTIONS = [
+/** The faults that a local run can inject into any server, and those that need a node's disk. */
+export const SERVER_ACTIONS = [
   "kill",
-  "wipe",
-  "rollback",
-  "powerCut",
   "pause",
   "partition",
   "partitionOneWay",
@@ -12,9 +10,10 @@ export const FAULT_ACTIONS = [
   "slowCpu",
   "slowNetwork",
   "clockSkew",
-  "drain",
   "restart",
 ] as const;
+export const DISK_ACTIONS = ["wipe", "rollback"] as const;
+export const FAULT_ACTIONS = [...SERVER_ACTIONS, ...DISK_ACTIONS, "powerCut", "drain"] as const;
 export type FaultAction = (typeof FAULT_ACTIONS)[number];
 
 export interface Fault {
