@@ -139,6 +139,7 @@ final class Session implements ViewOwner {
         cursor = resume.cursor();
         pinnedIds.addAll(resume.pinnedIds());
         relay.acknowledge(resume.acknowledgedSequence());
+        context.views().prefetchRegions(cursor);
         startSearch(resume.regionId());
     }
 

@@ -1,5 +1,6 @@
 package dev.throng.gateway.mirror;
 
+import java.util.List;
 import dev.throng.gateway.stream.RegionFrame;
 import dev.throng.gateway.stream.StreamRequest;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -44,6 +45,10 @@ final class FrameRing {
         if (frame.frameNumber <= latestFrameNumber && frame.frameNumber > latestFrameNumber - CAPACITY) {
             frames.setRelease((int) (frame.frameNumber % CAPACITY), frame);
         }
+    }
+
+    void storeFrames(int regionId, List<byte[]> encodedFrames) {
+        encodedFrames.forEach(frame -> storeFrame(new RegionFrame(regionId, layoutId, frame)));
     }
 
     @Nullable

@@ -73,10 +73,12 @@ final class MirrorWriter {
         FrameRing ring = region.ring;
         long skippedFrameCount = ring == null ? 0 : reply.frameNumber() - ring.getLatestFrameNumber();
         if (ring == null || ring.layoutId != reply.layoutId()) {
-            region.ring = new FrameRing(reply.layoutId(), reply.frameNumber());
+            ring = new FrameRing(reply.layoutId(), reply.frameNumber());
+            region.ring = ring;
         } else {
             ring.setLatestFrameNumber(reply.frameNumber());
         }
+        ring.storeFrames(region.regionId, reply.frames());
         int[] previousHandles = region.handlesBySlot;
         region.handlesBySlot = new int[previousHandles.length];
         Keyframe.decode(

@@ -135,8 +135,9 @@ final class Subscription {
         if (reply.keyframe().length > 0) {
             mirror.applyKeyframe(region, reply);
             region.appliedNs = mirror.nanoTime();
+        } else {
+            reply.frames().forEach(frame -> tryApplyFrame(reply.layoutId(), frame));
         }
-        reply.frames().forEach(frame -> tryApplyFrame(reply.layoutId(), frame));
         FrameRing ring = region.ring;
         if (ring == null || ring.layoutId != reply.layoutId() || ring.getLatestFrameNumber() < reply.frameNumber()) {
             onGap();
@@ -149,7 +150,7 @@ final class Subscription {
         fetching = false;
         FrameRing ring = region.ring;
         if (ring != null && ring.layoutId == history.layoutId()) {
-            history.frames().forEach(frame -> ring.storeFrame(new RegionFrame(region.regionId, ring.layoutId, frame)));
+            ring.storeFrames(region.regionId, history.frames());
             ring.setOldestFrameNumber(history.oldestFrameNumber());
             mirror.counters.increment(Counter.STREAM_REPLAYED_RANGES);
             mirror.onRepair();

@@ -21,6 +21,12 @@ final class RegionStream implements RegionStreams.Stream {
     /** A gateway that lacks more frames gets a keyframe, and fetches only the frames that its views need. */
     private static final int MAX_CATCH_UP_FRAME_COUNT = 40;
 
+    /**
+     * A keyframe comes with this many frames before it. A resumed client lacks the versions of a failover or a migration, and
+     * fetching them would take a further round trip.
+     */
+    private static final int KEYFRAME_HISTORY_FRAME_COUNT = 10;
+
     private static final int MAX_REPLY_FRAME_BYTES = 512 << 10;
     private static final byte[] NO_KEYFRAME = {};
 
@@ -142,7 +148,11 @@ final class RegionStream implements RegionStreams.Stream {
                         getTiming(),
                         frameNumber,
                         frames == null ? keyframe : NO_KEYFRAME,
-                        frames == null ? List.of() : frames));
+                        frames == null ? listKeyframeHistory() : frames));
+    }
+
+    private List<byte[]> listKeyframeHistory() {
+        return log.listNewestFrames(frameNumber - KEYFRAME_HISTORY_FRAME_COUNT + 1, frameNumber, MAX_REPLY_FRAME_BYTES);
     }
 
     /** Returns the frames that the gateway lacks, or null if it needs a keyframe. */

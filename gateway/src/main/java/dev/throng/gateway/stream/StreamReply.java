@@ -19,7 +19,8 @@ public sealed interface StreamReply {
 
     /**
      * The answer to a {@link StreamRequest.Subscribe}. The first answer to an attempt brings the gateway to {@code
-     * frameNumber}, by a {@link Keyframe} or by the frames that it lacks. Both are empty in later answers.
+     * frameNumber}, by the frames that it lacks, or by a {@link Keyframe} with the newest frames that it covers. Both are empty in
+     * later answers.
      */
     @Tag(2)
     record Subscribed(

@@ -49,6 +49,16 @@ public final class ViewService {
         return new ClientView(context, attached, entries, owner, context.mirror.getNowMs());
     }
 
+    /**
+     * Subscribes to the regions that {@code cursor} names, so that their frames arrive with the owner's answer to the resume. It
+     * throws {@link MalformedMessageException} if {@code cursor} cannot be decoded.
+     */
+    public void prefetchRegions(byte[] cursor) {
+        if (cursor.length > 0) {
+            ViewCursor.CODEC.decode(cursor).entries().forEach(entry -> context.demand.addRegion(entry.regionId()));
+        }
+    }
+
     /** Returns the region that owns the latest mirrored version of the entity, or 0. */
     public int findRegionId(long entityId) {
         context.table.readEntity(context.table.findHandle(entityId), context.snapshot);
