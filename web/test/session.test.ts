@@ -193,7 +193,7 @@ test("a redirect uses a standby among its alternatives instead of a new connecti
   assert.deepEqual([gateways.sockets.length, standby.received.at(-1)!.type], [3, "Prepare"]);
 });
 
-test("a migration switches only on Ready, and drops replayed voice frames", async (context) => {
+test("a migration switches at the first acknowledgement after Ready, and drops replayed voice frames", async (context) => {
   const [gateways, active] = await FakeGateways.createLoggedIn(context);
   active.deliver({ type: "Redirect", gateway: ENDPOINTS[1]!, alternativeIds: [] });
   await gateways.advance(1_500, active);
@@ -203,7 +203,10 @@ test("a migration switches only on Ready, and drops replayed voice frames", asyn
     target.received.map(({ type }) => type),
     ["Hello", "Prepare"],
   );
+  gateways.client.sendInput(STEP);
   target.deliver({ type: "Ready" });
+  assert.equal(target.received.length, 2);
+  active.deliverOwnVersion(0, 11);
   assert.deepEqual(
     active.received.slice(-2).map(({ type }) => type),
     ["Inputs", "Release"],

@@ -21,6 +21,11 @@ export class OwnAvatar {
   /** `state` is replaced on each change, never modified. */
   constructor(public state: AvatarState) {}
 
+  /** Returns the sequence number of the oldest unacknowledged input, or 0 if there is none. */
+  findOldestPendingSequence(): number {
+    return this.inputs.length === 0 ? 0 : this.state.lastInputSequence + 1;
+  }
+
   canAddInput(): boolean {
     return this.inputs.length < MAX_UNACKNOWLEDGED_INPUTS;
   }

@@ -11,6 +11,8 @@ const LOGIN_CONFIRMATION_INTERVAL_MS = 400;
 /** The session whose messages a {@link Router} carries. */
 export interface RoutedSession {
   isLoggedIn(): boolean;
+  /** Returns the sequence number of the oldest unacknowledged input, or 0 if there is none. */
+  findOldestPendingSequence(): number;
   /** Sends `Login` or `Resume` on the new active connection. */
   attach(connection: Connection): void;
   onMessage(message: GatewayMessage): void;
@@ -28,6 +30,8 @@ export class Router implements ConnectionListener {
   private readonly pool: ConnectionPool;
   private readonly silence = new SilenceTimer();
   private migrationTarget: Connection | undefined;
+  /** Once the migration's target is ready, the input whose acknowledgement the switch awaits; otherwise 0. */
+  private migrationSequence = 0;
   private suspectedSinceMs: number | undefined;
   private suspendedUntilMs = 0;
 
@@ -61,7 +65,10 @@ export class Router implements ConnectionListener {
   }
 
   onViewFrame(connection: Connection, frame: Uint8Array): void {
-    if (connection === this.active) this.session.onViewFrame(frame);
+    if (connection !== this.active) return;
+    this.session.onViewFrame(frame);
+    if (this.migrationSequence !== 0 && this.migrationSequence !== this.session.findOldestPendingSequence())
+      this.completeMigration();
   }
 
   onMessage(connection: Connection, message: GatewayMessage): void {
@@ -70,7 +77,7 @@ export class Router implements ConnectionListener {
       if (!this.active) this.switchTo(connection);
       else if (connection === this.migrationTarget) connection.send({ type: "Prepare" });
     } else if (message.type === "Ready") {
-      if (connection === this.migrationTarget && connection.state === "idle") this.switchTo(connection);
+      if (connection === this.migrationTarget && connection.state === "idle") this.onMigrationReady();
     } else if (connection !== this.active) {
       if (message.type === "Voice") this.session.onMessage(message);
     } else if (message.type === "StandbyCandidates") {
@@ -113,7 +120,19 @@ export class Router implements ConnectionListener {
   private startMigration(target: Connection): void {
     if (target === this.active) return;
     this.migrationTarget = target;
+    this.migrationSequence = 0;
     if (target.state === "idle") target.send({ type: "Prepare" });
+  }
+
+  /** A switch just after an acknowledgement lets the resume's round trip overlap the wait for the next tick. */
+  private onMigrationReady(): void {
+    this.migrationSequence = this.session.findOldestPendingSequence();
+    if (this.migrationSequence === 0) this.completeMigration();
+  }
+
+  private completeMigration(): void {
+    this.migrationSequence = 0;
+    if (this.migrationTarget && !this.migrationTarget.disconnected) this.switchTo(this.migrationTarget);
   }
 
   private failOver(nowMs: number): void {

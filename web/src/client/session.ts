@@ -76,6 +76,10 @@ export class Session implements RoutedSession {
     return this.avatar !== undefined;
   }
 
+  findOldestPendingSequence(): number {
+    return this.avatar?.findOldestPendingSequence() ?? 0;
+  }
+
   findOwnEntity(): EntityView | undefined {
     return this.avatar && this.view?.findEntity(this.avatar.state.avatarId);
   }

@@ -193,6 +193,11 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     }
 
     @Override
+    public long findOldestPendingSequence() {
+        return inputs.size() == 0 ? 0 : inputs.getAcknowledgedSequence() + 1;
+    }
+
+    @Override
     public void onBytesReceived(int byteCount) {
         listener.onBytesReceived(byteCount);
     }

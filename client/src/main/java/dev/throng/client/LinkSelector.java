@@ -23,6 +23,9 @@ final class LinkSelector implements GatewayLink.Owner {
         /** Starts the session on a new active connection. */
         void onActivated(GatewayLink link);
 
+        /** Returns the sequence number of the oldest unacknowledged input, or 0 if there is none. */
+        long findOldestPendingSequence();
+
         void onBytesReceived(int byteCount);
 
         void onViewFrame(byte[] bytes, int offset, int length);
@@ -57,6 +60,9 @@ final class LinkSelector implements GatewayLink.Owner {
     private @Nullable GatewayLink active;
     private @Nullable GatewayLink migrationTarget;
     private long migrationDeadlineNs;
+
+    /** Once the migration's target is ready, the input whose acknowledgement the switch awaits; otherwise 0. */
+    private long migrationSequence;
 
     private long avatarId;
     private long suspectedSinceNs = GatewayLink.NEVER;
@@ -182,6 +188,9 @@ final class LinkSelector implements GatewayLink.Owner {
             dispatch(link, GatewayMessage.CODEC.decode(Arrays.copyOfRange(bytes, offset, offset + length)));
         } else if (link == active) {
             owner.onViewFrame(bytes, offset, length);
+            if (migrationSequence != 0 && migrationSequence != owner.findOldestPendingSequence()) {
+                completeMigration();
+            }
         }
     }
 
@@ -197,12 +206,8 @@ final class LinkSelector implements GatewayLink.Owner {
                     owner.onSessionMessage(link, message);
                 }
             }
-            case GatewayMessage.Ready _ -> {
-                // In a stall the target may be the node that is cut off. The redirect is repeated if it still holds.
-                if (link == migrationTarget && link.isWelcomed() && suspectedSinceNs == GatewayLink.NEVER) {
-                    activate(link);
-                }
-            }
+            case GatewayMessage.Ready _ when link == migrationTarget && link.isWelcomed() -> onMigrationReady();
+            case GatewayMessage.Ready _ -> {}
             case GatewayMessage.Redirect redirect when link == active -> startMigration(redirect);
             case GatewayMessage.StandbyCandidates candidates
             when link == active -> onStandbyCandidates(link, candidates);
@@ -247,10 +252,27 @@ final class LinkSelector implements GatewayLink.Owner {
                 pool.findStandby(redirect.alternativeIds()).orElseGet(() -> pool.connectTo(redirect.gateway()));
         if (target != active) {
             migrationTarget = target;
+            migrationSequence = 0;
             migrationDeadlineNs = clock.nanoTime() + MIGRATION_TIMEOUT_NS;
             if (target.isWelcomed()) {
                 target.sendMessage(new ClientMessage.Prepare());
             }
+        }
+    }
+
+    /** A switch just after an acknowledgement lets the resume's round trip overlap the wait for the next tick. */
+    private void onMigrationReady() {
+        migrationSequence = owner.findOldestPendingSequence();
+        if (migrationSequence == 0) {
+            completeMigration();
+        }
+    }
+
+    private void completeMigration() {
+        migrationSequence = 0;
+        // In a stall the target may be the node that is cut off. The redirect is repeated if it still holds.
+        if (migrationTarget != null && !migrationTarget.isDisconnected() && suspectedSinceNs == GatewayLink.NEVER) {
+            activate(migrationTarget);
         }
     }
 

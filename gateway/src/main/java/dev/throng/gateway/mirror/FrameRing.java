@@ -1,8 +1,8 @@
 package dev.throng.gateway.mirror;
 
-import java.util.List;
 import dev.throng.gateway.stream.RegionFrame;
 import dev.throng.gateway.stream.StreamRequest;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 

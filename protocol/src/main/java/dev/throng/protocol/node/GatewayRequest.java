@@ -75,7 +75,7 @@ public sealed interface GatewayRequest {
      * last one in its current session epoch. It ignores repeats, and retries the others in one more tick. An input of a
      * fenced session is answered with {@link WorldNotice.Fenced}.
      *
-     * <p>The other components serve telemetry only. {@code dueTimeNs} and {@code sendTimeNs} are when the batch should have
+     * <p>The other components serve telemetry and the forwarding of late inputs. {@code dueTimeNs} and {@code sendTimeNs} are when the batch should have
      * left and when it did, on the leader's clock.
      */
     @Tag(4)

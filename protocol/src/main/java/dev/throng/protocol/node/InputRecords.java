@@ -1,7 +1,10 @@
 package dev.throng.protocol.node;
 
+import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Input;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The encoding of an input on its way from a gateway into a region's log. */
 public final class InputRecords {
@@ -23,6 +26,23 @@ public final class InputRecords {
         input.write(writer);
         if (input.action() != null) {
             writer.writeVarint(hint);
+        }
+    }
+
+    /** Appends each record to the writer that {@code writerFinder} returns for its avatar's identifier, if any. */
+    public static void copyRecords(byte[] records, LongFunction<@Nullable ByteWriter> writerFinder) {
+        var reader = new ByteReader(records);
+        while (reader.hasRemaining()) {
+            int offset = reader.position();
+            ByteWriter writer = writerFinder.apply(reader.readVarint());
+            reader.readVarint();
+            reader.readVarint();
+            if (Input.read(reader).action() != null) {
+                reader.readVarint();
+            }
+            if (writer != null) {
+                writer.writeRaw(records, offset, reader.position() - offset);
+            }
         }
     }
 }

@@ -4,9 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /** The leader's half of a shard's {@link Channels}: it sends, resends and acknowledges, and collects the next entry. */
@@ -36,7 +34,6 @@ public final class ChannelPump {
     private final Link link;
     private final Map<Integer, Progress> progressByTarget = new HashMap<>();
     private final Map<Integer, Channels.Acknowledgement> acknowledgements = new TreeMap<>();
-    private final Set<Integer> proposedSourceIds = new TreeSet<>();
     private final List<Channels.Batch> inbox = new ArrayList<>();
     private int inboxBytes;
 
@@ -77,7 +74,6 @@ public final class ChannelPump {
     /** Removes and returns the received batches, for the next entry. */
     public List<Channels.Batch> takeBatches() {
         List<Channels.Batch> batches = List.copyOf(inbox);
-        batches.forEach(batch -> proposedSourceIds.add(batch.sourceShardId()));
         inbox.clear();
         inboxBytes = 0;
         return batches;
@@ -90,10 +86,13 @@ public final class ChannelPump {
         return taken;
     }
 
-    /** Acknowledges what the committed entry received, and sends what it produced. */
-    public void onCommitted(long nowNs) {
-        proposedSourceIds.forEach(this::sendAcknowledgement);
-        proposedSourceIds.clear();
+    /** Acknowledges the {@code batches} of the committed entry, and sends what it produced. */
+    public void onCommitted(List<Channels.Batch> batches, long nowNs) {
+        batches.stream()
+                .mapToInt(Channels.Batch::sourceShardId)
+                .sorted()
+                .distinct()
+                .forEach(this::sendAcknowledgement);
         flush(nowNs);
     }
 

@@ -100,12 +100,11 @@ class ChannelsTest {
 
         void commitEntry() {
             pump.takeAcknowledgements().forEach(channels::acknowledge);
-            pump.takeBatches()
-                    .forEach(batch -> channels.deliver(
-                            batch,
-                            payload ->
-                                    receivedNumbers.add(ByteBuffer.wrap(payload).getInt())));
-            pump.onCommitted(nowNs);
+            List<Channels.Batch> batches = pump.takeBatches();
+            batches.forEach(batch -> channels.deliver(
+                    batch,
+                    payload -> receivedNumbers.add(ByteBuffer.wrap(payload).getInt())));
+            pump.onCommitted(batches, nowNs);
         }
 
         void replaceLeader() {

@@ -40,12 +40,14 @@ final class MovePlanner {
     private final NodeContext context;
     private final RegionState state;
     private final ReservationClient reservations;
+    private final InputForwarder forwarder;
     private final GroupUnits units;
     private final Long2ObjectHashMap<Gathering> gatherings = new Long2ObjectHashMap<>();
     private final LongHashSet leavingIds = new LongHashSet();
     private int releaseCount;
 
-    MovePlanner(NodeContext context, RegionState state) {
+    MovePlanner(NodeContext context, RegionState state, InputForwarder forwarder) {
+        this.forwarder = forwarder;
         this.context = context;
         this.state = state;
         this.units = new GroupUnits(state.getEntities());
@@ -139,6 +141,7 @@ final class MovePlanner {
         if (target != null) {
             commands.add(new Command.Release(entityIds, target, reservation.key()));
             releaseCount += entityIds.size();
+            entityIds.forEach(id -> forwarder.addRelease(id, regionId));
             entityIds.forEach(id -> Objects.requireNonNull(state.getEntities().find(id)).displaced = anchor.displaced);
 
             if (gatherings.remove(anchor.id()) != null) {
@@ -177,6 +180,7 @@ final class MovePlanner {
         if (target != null) {
             commands.add(new Command.LandTeleport(actor.id(), target, reservation.key()));
             releaseCount += requestedCount;
+            travellers.forEach(traveller -> forwarder.addRelease(traveller.id(), regionId));
         } else if (request.isRefused()) {
             commands.add(new Command.RefuseTeleport(actor.id()));
             context.getMetrics().recordRefusal(requestedCount);

@@ -1,10 +1,10 @@
 package dev.throng.world.region;
 
-import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.Replica;
 import dev.throng.world.entity.Avatar;
@@ -27,8 +27,6 @@ import java.util.function.Consumer;
 
 /** The leader of a region: it fills each tick's entry, and grants reservations. */
 public final class RegionLeader implements ShardLeader {
-    private static final int MAX_INPUT_BYTES_PER_TICK = 1 << 20;
-
     /** A region's time advances only with its entries, so one that has emptied writes a few until its hints expire. */
     private static final long IDLE_ENTRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
@@ -36,17 +34,17 @@ public final class RegionLeader implements ShardLeader {
     private final NodeLoad nodeLoad;
     private final RegionState state;
     private final ReservationLedger ledger;
+    private final InputForwarder forwarder;
     private final MovePlanner moves;
 
     private final Attachments attachments;
     private final SessionRenewal sessionRenewal;
     private final LeafMeters meters;
-    private final List<Entry.InputBatch> inputs = new ArrayList<>();
-    private final ByteWriter deferredInputs = new ByteWriter();
+    private final SlowCommits slowCommits;
+    private final InputBacklog inputs = new InputBacklog();
     private final List<Command> treeCommands = new ArrayList<>();
     private final Map<Long, Consumer<Boolean>> callbacksByTransferId = new HashMap<>();
     private long releasedNs;
-    private int inputBytes;
     private boolean leavesChanged;
 
     public RegionLeader(NodeContext context, NodeLoad nodeLoad, RegionState state) {
@@ -55,10 +53,12 @@ public final class RegionLeader implements ShardLeader {
         this.state = state;
         this.releasedNs = context.nanoTime();
 
-        this.moves = new MovePlanner(context, state);
+        this.forwarder = new InputForwarder(context::sendToShard);
+        this.moves = new MovePlanner(context, state, forwarder);
         this.attachments = new Attachments(context, state);
         this.sessionRenewal = new SessionRenewal(context.getDirectory(), context.nanoTime());
 
+        this.slowCommits = new SlowCommits(context::nanoTime);
         this.meters = new LeafMeters(context, state, moves);
         this.ledger = new ReservationLedger(context, nodeLoad, state, meters);
         // The former leader may have released the leaves in which these stand.
@@ -73,10 +73,8 @@ public final class RegionLeader implements ShardLeader {
     public void onRequest(int gatewayNodeId, GatewayRequest request) {
         switch (request) {
             case GatewayRequest.Inputs batch -> {
-                if (inputBytes < MAX_INPUT_BYTES_PER_TICK) {
-                    inputs.add(new Entry.InputBatch(gatewayNodeId, batch.records()));
-                    inputBytes += batch.records().length;
-                }
+                inputs.addBatch(gatewayNodeId, batch.records());
+                forwarder.onBatch(batch);
             }
             case GatewayRequest.Attach attach -> attachments.onAttach(gatewayNodeId, attach, ledger.hasRecentCommit());
             case GatewayRequest.Locate locate ->
@@ -90,7 +88,13 @@ public final class RegionLeader implements ShardLeader {
     @Override
     public void onMessage(int senderNodeId, WorldMessage.ForShard message) {
         switch (message) {
-            case WorldMessage.ReservationRequest request -> ledger.onRequest(request);
+            case WorldMessage.ReservationRequest request -> {
+                // The source repeats an unanswered request.
+                if (ShardIds.isHome(request.sourceShardId()) || !slowCommits.isEpisodeRecent()) {
+                    ledger.onRequest(request);
+                }
+            }
+            case WorldMessage.ForwardedInputs forwarded -> inputs.addForwardedRecords(forwarded.records());
             case WorldMessage.ReservationReply reply -> moves.onReservationReply(reply);
             default ->
                 throw new IllegalStateException("regionId=%d received message=%s".formatted(getRegionId(), message));
@@ -100,7 +104,7 @@ public final class RegionLeader implements ShardLeader {
     @Override
     public boolean hasPendingWork() {
         return !isEmptyRegion()
-                || !inputs.isEmpty()
+                || inputs.hasBatches()
                 || !treeCommands.isEmpty()
                 || ledger.hasDeferredRequests()
                 || attachments.hasPendingWork()
@@ -114,24 +118,33 @@ public final class RegionLeader implements ShardLeader {
 
     @Override
     public void collect(List<Command> commands, List<Entry.InputBatch> entryInputs) {
+        forwarder.startEntry();
         attachments.collect(commands);
         sessionRenewal.collectCommands(context.nanoTime(), commands);
         moves.collect(getBounds(), commands);
         commands.addAll(treeCommands);
         treeCommands.clear();
-        if (deferredInputs.size() > 0) {
-            entryInputs.add(new Entry.InputBatch(0, deferredInputs.toByteArray()));
-            deferredInputs.clear();
-        }
-        entryInputs.addAll(inputs);
-        inputs.clear();
-        inputBytes = 0;
+        inputs.collectInputs(entryInputs);
+    }
+
+    @Override
+    public void collectInputs(List<Entry.InputBatch> entryInputs) {
+        slowCommits.onCommitOverdue();
+        inputs.collectInputs(entryInputs);
     }
 
     @Override
     public void onCommitted() {
-        ledger.onCommitted();
+        onInputsCommitted();
         attachments.onCommitted();
+        slowCommits.onCommitted();
+        forwarder.onCommitted(context.nanoTime());
+    }
+
+    @Override
+    public void onInputsCommitted() {
+        inputs.onCommitted();
+        ledger.onCommitted();
     }
 
     @Override
@@ -263,8 +276,8 @@ public final class RegionLeader implements ShardLeader {
         }
 
         @Override
-        public void onInputDeferred(byte[] records, int offset, int length) {
-            deferredInputs.writeRaw(records, offset, length);
+        public void onInputDeferred(long avatarId, byte[] records, int offset, int length) {
+            inputs.deferRecord(avatarId, records, offset, length);
         }
 
         @Override

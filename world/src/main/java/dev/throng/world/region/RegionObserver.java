@@ -14,7 +14,7 @@ interface RegionObserver {
     default void onReleased(Entity entity) {}
 
     /** Reports an input record that may apply in the next tick. */
-    default void onInputDeferred(byte[] records, int offset, int length) {}
+    default void onInputDeferred(long avatarId, byte[] records, int offset, int length) {}
 
     default void onInputFenced(int gatewayNodeId, Avatar avatar) {}
 

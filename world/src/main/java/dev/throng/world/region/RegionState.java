@@ -240,7 +240,8 @@ public final class RegionState implements ShardState {
         reader.wrap(batch.records(), 0, batch.records().length);
         while (reader.hasRemaining()) {
             int offset = reader.position();
-            Avatar avatar = entities.findAvatar(reader.readVarint());
+            long avatarId = reader.readVarint();
+            Avatar avatar = entities.findAvatar(avatarId);
             long sessionEpoch = reader.readVarint();
             long sequence = reader.readVarint();
             Input input = Input.read(reader);
@@ -253,7 +254,7 @@ public final class RegionState implements ShardState {
                     actions.apply(avatar, action, hint, entryFormatVersion);
                 }
             } else if ((avatar == null || sequence > avatar.lastInputSequence()) && batch.gatewayNodeId() != 0) {
-                observer.onInputDeferred(batch.records(), offset, reader.position() - offset);
+                observer.onInputDeferred(avatarId, batch.records(), offset, reader.position() - offset);
             }
         }
     }

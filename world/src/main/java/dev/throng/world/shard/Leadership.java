@@ -7,24 +7,35 @@ import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.Replica;
 import dev.throng.replication.channel.ChannelPump;
 import dev.throng.replication.channel.Channels;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One term as leader of a shard. It keeps one entry in flight: a region proposes on the node's ticks, a home shard
- * whenever it has work, and an idle shard never.
+ * One term as leader of a shard. A region proposes on the node's ticks, a home shard whenever it has work, and an idle
+ * shard never. Commands are planned from the committed state, so one planned entry is in flight at a time. While its commit
+ * takes longer than a tick, a region proposes entries without commands, so that inputs wait for only their own commit.
  */
 public final class Leadership {
     /** A shard is reported as unavailable after this long without a leader or a commit. A failover is shorter. */
     public static final long UNAVAILABLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final int HASH_INTERVAL_ENTRIES = 20;
+
+    /** A state hash needs a moment without an entry in flight, which a region with slow commits makes only this often. */
+    private static final int MAX_HASH_INTERVAL_ENTRIES = 400;
+
+    private static final int MAX_REGION_ENTRIES_IN_FLIGHT = 3;
     private static final long HOME_ENTRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** An outage counts as at most this long, so that it neither expires every trade nor logs everybody out. */
     private static final int MAX_ELAPSED_MS = 2_000;
+
+    /** An entry in flight. {@code delayNs} is the time from its tick until it had been proposed. */
+    private record Proposal(
+            boolean planned, List<Channels.Batch> batches, int inputCount, long proposedNs, long delayNs) {}
 
     private final NodeContext context;
     private final Replica replica;
@@ -37,15 +48,14 @@ public final class Leadership {
     private final boolean home;
     private final long startNs;
     private final TickTimer timer;
+    private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
 
     /** An entry that the replica declined during a leadership transfer, to propose again if the transfer fails. */
     private byte @Nullable [] declinedEntry;
 
-    private boolean inFlight;
+    private boolean plannedEntryInFlight;
     private boolean tickDue = true;
     private long dueNs;
-    private long proposedNs;
-    private long proposalDelayNs;
     private long stateTimeNs;
     private int unhashedEntryCount = HASH_INTERVAL_ENTRIES;
 
@@ -99,7 +109,8 @@ public final class Leadership {
     }
 
     public Advertisement.Shard createAdvertisement() {
-        boolean committing = !inFlight || context.nanoTime() - proposedNs < UNAVAILABLE_TIMEOUT_NS;
+        boolean committing =
+                proposals.isEmpty() || context.nanoTime() - proposals.element().proposedNs < UNAVAILABLE_TIMEOUT_NS;
         return leader.createAdvertisement(term, ++advertisementCount)
                 .withReplication(
                         advertisementCount, new Advertisement.Replication(replica.getMemberNodeIds(), committing));
@@ -140,12 +151,12 @@ public final class Leadership {
     }
 
     public boolean isTickInFlight() {
-        return inFlight && !home;
+        return !proposals.isEmpty() && !home;
     }
 
     /** Hashes the state if the next entry should carry a hash. Only that entry can change the state. */
     public void prepareStateHash() {
-        if (!inFlight && unhashedEntryCount >= HASH_INTERVAL_ENTRIES) {
+        if (proposals.isEmpty() && unhashedEntryCount >= HASH_INTERVAL_ENTRIES) {
             unhashedEntryCount = 0;
             stateHash = StateHash.hashShard(Entry.FORMAT_VERSION, channels, state);
         }
@@ -153,19 +164,30 @@ public final class Leadership {
 
     /** Proposes an entry if one is due, and returns whether it did. */
     public boolean proposeIfDue(long nowNs) {
-        if (inFlight || !(home ? nowNs - stateTimeNs >= HOME_ENTRY_INTERVAL_NS : tickDue)) {
+        if (!canPropose() || !(home ? nowNs - stateTimeNs >= HOME_ENTRY_INTERVAL_NS : tickDue)) {
             return false;
         }
         tickDue = false;
-        if (hasPendingWork()) {
+        boolean hasWork = hasPendingWork();
+        if (hasWork) {
             propose(nowNs);
         }
-        return inFlight;
+        return hasWork;
     }
 
     /** Returns the time until an entry is due, apart from ticks. */
     public long getProposalDelayNs(long nowNs) {
-        return home && !inFlight && hasPendingWork() ? stateTimeNs + HOME_ENTRY_INTERVAL_NS - nowNs : Limits.TICK_NS;
+        return home && proposals.isEmpty() && hasPendingWork()
+                ? stateTimeNs + HOME_ENTRY_INTERVAL_NS - nowNs
+                : Limits.TICK_NS;
+    }
+
+    private boolean canPropose() {
+        return proposals.isEmpty()
+                || (!home
+                        && proposals.size() < MAX_REGION_ENTRIES_IN_FLIGHT
+                        && declinedEntry == null
+                        && unhashedEntryCount < MAX_HASH_INTERVAL_ENTRIES);
     }
 
     private boolean hasPendingWork() {
@@ -173,18 +195,23 @@ public final class Leadership {
     }
 
     void onCommitted(long applyStartNs) {
-        timer.onCommitted(proposedNs, applyStartNs, context.nanoTime());
-        inFlight = false;
-        pump.onCommitted(context.nanoTime());
-        leader.onCommitted();
+        Proposal proposal = proposals.remove();
+        timer.onCommitted(proposal.inputCount, proposal.proposedNs, applyStartNs, context.nanoTime());
+        pump.onCommitted(proposal.batches, context.nanoTime());
+        if (proposal.planned) {
+            plannedEntryInFlight = false;
+            leader.onCommitted();
+        } else {
+            leader.onInputsCommitted();
+        }
         if (!home) {
             context.getCapacityMeter().addCost(context.nanoTime() - applyStartNs);
-            context.getMetrics().recordTick(proposalDelayNs + context.nanoTime() - applyStartNs);
+            context.getMetrics().recordTick(proposal.delayNs + context.nanoTime() - applyStartNs);
         }
     }
 
     private void propose(long nowNs) {
-        // A shard that always has an entry in flight gets no other opportunity.
+        // A shard that has an entry in flight in every background window gets no other opportunity.
         if (unhashedEntryCount >= 2 * HASH_INTERVAL_ENTRIES) {
             prepareStateHash();
         }
@@ -192,7 +219,12 @@ public final class Leadership {
         stateTimeNs += TimeUnit.MILLISECONDS.toNanos(elapsedMs);
         List<Command> commands = new ArrayList<>();
         List<Entry.InputBatch> inputs = new ArrayList<>();
-        leader.collect(commands, inputs);
+        boolean planned = !plannedEntryInFlight;
+        if (planned) {
+            leader.collect(commands, inputs);
+        } else {
+            leader.collectInputs(inputs);
+        }
         List<Channels.Batch> batches = pump.takeBatches();
         // The batches can install avatars, whose timers must not count the time for which the region was empty.
         int maxElapsedMs = leader.isEmptyRegion() && !batches.isEmpty() ? Limits.TICK_MS : MAX_ELAPSED_MS;
@@ -209,11 +241,10 @@ public final class Leadership {
                 .encode();
         stateHash = 0;
         unhashedEntryCount++;
-        inFlight = true;
-        proposedNs = nowNs;
-        timer.onProposal(dueNs, nowNs);
+        plannedEntryInFlight = true;
+        int inputCount = timer.onProposal(dueNs, nowNs);
         declinedEntry = replica.propose(entry) ? null : entry;
-        proposalDelayNs = context.nanoTime() - dueNs;
+        proposals.add(new Proposal(planned, batches, inputCount, nowNs, context.nanoTime() - dueNs));
         if (!home) {
             context.getCapacityMeter().addCost(context.nanoTime() - nowNs);
         }

@@ -23,10 +23,17 @@ public interface ShardLeader {
         return false;
     }
 
-    /** Adds the content of the next entry. No entry is in flight, so the state is current. */
+    /** Adds the content of the next planned entry. The state includes every earlier command. */
     void collect(List<Command> commands, List<Entry.InputBatch> inputs);
 
+    /** Runs after the commit of the entry that {@link #collect} filled. */
     void onCommitted();
+
+    /** Adds the content of an entry that a region proposes while its planned entry is in flight. */
+    default void collectInputs(List<Entry.InputBatch> inputs) {}
+
+    /** Runs after the commit of an entry that {@link #collectInputs} filled. */
+    default void onInputsCommitted() {}
 
     /** Runs once a tick, whether or not the shard proposes. */
     void onTick();

@@ -17,7 +17,6 @@ final class TickTimer {
     private final List<Arrival> arrivals = new ArrayList<>();
     private long proposedTickNs = Long.MIN_VALUE;
     private long oldestDueTickNs;
-    private int entryInputCount;
 
     TickTimer(StageRecorder stages, long startNs) {
         this.stages = stages;
@@ -41,18 +40,20 @@ final class TickTimer {
         oldestDueTickNs = tickNs;
     }
 
-    void onProposal(long latestTickNs, long nowNs) {
+    /** Returns the number of inputs in the entry. */
+    int onProposal(long latestTickNs, long nowNs) {
         proposedTickNs = latestTickNs;
-        entryInputCount = 0;
+        int entryInputCount = 0;
         for (Arrival arrival : arrivals) {
             stages.recordDuration(Stage.TICK_WAIT, nowNs - arrival.timeNs, arrival.inputCount);
             entryInputCount += arrival.inputCount;
         }
         arrivals.clear();
         stages.recordDuration(Stage.PROPOSAL_DELAY, nowNs - oldestDueTickNs, entryInputCount);
+        return entryInputCount;
     }
 
-    void onCommitted(long proposedNs, long applyStartNs, long nowNs) {
+    void onCommitted(int entryInputCount, long proposedNs, long applyStartNs, long nowNs) {
         stages.recordDuration(Stage.COMMIT, nowNs - proposedNs, entryInputCount);
         stages.recordDuration(Stage.APPLY, nowNs - applyStartNs, entryInputCount);
     }

@@ -62,6 +62,10 @@ public sealed interface WorldMessage {
     @Tag(3)
     record ChannelAcknowledgement(int shardId, Channels.Acknowledgement acknowledgement) implements ForShard {}
 
+    /** Input records that reached the source of a handoff after it had proposed the release. */
+    @Tag(30)
+    record ForwardedInputs(int shardId, byte[] records) implements ForShard {}
+
     @Tag(4)
     record ReservationRequest(int shardId, int sourceShardId, List<Reservation> reservations) implements ForShard {}
 

@@ -13,6 +13,7 @@ import dev.throng.protocol.node.UnretainedStreams;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.Replica;
 import dev.throng.replication.channel.ChannelPump;
+import dev.throng.replication.channel.Channels;
 import dev.throng.rules.GameRules;
 import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Avatar;
@@ -108,6 +109,7 @@ final class TestShard {
 
     /** Commits one entry, and returns its frame. */
     List<Version> commitEntry(int elapsedMs, List<Command> commands, List<Entry.InputBatch> inputs) {
+        List<Channels.Batch> batches = pump.takeBatches();
         byte[] entry = new Entry(
                         formatVersion,
                         VersionedRules.NO_RULES_ID,
@@ -115,7 +117,7 @@ final class TestShard {
                         elapsedMs,
                         computeHash(),
                         pump.takeAcknowledgements(),
-                        pump.takeBatches(),
+                        batches,
                         commands,
                         inputs)
                 .encode();
@@ -124,7 +126,7 @@ final class TestShard {
         assertThat(follower.encodeFrame()).as("frame of shardId=%d", shardId).isEqualTo(leader.encodeFrame());
         assertThat(context.getMetrics().copyCounters().getOrDefault(WorldStatus.STATE_DIVERGENCES, 0L))
                 .isZero();
-        pump.onCommitted(context.nanoTime());
+        pump.onCommitted(batches, context.nanoTime());
         return leader.frame;
     }
 
