@@ -19,6 +19,9 @@ final class SendingPlayer implements ClientListener {
     long maxUnacknowledgedCount;
     int resetCount;
 
+    /** The length of each input, in centimetres. */
+    int stepLength;
+
     @Nullable
     CloseReason closeReason;
 
@@ -53,7 +56,7 @@ final class SendingPlayer implements ClientListener {
 
     private void sendInput() {
         if (closeReason == null && client.getState() != null) {
-            sentSequence = Math.max(sentSequence, client.sendInput(new Input(0, 0, 0, 0, null)));
+            sentSequence = Math.max(sentSequence, client.sendInput(new Input(stepLength, 0, 0, 0, null)));
             maxUnacknowledgedCount = Math.max(maxUnacknowledgedCount, getUnacknowledgedCount());
         }
     }

@@ -1,5 +1,6 @@
 package dev.throng.gateway.stream;
 
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.RegionStreams;
 import java.util.ArrayList;
@@ -12,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The stream of one region replica: it retains every frame, and serves gateways while the replica leads. */
 final class RegionStream implements RegionStreams.Stream {
-    /** The reported age of the latest frame before this replica has published one. */
-    private static final long INITIAL_FRAME_AGE_NS = TimeUnit.SECONDS.toNanos(1);
+    /** The reported age of a frame that the replica did not publish as leader. It does not know when that was committed. */
+    private static final long INHERITED_FRAME_AGE_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A leader that stalls for longer after a tick may have been replaced, so its frame is not dated later. */
+    private static final long MAX_PUBLISH_DELAY_NS = 2 * Limits.TICK_NS;
 
     /** A resume may follow an absence of 5 s. */
     private static final int EXPORTED_FRAME_COUNT = 130;
@@ -50,13 +54,12 @@ final class RegionStream implements RegionStreams.Stream {
         this.regionId = regionId;
         this.entities = entities;
         this.publisher = publisher;
-        publishTimeNs = publisher.nanoTime() - INITIAL_FRAME_AGE_NS;
     }
 
     @Override
     public void publishFrame(long newFrameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
         frameNumber = newFrameNumber;
-        publishTimeNs = publisher.nanoTime();
+        publishTimeNs = Math.min(publisher.nanoTime(), publisher.getTickTimeNs() + MAX_PUBLISH_DELAY_NS);
         keyframe = NO_KEYFRAME;
         byte[] frame = encoder.encodeFrame(frameNumber, changedEntities, publisher.buffers);
         log.appendFrame(new RegionFrame(regionId, encoder.getLayoutId(), frame), publisher.runningClock.nanoTime());
@@ -70,7 +73,9 @@ final class RegionStream implements RegionStreams.Stream {
     @Override
     public void setLeader(boolean isLeader) {
         leader = isLeader;
-        if (!isLeader) {
+        if (isLeader) {
+            publishTimeNs = publisher.nanoTime() - INHERITED_FRAME_AGE_NS;
+        } else {
             subscribersByNodeId.clear();
         }
     }

@@ -49,13 +49,14 @@ public final class ViewService {
         return new ClientView(context, attached, entries, owner, context.mirror.getNowMs());
     }
 
-    /**
-     * Subscribes to the regions that {@code cursor} names, so that their frames arrive with the owner's answer to the resume. It
-     * throws {@link MalformedMessageException} if {@code cursor} cannot be decoded.
-     */
+    /** Subscribes to the regions that {@code cursor} names, so that their frames arrive with the owner's answer to the resume. */
     public void prefetchRegions(byte[] cursor) {
-        if (cursor.length > 0) {
-            ViewCursor.CODEC.decode(cursor).entries().forEach(entry -> context.demand.addRegion(entry.regionId()));
+        try {
+            if (cursor.length > 0) {
+                ViewCursor.CODEC.decode(cursor).entries().forEach(entry -> context.demand.addRegion(entry.regionId()));
+            }
+        } catch (MalformedMessageException _) {
+            // openView reports it.
         }
     }
 

@@ -308,6 +308,18 @@ class ViewFaultsTest {
     }
 
     @Test
+    void resumesAfterFailoverOnGatewayWithoutSubscriptionsWithoutFetch() {
+        createWorld(1, 300);
+        CheckedClient client = connectAndSettle(1);
+        client.disconnect();
+        world.runFor(300);
+        client.connect(2);
+
+        client.assertNearestVisible();
+        assertThat(world.getNode(2).getCounter("streamReplayedRanges")).isZero();
+    }
+
+    @Test
     void dropsEntitiesThatLeftTheWorldWhileClientWasAway() {
         createWorld(1, 300);
         world.behaviour = entity -> world.moveAtRandom(entity, 2);

@@ -14,8 +14,10 @@ import org.agrona.collections.Long2LongHashMap;
  * commit or a slow gateway that takes several ticks longer. Otherwise no batch is that old, and none is read here.
  */
 final class InputForwarder {
+    private static final int NOT_RELEASED = -1;
+
     private final Consumer<WorldMessage.ForwardedInputs> sender;
-    private final Long2LongHashMap targetsByAvatarId = new Long2LongHashMap(0);
+    private final Long2LongHashMap targetsByAvatarId = new Long2LongHashMap(NOT_RELEASED);
     private long committedNs;
 
     InputForwarder(Consumer<WorldMessage.ForwardedInputs> sender) {
@@ -37,15 +39,15 @@ final class InputForwarder {
     }
 
     void onBatch(GatewayRequest.Inputs batch) {
-        boolean maybeOlder =
+        boolean mayBeOlder =
                 batch.sendTimeNs() == GatewayRequest.Inputs.UNKNOWN_TIME_NS || batch.sendTimeNs() < committedNs;
-        if (targetsByAvatarId.isEmpty() || !maybeOlder) {
+        if (targetsByAvatarId.isEmpty() || !mayBeOlder) {
             return;
         }
         Map<Integer, ByteWriter> writersByRegionId = new TreeMap<>();
         InputRecords.copyRecords(batch.records(), avatarId -> {
             int regionId = (int) targetsByAvatarId.get(avatarId);
-            return regionId == 0 ? null : writersByRegionId.computeIfAbsent(regionId, _ -> new ByteWriter());
+            return regionId == NOT_RELEASED ? null : writersByRegionId.computeIfAbsent(regionId, _ -> new ByteWriter());
         });
         writersByRegionId.forEach(
                 (regionId, writer) -> sender.accept(new WorldMessage.ForwardedInputs(regionId, writer.toByteArray())));
