@@ -50,7 +50,9 @@ final class Follower {
             }
         }
         store.raiseCommitIndex(Math.min(index, append.commitIndex()));
-        if (!raiseMatchIndex(index) || append.entries().isEmpty()) {
+        // An append replaces a heartbeat, so a follower whose disk is behind must answer it like one.
+        boolean diskBehind = durableIndex < matchIndex;
+        if (!raiseMatchIndex(index) || append.entries().isEmpty() || diskBehind) {
             replica.context.outbox.deferMessage(leaderNodeId, createAcceptance());
         }
     }

@@ -39,9 +39,9 @@ final class InputForwarder {
     }
 
     void onBatch(GatewayRequest.Inputs batch) {
-        boolean mayBeOlder =
-                batch.sendTimeNs() == GatewayRequest.Inputs.UNKNOWN_TIME_NS || batch.sendTimeNs() < committedNs;
-        if (targetsByAvatarId.isEmpty() || !mayBeOlder) {
+        if (targetsByAvatarId.isEmpty()
+                || batch.sendTimeNs() == GatewayRequest.Inputs.UNKNOWN_TIME_NS
+                || batch.sendTimeNs() >= committedNs) {
             return;
         }
         Map<Integer, ByteWriter> writersByRegionId = new TreeMap<>();

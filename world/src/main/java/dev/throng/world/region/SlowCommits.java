@@ -8,42 +8,40 @@ import java.util.concurrent.TimeUnit;
  * input by more than 500 ms, and its node is usually about to be avoided, so the handoff waits.
  */
 final class SlowCommits {
-    /** Spans the gap between the entries of an empty region that is asked for reservations. */
-    private static final long EPISODE_GAP_NS = TimeUnit.MILLISECONDS.toNanos(300);
+    /** An empty region commits only when it is asked, so an older observation must not keep it from answering. */
+    private static final long MAX_OBSERVATION_AGE_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** A node that is still in use by then cannot be avoided, as when every node is slow. */
     private static final long MAX_EPISODE_AGE_NS = TimeUnit.SECONDS.toNanos(3);
 
     private final Clock clock;
-    private long episodeStartNs;
-    private long episodeEndNs;
+    private boolean inEpisode;
     private boolean overdue;
+    private long episodeStartNs;
+    private long observedNs;
 
     SlowCommits(Clock clock) {
         this.clock = clock;
-        episodeEndNs = clock.nanoTime();
     }
 
-    /** Reports a planned entry that is still uncommitted at the next tick. */
+    /** Reports a planned entry that is still uncommitted at a later tick. */
     void onCommitOverdue() {
-        long nowNs = clock.nanoTime();
-        if (nowNs - episodeEndNs >= 0) {
-            episodeStartNs = nowNs;
+        observedNs = clock.nanoTime();
+        if (!inEpisode) {
+            episodeStartNs = observedNs;
         }
-        episodeEndNs = nowNs + EPISODE_GAP_NS;
+        inEpisode = true;
         overdue = true;
     }
 
     /** Reports the commit of a planned entry. A punctual one ends the episode. */
     void onCommitted() {
-        if (!overdue) {
-            episodeEndNs = clock.nanoTime();
-        }
+        inEpisode = overdue;
         overdue = false;
     }
 
     boolean isEpisodeRecent() {
         long nowNs = clock.nanoTime();
-        return nowNs - episodeEndNs < 0 && nowNs - episodeStartNs < MAX_EPISODE_AGE_NS;
+        return inEpisode && nowNs - observedNs < MAX_OBSERVATION_AGE_NS && nowNs - episodeStartNs < MAX_EPISODE_AGE_NS;
     }
 }

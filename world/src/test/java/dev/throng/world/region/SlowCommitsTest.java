@@ -19,7 +19,7 @@ class SlowCommitsTest {
     }
 
     @Test
-    void episodeOfRegionThatStopsCommittingEnds() {
+    void regionThatHasStoppedCommittingIsNotSlow() {
         commitSlowly();
         nowNs += 6 * Limits.TICK_NS;
 
