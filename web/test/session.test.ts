@@ -4,6 +4,7 @@ import { encode } from "../src/client/codec.js";
 import type { Input } from "../src/client/index.js";
 import { FRAGMENT_TAG, LAST_FRAGMENT_TAG } from "../src/client/message-fragments.js";
 import { gatewayMessageCodec } from "../src/client/messages.js";
+import { SilenceAdjustment } from "../src/client/silence-adjustment.js";
 import { ENDPOINTS, FakeGateways, INITIAL_STATE } from "./support/fake-gateways.js";
 
 const STEP: Input = { dx: 5, dy: 0, dz: 0, heading: 0 };
@@ -82,6 +83,16 @@ test("the client fails over only when fragments stop arriving", async (context) 
   active.deliverBytes(Uint8Array.of(FRAGMENT_TAG, 0));
   await gateways.advance(1_050);
   assert.equal(gateways.listResumedSockets().length, 1);
+});
+
+test("on a long path, the silence timeout is longer only while frames show losses", () => {
+  const adjustment = new SilenceAdjustment(0);
+  assert.equal(adjustment.recordFrame(1, 300, 1_000), 0);
+  assert.equal(adjustment.recordFrame(200, 0, 1_000), 1_190);
+  assert.equal(adjustment.recordFrame(200, 100, 10_000), -50);
+  assert.equal(adjustment.recordFrame(200, 250, 11_000), 1_190);
+  assert.equal(adjustment.recordFrame(200, 0, 40_999), 1_190);
+  assert.equal(adjustment.recordFrame(200, 0, 41_000), -50);
 });
 
 test("two standbys lie in distinct failure domains, and a closed one is replaced", async (context) => {

@@ -27,8 +27,8 @@ export interface RoutedSession {
  */
 export class Router implements ConnectionListener {
   active: Connection | undefined;
+  readonly silence = new SilenceTimer();
   private readonly pool: ConnectionPool;
-  private readonly silence = new SilenceTimer();
   private migrationTarget: Connection | undefined;
   /** Once the migration's target is ready, the input whose acknowledgement the switch awaits; otherwise 0. */
   private migrationSequence = 0;

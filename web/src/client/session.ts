@@ -7,6 +7,7 @@ import type { ListenerSet } from "./listener.js";
 import type { CloseReason, GatewayMessage } from "./messages.js";
 import { type ActionResult, OwnAvatar } from "./own-avatar.js";
 import { type RoutedSession, Router } from "./router.js";
+import { SilenceAdjustment } from "./silence-adjustment.js";
 import { startUnthrottledTimer } from "./unthrottled-timer.js";
 import type { EntityView } from "./view.js";
 import { ViewDecoder } from "./view-decoder.js";
@@ -44,6 +45,7 @@ export class Session implements RoutedSession {
   private open = true;
   /** The events of the own avatar's update, until its acknowledgement completes that version. */
   private ownEvents: readonly EntityEvent[] | undefined;
+  private readonly silenceAdjustment = new SilenceAdjustment(performance.now());
   private lastInputMs = Infinity;
   private lastPollMs = performance.now();
   /**
@@ -159,7 +161,13 @@ export class Session implements RoutedSession {
     if (!this.view) throw new MalformedMessageError("received a view frame before Attached");
     const nowMs = performance.now();
     this.view.decodeFrame(frame, nowMs);
-    if (this.view.timer.tryStartClockRequest(nowMs))
+    const { timer } = this.view;
+    this.router.silence.adjustmentMs = this.silenceAdjustment.recordFrame(
+      timer.getRoundTripMs(),
+      timer.getFrameDelayMs(),
+      nowMs,
+    );
+    if (timer.tryStartClockRequest(nowMs))
       this.router.active?.send({ type: "ClockRequest", clientTimeMs: Math.floor(performance.now()) });
     this.sendKeepaliveInput();
   }

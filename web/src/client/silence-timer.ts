@@ -9,6 +9,8 @@ const SLOW_DURATION_MS = 2_000;
 
 /** Decides when the active connection counts as silent. A gateway sends a message about every 70 ms or sooner. */
 export class SilenceTimer {
+  /** Adapts the timeout to a long path. */
+  adjustmentMs = 0;
   private lastMessageMs = 0;
   private slowUntilMs = -Infinity;
   private messageIncomplete = false;
@@ -33,7 +35,8 @@ export class SilenceTimer {
   }
 
   hasExpired(nowMs: number): boolean {
-    return nowMs - this.lastMessageMs >= (this.isSlow() || !this.loggedIn ? SLOW_TIMEOUT_MS : TIMEOUT_MS);
+    const minTimeoutMs = this.isSlow() || !this.loggedIn ? SLOW_TIMEOUT_MS : 0;
+    return nowMs - this.lastMessageMs >= Math.max(minTimeoutMs, TIMEOUT_MS + this.adjustmentMs);
   }
 
   private isSlow(): boolean {

@@ -6,6 +6,7 @@ import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.client.InputQueue;
+import dev.throng.protocol.client.SenderClock;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.client.ViewDecoder;
 import dev.throng.protocol.codec.ByteWriter;
@@ -40,6 +41,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     private final long sessionId;
     private final long startNs;
     private final SilenceTimer silence = new SilenceTimer();
+    private final SilenceAdjustment silenceAdjustment;
     private final LinkSelector links;
     private final InputQueue inputs = new InputQueue();
     private final UnresolvedActions actions = new UnresolvedActions();
@@ -70,6 +72,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         spawn = options.spawn();
         preferSavedPosition = options.preferSavedPosition();
         startNs = loop.nanoTime();
+        silenceAdjustment = new SilenceAdjustment(startNs);
         sessionId = random.nextLong(1, Ids.MAX_ID + 1);
         links = new LinkSelector(this, loop, connector, random, options, silence);
     }
@@ -185,6 +188,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         }
         long nowNs = loop.nanoTime();
         decoder.decodeFrame(bytes, offset, length, nowNs);
+        adjustSilenceTimeout(decoder.getGatewayClock(), nowNs);
         if (loggedOut) {
             end(CloseReason.LOGGED_OUT, "logged out");
         } else if (decoder.getGatewayClock().tryStartRequest(nowNs)) {
@@ -289,6 +293,12 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             loggedOut |= result.sequence() == logoutSequence && result.status() == ActionStatus.OK;
             listener.onActionResult(result.sequence(), result.status());
         }
+    }
+
+    private void adjustSilenceTimeout(SenderClock clock, long nowNs) {
+        GatewayLink link = links.getActiveLink();
+        silence.setAdjustmentNs(silenceAdjustment.recordFrame(
+                clock.getRoundTripNs(), clock.getFrameDelayNs(), link != null && link.isUdpActive(), nowNs));
     }
 
     private void poll() {

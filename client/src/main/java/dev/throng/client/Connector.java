@@ -15,6 +15,11 @@ public interface Connector {
         /** Reports whether the connection carries the session, or is a standby. */
         default void setActive(boolean active) {}
 
+        /** Returns whether messages travel over UDP, where a lost packet does not silence the connection. */
+        default boolean isUdpActive() {
+            return false;
+        }
+
         /** Closes the connection, or abandons the attempt. The client ignores later calls to the listener. */
         void close();
     }

@@ -92,6 +92,11 @@ final class DatagramConnection
     }
 
     @Override
+    public boolean isUdpActive() {
+        return endpoint != null && endpoint.isUdpActive();
+    }
+
+    @Override
     public void close() {
         closed = true;
         updateSocket();

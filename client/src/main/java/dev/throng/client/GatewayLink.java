@@ -65,6 +65,10 @@ final class GatewayLink implements Connector.Listener {
         return connection != null;
     }
 
+    boolean isUdpActive() {
+        return connection != null && connection.isUdpActive();
+    }
+
     /** Returns whether the gateway has answered the hello and every release. */
     boolean isWelcomed() {
         return welcomeAwaitedSinceNs == NEVER;

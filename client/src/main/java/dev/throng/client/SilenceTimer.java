@@ -19,6 +19,7 @@ final class SilenceTimer {
 
     private long lastMessageNs;
     private long slowUntilNs = Long.MIN_VALUE;
+    private long adjustmentNs;
     private boolean messageIncomplete;
     private boolean loggedIn;
 
@@ -42,8 +43,13 @@ final class SilenceTimer {
         messageIncomplete = incomplete;
     }
 
+    /** Adds a {@link SilenceAdjustment} to the timeout. */
+    void setAdjustmentNs(long adjustmentNs) {
+        this.adjustmentNs = adjustmentNs;
+    }
+
     long getDeadlineNs() {
-        return lastMessageNs + (isSlow() || !loggedIn ? SLOW_TIMEOUT_NS : TIMEOUT_NS);
+        return lastMessageNs + Math.max(isSlow() || !loggedIn ? SLOW_TIMEOUT_NS : 0, TIMEOUT_NS + adjustmentNs);
     }
 
     private boolean isSlow() {

@@ -14,6 +14,7 @@ import dev.throng.simulation.cluster.SimulatedCluster;
 import dev.throng.simulation.network.ClientLinks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,6 +68,25 @@ class LossyLinkTest {
                 .containsEntry("gateway.resets", 0L)
                 .containsEntry("gateway.viewResets", 0L)
                 .containsEntry("judged.itemsAudited", AVATAR_COUNT * ITEMS_PER_AVATAR);
+    }
+
+    @Test
+    void marksNothingOnALossFreeLinkOf200Ms() {
+        SeedResult result = runCrowd(ClientLinks.createLossy(ClientTransport.WEBSOCKET, 200, 0), "");
+
+        assertThat(result.failures()).isEmpty();
+        assertThat(result.report().staleFraction()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WEBSOCKET, 0", "UDP, 0.01"})
+    void recoversFromAPausedGatewayInTimeAt75Ms(ClientTransport transport, double lossRate) {
+        SeedResult result = runCrowd(ClientLinks.createLossy(transport, 75, lossRate), """
+                {"atSeconds": 20, "action": "pause", "target": "gateway", "count": 1, "durationSeconds": 4}
+                """);
+
+        assertThat(result.failures()).isEmpty();
+        assertThat(result.report().recoveryMs().p99()).isStrictlyBetween(0.0, 575.0);
     }
 
     @Test

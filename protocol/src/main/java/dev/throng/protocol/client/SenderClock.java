@@ -13,6 +13,12 @@ public final class SenderClock {
     /** The bound is early by the delay of its request. A converted time may exceed the bound, and so the true time, by this much. */
     private static final long TOLERANCE_NS = TimeUnit.MILLISECONDS.toNanos(30);
 
+    /** A request is taken to need at least this part of the shortest round trip. */
+    private static final int UPLINK_DIVISOR = 3;
+
+    /** Under a tick, so that on a path without any uplink delay the excess ends before the next version is due. */
+    private static final long MAX_UPLINK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(40);
+
     private static final long MAX_ROUNDING_ERROR_NS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MIN_REQUEST_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MAX_REQUEST_INTERVAL_NS = TimeUnit.SECONDS.toNanos(4);
@@ -24,7 +30,12 @@ public final class SenderClock {
     private long previousBoundNs;
     private long requestDueNs;
     private long requestIntervalNs;
-    private boolean frameLate;
+    private boolean replyReceived;
+
+    /** The time from the latest frame's bound to its arrival: the sample's uplink delay plus the frame's downlink delay. */
+    private long frameRoundTripNs;
+
+    private long minRoundTripNs;
 
     /** Starts a view, whose clock showed 0 when the gateway read the login or resume that was sent at {@code requestTimeNs}. */
     public void restart(long requestTimeNs) {
@@ -33,10 +44,13 @@ public final class SenderClock {
         previousBoundNs = requestTimeNs;
         requestDueNs = requestTimeNs;
         requestIntervalNs = MIN_REQUEST_INTERVAL_NS;
-        frameLate = false;
+        replyReceived = false;
+        frameRoundTripNs = 0;
+        minRoundTripNs = Long.MAX_VALUE;
     }
 
     public void onReply(long requestTimeNs, long gatewayTimeMs) {
+        replyReceived = true;
         if (requestTimeNs - computeBoundNs(gatewayTimeMs) > 0) {
             sampleLocalNs = requestTimeNs;
             sampleGatewayMs = gatewayTimeMs;
@@ -45,7 +59,7 @@ public final class SenderClock {
 
     /** Returns whether to send a {@link ClientMessage.ClockRequest} now. Only its reply tells a late frame from a loose bound. */
     public boolean tryStartRequest(long nowNs) {
-        if (!frameLate || nowNs - requestDueNs < 0) {
+        if (frameRoundTripNs <= TOLERANCE_NS || nowNs - requestDueNs < 0) {
             return false;
         }
         requestDueNs = nowNs + requestIntervalNs;
@@ -53,18 +67,30 @@ public final class SenderClock {
         return true;
     }
 
+    /** Returns the view's shortest round trip, or more while every frame has been late. */
+    public long getRoundTripNs() {
+        return minRoundTripNs;
+    }
+
+    /** Returns how much longer the latest frame took than the fastest one. */
+    public long getFrameDelayNs() {
+        return frameRoundTripNs - minRoundTripNs;
+    }
+
     /** Returns the local time, at most {@code nowNs}, of a frame that was sent at {@code sendTimeMs}. */
     long convertToLocalNs(long sendTimeMs, long nowNs) {
         if (computeBoundNs(sendTimeMs) - nowNs > MAX_ROUNDING_ERROR_NS) {
-            // A frame from the future shows that a clock has stepped or stopped. It was still sent after the previous
-            // one.
+            // A frame from the future shows a step or stop of a clock. It still followed the previous frame.
             sampleLocalNs = previousBoundNs;
             sampleGatewayMs = sendTimeMs;
             requestDueNs = nowNs;
         }
         previousBoundNs = computeBoundNs(sendTimeMs);
-        frameLate = nowNs - previousBoundNs > TOLERANCE_NS;
-        return frameLate ? previousBoundNs + TOLERANCE_NS : nowNs;
+        frameRoundTripNs = Math.max(0, nowNs - previousBoundNs);
+        minRoundTripNs = Math.min(minRoundTripNs, frameRoundTripNs);
+        // Before a reply, an overloaded gateway looks like a long path.
+        long uplinkDelayNs = replyReceived ? Math.min(minRoundTripNs / UPLINK_DIVISOR, MAX_UPLINK_DELAY_NS) : 0;
+        return nowNs - Math.max(0, frameRoundTripNs - TOLERANCE_NS - uplinkDelayNs);
     }
 
     private long computeBoundNs(long gatewayTimeMs) {

@@ -4,7 +4,6 @@ import dev.throng.protocol.client.MessageFragments;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -40,10 +39,7 @@ public final class DatagramEndpoint {
     private static final long ACKNOWLEDGEMENT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(120);
 
     /** On a shorter path a retransmission is prompt, and the likely cause of loss is an overloaded receiver. */
-    private static final long MIN_PARITY_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(10);
-
-    /** A segment up to this size gets its own parity at {@link LossLevel#LOW} too. */
-    private static final int SMALL_SEGMENT_BYTES = 400;
+    private static final long MIN_REDUNDANCY_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final int STALL_ROUND_TRIP_COUNT = 3;
     private static final int MAX_WEBSOCKET_SEGMENT_BYTES = MessageFragments.MAX_PAYLOAD_BYTES - Long.BYTES;
@@ -59,7 +55,7 @@ public final class DatagramEndpoint {
     private final SendQueue sendQueue = new SendQueue();
     private final SendWindow sendWindow = new SendWindow();
     private final ReceiveWindow receiveWindow;
-    private final List<Segment> parityGroup = new ArrayList<>();
+    private final ParityEncoder parityEncoder = new ParityEncoder();
     private LossLevel peerLossLevel = LossLevel.NONE;
     private boolean udpActive;
     private long backlogSinceNs = NEVER;
@@ -220,10 +216,9 @@ public final class DatagramEndpoint {
     private void receiveDataPacket(PacketType type, ByteReader reader, long nowNs) {
         Acknowledgement acknowledgement = Acknowledgement.readFrom(reader);
         peerLossLevel = acknowledgement.lossLevel();
-        List<Segment> lost = sendWindow.applyAcknowledgement(acknowledgement, nowNs);
-        for (int index = 0; index < lost.size(); index++) {
-            context.retransmissionCount++;
-            sendOverUdp(PacketType.SEGMENT, lost.get(index), nowNs);
+        retransmitSegments(sendWindow.applyAcknowledgement(acknowledgement, nowNs), nowNs);
+        if (selectRedundancyLevel() != LossLevel.NONE) {
+            retransmitSegments(sendWindow.takeOverdueSegments(nowNs), nowNs);
         }
         if (type == PacketType.PARITY) {
             context.restoredCount += receiveWindow.applyParity(Parity.readFrom(reader), nowNs) ? 1 : 0;
@@ -251,53 +246,67 @@ public final class DatagramEndpoint {
         if (!receiveWindow.isMissing(sequence)) {
             return;
         }
-        // The first segment after a gap does not report it if parity, which usually closes the gap, is about to arrive.
-        boolean reportsGap = !retained || receiveWindow.hasGap();
         bytesToAcknowledge += reader.remaining();
         acknowledgementDueNs = Math.min(acknowledgementDueNs, nowNs + ACKNOWLEDGEMENT_DELAY_NS);
         receiveWindow.addSegment(sequence, reader.array(), reader.position(), reader.remaining(), retained, nowNs);
         if (receiveWindow.hasGap()) {
             owner.onProgress();
         }
-        if ((reportsGap && receiveWindow.hasGap()) || bytesToAcknowledge >= CongestionWindow.MIN_BYTES / 2) {
+        if (receiveWindow.hasGap() || bytesToAcknowledge >= CongestionWindow.MIN_BYTES / 2) {
             acknowledgementDueNs = nowNs;
         }
     }
 
     private void flushOverUdp(long nowNs) {
-        LossLevel level = selectParityLevel();
+        LossLevel level = selectRedundancyLevel();
+        // A link's first loss is retransmitted before it has raised the loss level.
+        if (isRedundancyAllowed()) {
+            retransmitSegments(sendWindow.takeRepetitions(nowNs), nowNs);
+        }
+        boolean singleSegmentWrite = sendQueue.getSizeBytes() <= DatagramFormat.MAX_SEGMENT_BYTES;
         while (!sendQueue.isEmpty() && !sendWindow.isFull()) {
             Segment segment = sendQueue.removeSegment(DatagramFormat.MAX_SEGMENT_BYTES);
             sendWindow.addSegment(segment, nowNs);
             if (level == LossLevel.NONE) {
-                parityGroup.clear();
+                parityEncoder.clearGroup();
                 sendOverUdp(PacketType.SEGMENT, segment, nowNs);
                 continue;
             }
             sendOverUdp(PacketType.PROTECTED_SEGMENT, segment, nowNs);
-            parityGroup.add(segment);
-            boolean deferred =
-                    level == LossLevel.LOW && parityGroup.size() == 1 && segment.length() > SMALL_SEGMENT_BYTES;
-            if (parityGroup.size() == DatagramFormat.MAX_PARITY_GROUP_SIZE || (sendQueue.isEmpty() && !deferred)) {
+            if (parityEncoder.addSegment(segment, level, singleSegmentWrite, sendQueue.isEmpty(), nowNs)) {
                 sendParity(nowNs);
             }
         }
         backlogSinceNs = sendQueue.isEmpty() ? NEVER : Math.min(backlogSinceNs, nowNs);
     }
 
+    private LossLevel selectRedundancyLevel() {
+        return isRedundancyAllowed() ? getLossLevel() : LossLevel.NONE;
+    }
+
+    private boolean isRedundancyAllowed() {
+        return sendWindow.getRoundTripNs() >= MIN_REDUNDANCY_ROUND_TRIP_NS
+                && backlogSinceNs == NEVER
+                && getLossLevel() != LossLevel.CONGESTED;
+    }
+
     /** Loss in one direction predicts loss in the other, and using both halves the time to detect a lossy link. */
-    private LossLevel selectParityLevel() {
+    private LossLevel getLossLevel() {
         LossLevel ownLevel = lossEstimator.getLevel();
-        LossLevel level = ownLevel.compareTo(peerLossLevel) > 0 ? ownLevel : peerLossLevel;
-        boolean congested = level == LossLevel.CONGESTED || backlogSinceNs != NEVER;
-        return congested || sendWindow.getRoundTripNs() < MIN_PARITY_ROUND_TRIP_NS ? LossLevel.NONE : level;
+        return ownLevel.compareTo(peerLossLevel) > 0 ? ownLevel : peerLossLevel;
     }
 
     private void sendParity(long nowNs) {
         context.parityCount++;
-        Parity.combineSegments(parityGroup).writeTo(startDataPacket(PacketType.PARITY, nowNs));
-        parityGroup.clear();
+        parityEncoder.takeParity().writeTo(startDataPacket(PacketType.PARITY, nowNs));
         sendPacket();
+    }
+
+    private void retransmitSegments(List<Segment> segments, long nowNs) {
+        for (int index = 0; index < segments.size(); index++) {
+            context.retransmissionCount++;
+            sendOverUdp(PacketType.SEGMENT, segments.get(index), nowNs);
+        }
     }
 
     private void sendOverUdp(PacketType type, Segment segment, long nowNs) {
@@ -321,7 +330,7 @@ public final class DatagramEndpoint {
         context.fallbackCount += udpActive ? 1 : 0;
         udpActive = false;
         backlogSinceNs = NEVER;
-        parityGroup.clear();
+        parityEncoder.clearGroup();
 
         List<Segment> segments = sendWindow.removeSegments();
         for (int index = 0; index < segments.size(); index++) {

@@ -81,7 +81,7 @@ final class ReceiveWindow {
             return false;
         }
         Segment restored = parity.restoreSegment(missingSequence, others);
-        addSegment(missingSequence, restored.bytes(), restored.offset(), restored.length(), false, nowNs);
+        addSegment(missingSequence, restored.bytes(), restored.offset(), restored.length(), true, nowNs);
         return true;
     }
 

@@ -15,11 +15,16 @@ final class SendWindow {
     private static final long MIN_REORDERING_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_REORDERING_NS = Limits.TICK_NS / 2;
     private static final int REORDERING_SEGMENT_COUNT = 3;
+    private static final int REPETITION_COUNT = 2;
+    private static final long MIN_REPETITION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private static final class Transmission {
         final Segment segment;
         final long firstSentNs;
         long lastSentNs;
+        long lastRepeatedNs;
+        int remainingRepetitionCount;
+        boolean overdue;
         boolean retransmitted;
         boolean acknowledged;
 
@@ -34,6 +39,7 @@ final class SendWindow {
     private final CongestionWindow congestion = new CongestionWindow();
     private int unacknowledgedBytes;
     private long minRoundTripNs = Long.MAX_VALUE;
+    private long latestRoundTripNs = INITIAL_ROUND_TRIP_NS;
 
     /** The latest time at which an acknowledged segment was first sent. */
     private long acknowledgedSentNs = Long.MIN_VALUE;
@@ -73,6 +79,46 @@ final class SendWindow {
         return lost;
     }
 
+    /**
+     * Returns, once each, the segments that the acknowledgement just applied should have covered. After consecutive losses, that
+     * precedes any report of a gap. A delay looks the same, so the congestion window stays as it is.
+     */
+    List<Segment> takeOverdueSegments(long nowNs) {
+        long overdueBeforeNs = nowNs - latestRoundTripNs - MAX_REORDERING_NS;
+        if (getOldestSentNs() >= overdueBeforeNs) {
+            return List.of();
+        }
+        List<Segment> segments = new ArrayList<>();
+        for (Transmission sent : transmissions) {
+            if (!sent.acknowledged && !sent.retransmitted && !sent.overdue && sent.firstSentNs < overdueBeforeNs) {
+                sent.overdue = true;
+                segments.add(sent.segment);
+            }
+        }
+        return segments;
+    }
+
+    /**
+     * Returns the retransmitted segments that the caller should send once more, with its current write. Otherwise the loss of a
+     * retransmission would cost another round trip. The copies are spaced apart, since losses come in bursts.
+     */
+    List<Segment> takeRepetitions(long nowNs) {
+        if (transmissions.isEmpty() || !transmissions.getFirst().retransmitted) {
+            return List.of();
+        }
+        List<Segment> segments = new ArrayList<>();
+        for (Transmission sent : transmissions) {
+            if (!sent.acknowledged
+                    && sent.remainingRepetitionCount > 0
+                    && nowNs - sent.lastRepeatedNs >= MIN_REPETITION_INTERVAL_NS) {
+                sent.remainingRepetitionCount--;
+                sent.lastRepeatedNs = nowNs;
+                segments.add(sent.segment);
+            }
+        }
+        return segments;
+    }
+
     /** Empties the window, and returns the segments that the peer may lack, in order. */
     List<Segment> removeSegments() {
         List<Segment> segments = transmissions.stream()
@@ -99,6 +145,8 @@ final class SendWindow {
             if (overtaken && !sent.acknowledged) {
                 congestion.onLoss(sent.lastSentNs, nowNs);
                 sent.lastSentNs = nowNs;
+                sent.lastRepeatedNs = nowNs;
+                sent.remainingRepetitionCount = REPETITION_COUNT;
                 sent.retransmitted = true;
                 lost.add(sent.segment);
             }
@@ -117,6 +165,7 @@ final class SendWindow {
             // A retransmission or a saturated delay only lengthens the sample, which the minimum ignores.
             long sampleNs = nowNs - sent.firstSentNs - TimeUnit.MILLISECONDS.toNanos(acknowledgement.delayMs());
             minRoundTripNs = Math.clamp(sampleNs, 0, minRoundTripNs);
+            latestRoundTripNs = sampleNs;
         }
     }
 }

@@ -21,6 +21,8 @@ final class ClientSocket implements Connector.Connection {
     /** TCP's and HTTP's handshakes take three one-way delays to reach the server. */
     private static final int HANDSHAKE_LEG_COUNT = 3;
 
+    private static final int MAX_RETRANSMISSION_COUNT = 5;
+
     private final EventLoop loop;
     private final long delayNs;
     private final BooleanSupplier drawLoss;
@@ -100,9 +102,13 @@ final class ClientSocket implements Connector.Connection {
         downstream.resume();
     }
 
-    /** TCP repeats a lost segment when the acknowledgement of the next tick's segment reveals the gap. */
+    /** TCP repeats a lost segment when the acknowledgement of the next tick's segment reveals the gap. It may be lost again. */
     private long drawDelayNs() {
-        return drawLoss.getAsBoolean() ? Limits.TICK_NS + 3 * delayNs : delayNs;
+        long totalDelayNs = delayNs;
+        for (int count = 0; count < MAX_RETRANSMISSION_COUNT && drawLoss.getAsBoolean(); count++) {
+            totalDelayNs += Limits.TICK_NS + 2 * delayNs;
+        }
+        return totalDelayNs;
     }
 
     private void closeServerEnd() {

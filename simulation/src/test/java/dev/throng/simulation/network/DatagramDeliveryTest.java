@@ -87,6 +87,56 @@ class DatagramDeliveryTest {
     }
 
     @Test
+    void repeatsARetransmissionWithoutWaitingForAnotherRoundTrip() {
+        var lostCount = new AtomicLong();
+        fixture.downstreamFilter = datagram -> datagram.length < 1000 || lostCount.incrementAndGet() > 2;
+
+        fixture.runTicks(1, 1000);
+        fixture.runTicks(20, 800);
+
+        assertThat(Collections.max(fixture.frameDelaysMs)).isLessThanOrEqualTo(38 + 150);
+    }
+
+    @Test
+    void retransmitsConsecutiveLossesBeforeALaterSegmentRevealsThem() {
+        enableParity();
+        fixture.downstreamFilter = _ -> false;
+        fixture.runTicks(2, 800);
+        fixture.downstreamFilter = _ -> true;
+
+        fixture.runTicks(20, 800);
+
+        assertThat(Collections.max(fixture.frameDelaysMs)).isLessThanOrEqualTo(38 + 150);
+    }
+
+    @Test
+    void restoresASegmentThatIsLostWithItsParityFromTheNextParity() {
+        enableParity();
+        fixture.downstreamFilter = _ -> false;
+        fixture.runTicks(1, 100);
+        fixture.downstreamFilter = _ -> true;
+
+        fixture.runTicks(20, 100);
+
+        assertThat(Collections.max(fixture.frameDelaysMs)).isEqualTo(38 + 50);
+    }
+
+    @Test
+    void keepsADenseViewAndItsParityWithin200KilobitsPerSecond() {
+        enableParity();
+        fixture.runTicks(100, 900);
+        fixture.downstreamDatagrams.clear();
+
+        fixture.runTicks(400, 900);
+
+        int headerBytes = 35;
+        assertThat(fixture.downstreamDatagrams.stream()
+                        .mapToInt(sent -> sent.bytes().length - headerBytes)
+                        .sum())
+                .isBetween(400 * 1200, 400 * 1260);
+    }
+
+    @Test
     void stopsSendingParityAfterTheLossEnds() {
         fixture.links = ClientLinks.createLossy(ClientTransport.UDP, 76, 0.03);
         fixture.runTicks(1000, 800);
@@ -236,5 +286,14 @@ class DatagramDeliveryTest {
 
         fixture.assertAllDelivered();
         assertThat(fixture.gatewayClosed).isTrue();
+    }
+
+    /** Loses two frames, which keeps the loss level at LOW for about 1,000 packets. */
+    private void enableParity() {
+        fixture.downstreamFilter = _ -> false;
+        fixture.runTicks(2, 100);
+        fixture.downstreamFilter = _ -> true;
+        fixture.runTicks(20, 100);
+        fixture.frameDelaysMs.clear();
     }
 }
