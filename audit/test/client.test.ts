@@ -60,6 +60,13 @@ test("dates a delayed first frame by the Resume, until a ClockReply shows that t
   assert.equal(clock.dateFrame(1660, 355), 1660);
 });
 
+test("deducts a third of the round trip from a frame's age after a ClockReply", () => {
+  const clock = new GatewayClock(1000);
+  assert.equal(clock.dateFrame(1090, 0), 1030);
+  clock.recordReceived({ type: "ClockReply", clientTimeMs: 1100, gatewayTimeMs: 100 });
+  assert.equal(clock.dateFrame(1190, 100), 1160);
+});
+
 test("dates a frame like its predecessor after the gateway's clock has stepped", () => {
   const clock = new GatewayClock(1000);
   assert.equal(clock.dateFrame(1400, 400), 1400);
@@ -98,6 +105,7 @@ function createPool(context: TestContext, addresses: string[], getTimeMs: () => 
     onSwitch() {},
     onFrame() {},
     onEnd() {},
+    hasUnacknowledgedInputs: () => false,
     onMessage,
   });
   context.after(() => {

@@ -21,6 +21,7 @@ export interface PoolListener {
   onFrame(frame: Buffer): void;
   onMessage(message: GatewayMessage): void;
   onEnd(code: number, reason: string): void;
+  hasUnacknowledgedInputs(): boolean;
 }
 
 interface Connection {
@@ -50,7 +51,7 @@ const LOGIN_PING_INTERVAL_MS = 400;
 export class ConnectionPool {
   private readonly connections = new Set<Connection>();
   private active: Connection | null = null;
-  private migration: { connection: Connection; startMs: number } | null = null;
+  private migration: { connection: Connection; startMs: number; isReady: boolean } | null = null;
   private candidates: Endpoint[] = [];
   private readonly silence = new SilenceTimer();
   private suspectedSinceMs = Infinity;
@@ -78,6 +79,11 @@ export class ConnectionPool {
   setReading(isReading: boolean): void {
     this.active?.socket.setReading(isReading);
     this.silence.restartTimeout(this.getTimeMs());
+  }
+
+  /** Switches to the target of a migration that is ready. Call it after a frame that acknowledges an input. */
+  completeMigration(): void {
+    if (this.migration?.isReady) this.switchConnection(this.migration.connection);
   }
 
   closeConnections(): void {
@@ -242,7 +248,9 @@ export class ConnectionPool {
       case "Redirect":
         return this.startMigration(message.gateway, message.alternativeIds);
       case "Ready":
-        if (this.migration?.connection === connection) this.switchConnection(connection);
+        if (this.migration?.connection !== connection) return;
+        this.migration.isReady = true;
+        if (!this.listener.hasUnacknowledgedInputs()) this.completeMigration();
         return;
       case "StandbyCandidates":
         this.standbysDueMs = Math.max(this.standbysDueMs, nowMs + message.delayMs);
@@ -264,7 +272,7 @@ export class ConnectionPool {
       this.random.pickElement(others.filter(isAlternative)) ?? others.find((other) => other.address === address);
     if (!connection && !RecordedSocket.canConnect(address)) return;
     connection ??= this.openConnection(address);
-    this.migration = { connection, startMs: this.getTimeMs() };
+    this.migration = { connection, startMs: this.getTimeMs(), isReady: false };
     if (!connection.awaitsWelcome) this.sendOn(connection, { type: "Prepare" });
   }
 

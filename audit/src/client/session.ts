@@ -74,9 +74,12 @@ export class Session {
     this.pool = new ConnectionPool(environment, this.index, token, random, {
       onSwitch: () => this.attachSession(),
       onFrame: (frame) => {
+        const previousSequence = this.acknowledgedSequence;
         this.dateFrame(this.view.decodeFrame(frame).sendTimeMs);
         if (this.isFenced) this.endSession(CloseCode.FENCED, "SessionStarted has a greater epoch");
+        else if (this.acknowledgedSequence > previousSequence) this.pool.completeMigration();
       },
+      hasUnacknowledgedInputs: () => this.pendingInputs.length > 0,
       onMessage: (message) => this.handleMessage(message),
       onEnd: (code, reason) => this.endSession(code, reason),
     });

@@ -4,6 +4,7 @@ import type { ClientMessage, GatewayMessage } from "./messages";
 const DRIFT_DIVISOR = 400;
 const STEP_TOLERANCE_MS = 2;
 const TRANSIT_ALLOWANCE_MS = 30;
+const MAX_UPLINK_MS = 40;
 const MIN_REQUEST_INTERVAL_MS = 100;
 const MAX_REQUEST_INTERVAL_MS = 4000;
 
@@ -12,6 +13,8 @@ export class GatewayClock {
   private sample: { localMs: number; gatewayMs: number };
   /** The lower bound of the latest frame's send time. */
   private frameBoundMs: number;
+  private roundTripMs = Infinity;
+  private hasReply = false;
   private requestDueMs = 0;
   private requestIntervalMs = MIN_REQUEST_INTERVAL_MS;
 
@@ -29,10 +32,14 @@ export class GatewayClock {
     if (message.type === "Attached" || message.type === "Resumed") {
       this.sample = { localMs: this.attachRequestMs, gatewayMs: 0 };
       this.frameBoundMs = this.attachRequestMs;
+      this.roundTripMs = Infinity;
+      this.hasReply = false;
       this.requestDueMs = 0;
       this.requestIntervalMs = MIN_REQUEST_INTERVAL_MS;
-    } else if (message.type === "ClockReply" && message.clientTimeMs > this.getBoundMs(message.gatewayTimeMs)) {
-      this.sample = { localMs: message.clientTimeMs, gatewayMs: message.gatewayTimeMs };
+    } else if (message.type === "ClockReply") {
+      this.hasReply = true;
+      if (message.clientTimeMs > this.getBoundMs(message.gatewayTimeMs))
+        this.sample = { localMs: message.clientTimeMs, gatewayMs: message.gatewayTimeMs };
     }
   }
 
@@ -41,7 +48,9 @@ export class GatewayClock {
     if (this.getBoundMs(sendTimeMs) > nowMs + STEP_TOLERANCE_MS)
       this.sample = { localMs: this.frameBoundMs, gatewayMs: sendTimeMs };
     this.frameBoundMs = this.getBoundMs(sendTimeMs);
-    return Math.min(nowMs, this.frameBoundMs + TRANSIT_ALLOWANCE_MS);
+    this.roundTripMs = Math.min(this.roundTripMs, nowMs - this.frameBoundMs);
+    const uplinkMs = this.hasReply ? Math.min(this.roundTripMs / 3, MAX_UPLINK_MS) : 0;
+    return Math.min(nowMs, this.frameBoundMs + TRANSIT_ALLOWANCE_MS + uplinkMs);
   }
 
   /** Returns whether the client must send a `ClockRequest` for the frame that it has just dated. */
