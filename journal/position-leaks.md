@@ -30,6 +30,8 @@ What remains:
 
 - Versions are compared with every own position since the cursor, at most 9.5 s, and not with the position at the same time.
 - A version with a full state does not tell its displacement, so the positions before it are off by that one version's movement.
-- A cursor with an expired version shows, by a reset instead of a leave, that this gateway mirrors the entity. It does not show where.
+- A resume subscribes to the cursor's first four regions before the owner has answered, which saves a round trip in a failover.
+- A reset or a leave shows whether the gateway mirrors a named entity. With those four regions, one resume therefore tests whether a stranger is
+  in any of them, as a teleport and a pin test 0.8 km². Equal outcomes need the length of the absence, which decides the reset, and the gateway does not know it.
 - A named entity that really left a mirrored region in the last 10 s causes a subscription to its target, for 3 s.
 - A client that stops reading gets the whole walk of an avatar that it had pinned within range, for up to 9.5 s.

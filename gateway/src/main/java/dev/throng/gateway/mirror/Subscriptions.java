@@ -51,7 +51,7 @@ final class Subscriptions {
         }
     }
 
-    /** {@code regionId} may be any number, since a client's cursor names the regions of its group and its trade partners. */
+    /** {@code regionId} may be any number, since it can come from a client's cursor. */
     void demandRegion(int regionId, long runningNs) {
         Subscription subscription = subscribe(regionId);
         if (subscription != null) {

@@ -18,6 +18,9 @@ import java.util.random.RandomGenerator;
 public final class ViewService {
     private static final long SWEEP_INTERVAL_MS = 1_000;
 
+    /** The regions that meet at a corner. A cursor is the client's claim, so further ones wait for the avatar's position. */
+    private static final int MAX_PREFETCHED_REGION_COUNT = 4;
+
     private final ViewContext context;
     private long repairCount;
     private long sweepDueMs;
@@ -49,11 +52,15 @@ public final class ViewService {
         return new ClientView(context, attached, entries, owner, context.mirror.getNowMs());
     }
 
-    /** Subscribes to the regions that {@code cursor} names, so that their frames arrive with the owner's answer to the resume. */
+    /** Subscribes to the first regions that {@code cursor} names, so that their frames arrive with the owner's answer to the resume. */
     public void prefetchRegions(byte[] cursor) {
         try {
             if (cursor.length > 0) {
-                ViewCursor.CODEC.decode(cursor).entries().forEach(entry -> context.demand.addRegion(entry.regionId()));
+                ViewCursor.CODEC.decode(cursor).entries().stream()
+                        .map(ViewCursor.Entry::regionId)
+                        .distinct()
+                        .limit(MAX_PREFETCHED_REGION_COUNT)
+                        .forEach(context.demand::addRegion);
             }
         } catch (MalformedMessageException _) {
             // openView reports it.

@@ -200,10 +200,9 @@ class ViewPrivacyTest {
         assertThat(client.leftIds).containsExactly(stranger.id());
     }
 
-    /** A reset in one case and a leave in the other would also tell the client which region owns the stranger. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void forgedCursorSubscribesToNoDistantRegion(boolean namesOwningRegion) {
+    void viewOfForgedCursorSubscribesToNoDistantRegion(boolean namesOwningRegion) {
         stranger.x = FAR_X;
         world.runFor(1_000);
         long entityId = namesOwningRegion ? stranger.id() : stranger.id() + 1;
@@ -215,6 +214,23 @@ class ViewPrivacyTest {
 
         assertThat(world.getNode(1).mirror.getRegions()).hasSize(1);
         assertThat(client.resetRequired).isFalse();
+    }
+
+    @Test
+    void forgedCursorPrefetchesAtMostFourRegions() {
+        world.runFor(1_000);
+        List<ViewCursor.Entry> cursor = new ArrayList<>(List.of(createEntry(own)));
+        for (int index = 1; index <= 20; index++) {
+            int regionId = world.addRegion(Rectangle.ofPoint(FAR_X + index, FAR_X), 2).regionId;
+            cursor.add(new ViewCursor.Entry(100 + index, 1, regionId, false));
+        }
+        world.runFor(1_000);
+
+        world.getNode(1).views.prefetchRegions(encodeCursor(cursor));
+        openView(cursor, new RawClient());
+        world.runFor(500);
+
+        assertThat(world.getNode(1).mirror.getRegions()).hasSize(4);
     }
 
     @Test
@@ -286,8 +302,11 @@ class ViewPrivacyTest {
     }
 
     private ClientView openView(List<ViewCursor.Entry> entries, RawClient client) {
-        byte[] cursor = ViewCursor.CODEC.encode(new ViewCursor(ViewFormat.VERSION, entries));
-        return world.getNode(1).views.openView(world.attachAvatar(own), cursor, client);
+        return world.getNode(1).views.openView(world.attachAvatar(own), encodeCursor(entries), client);
+    }
+
+    private static byte[] encodeCursor(List<ViewCursor.Entry> entries) {
+        return ViewCursor.CODEC.encode(new ViewCursor(ViewFormat.VERSION, entries));
     }
 
     private static ViewCursor.Entry createEntry(FakeEntity entity) {
