@@ -6,6 +6,8 @@ import java.util.List;
 public interface Replica {
     int MAX_ENTRY_BYTES = 8 << 20;
 
+    long UNKNOWN_OUTAGE_NS = Long.MAX_VALUE;
+
     int getShardId();
 
     /**
@@ -20,6 +22,12 @@ public interface Replica {
      * unless it names itself. The request ends with the term.
      */
     void setPreferredLeader(int nodeId);
+
+    /**
+     * Returns, on the leader, for how long it had no working leader before its term, or {@link #UNKNOWN_OUTAGE_NS} if it has had
+     * none since its process started.
+     */
+    long getPrecedingOutageNs();
 
     List<Integer> getMemberNodeIds();
 

@@ -2,6 +2,8 @@ package dev.throng.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.protocol.game.Input;
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.simulation.cluster.ClusterProfile;
@@ -64,6 +66,53 @@ class OutageSessionTest {
         assertRecovered();
     }
 
+    /** With all nodes stopped, no replica knows the duration. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5, NODE_COUNT})
+    void appliesBacklogAtMaximumSpeedWithinTenSecondsOfRestart(int stoppedCount) {
+        players.forEach(player -> player.stepLength = Limits.MAX_STEP);
+        List<SimulatedNode> stopped = listReplicas(stoppedCount);
+        stopped.forEach(node -> node.stop(false));
+        runForSeconds(90);
+        assertStalled();
+
+        stopped.forEach(SimulatedNode::start);
+
+        assertRecovered();
+    }
+
+    @Test
+    void appliesBacklogAtMaximumSpeedWithinTenSecondsOfHealing() {
+        Runnable heal = partitionFromGateways(listReplicas(3));
+        players.forEach(player -> player.stepLength = Limits.MAX_STEP);
+        runForSeconds(90);
+        assertStalled();
+
+        heal.run();
+
+        assertRecovered();
+    }
+
+    @Test
+    void failoverOfRestartedReplicaGrantsNoMovementCredit() {
+        List<SimulatedNode> followers = listReplicas(5).subList(1, 5);
+        for (SimulatedNode follower : followers) {
+            follower.stop(false);
+            follower.start();
+            runForSeconds(3);
+        }
+        listReplicas(1).getFirst().stop(false);
+        runForSeconds(1);
+        SendingPlayer player = players.getFirst();
+
+        for (int count = 0; count < 2 * Limits.MAX_INPUT_BURST; count++) {
+            player.client.sendInput(new Input(Limits.MAX_STEP, 0, 0, 0, null));
+        }
+        runForSeconds(2);
+
+        assertThat(player.getUnacknowledgedCount()).isGreaterThan(Limits.MAX_INPUT_BURST - 2 * 21);
+    }
+
     @Test
     void expiresSilentSessionAfterPartitionHeals() {
         Runnable heal = partitionFromGateways(listReplicas(3));
@@ -112,7 +161,7 @@ class OutageSessionTest {
     }
 
     private void assertRecovered() {
-        runForSeconds(30);
+        runForSeconds(10);
         for (SendingPlayer player : players) {
             assertThat(player.closeReason).isNull();
             assertThat(player.getUnacknowledgedCount()).isLessThanOrEqualTo(2);

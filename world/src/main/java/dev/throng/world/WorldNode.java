@@ -321,7 +321,13 @@ public final class WorldNode implements Component {
         }
         var region = new RegionState(layout, outbox, streams, rules);
         return new ShardReplica(
-                context, replica, outbox, region, rules, () -> new RegionLeader(context, nodeLoad, region), listener);
+                context,
+                replica,
+                outbox,
+                region,
+                rules,
+                () -> new RegionLeader(context, nodeLoad, region, replica.getPrecedingOutageNs()),
+                listener);
     }
 
     private final class LeadershipListener implements ShardReplica.Listener {

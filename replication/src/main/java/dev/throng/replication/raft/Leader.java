@@ -135,6 +135,7 @@ final class Leader {
                 replica.resignLeadership();
                 return;
             }
+            replica.outageTimer.onContact(context.getClockNs());
         }
         if ((heartbeat || planRequested)
                 && !transfer.isActive()

@@ -27,6 +27,7 @@ final class RaftReplica implements Replica {
     long nonce;
 
     final Applier applier;
+    final OutageTimer outageTimer = new OutageTimer();
     private final Election election;
     private @Nullable Leader leader;
     private @Nullable Follower follower;
@@ -36,6 +37,7 @@ final class RaftReplica implements Replica {
     private boolean installing;
 
     private boolean deleted;
+    private long precedingOutageNs;
     private long pollTimeNs;
 
     RaftReplica(
@@ -68,6 +70,11 @@ final class RaftReplica implements Replica {
             leader.setPreferredNodeId(nodeId);
             requestPoll();
         }
+    }
+
+    @Override
+    public long getPrecedingOutageNs() {
+        return precedingOutageNs;
     }
 
     @Override
@@ -241,6 +248,7 @@ final class RaftReplica implements Replica {
                     .formatted(getShardId(), term, senderNodeId, leader == null ? getLeaderNodeId() : context.nodeId));
         }
         election.onLeaderContact();
+        outageTimer.onContact(context.getClockNs());
         return true;
     }
 
@@ -255,6 +263,7 @@ final class RaftReplica implements Replica {
     void transitionToLeader(Map<Integer, Long> recoveredNonces) {
         LOGGER.debug("nodeId={} leads shardId={} in term={}", context.nodeId, getShardId(), store.getTerm());
         election.onLeaderContact();
+        precedingOutageNs = outageTimer.getOutageNs(context.getClockNs());
         leader = new Leader(this);
         leader.startTerm(recoveredNonces);
         requestPoll();

@@ -95,6 +95,11 @@ public final class DurableCopies {
         }
 
         @Override
+        public long getPrecedingOutageNs() {
+            return replica.getPrecedingOutageNs();
+        }
+
+        @Override
         public List<Integer> getMemberNodeIds() {
             return replica.getMemberNodeIds();
         }

@@ -1,5 +1,6 @@
 package dev.throng.world.entity;
 
+import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.RecordCodec;
@@ -40,11 +41,22 @@ public final class Avatar extends Entity {
     /** A teleport that waits for reservations at its destination. */
     public record PendingTeleport(long sequence, Action.Teleport action, int ageMs) {}
 
+    /** A client's queue of inputs is full after this long. */
+    public static final int MAX_CREDITED_OUTAGE_MS = SessionLimits.MAX_UNACKNOWLEDGED_INPUTS * Limits.TICK_MS;
+
     private static final RecordCodec<Trade> TRADE_CODEC = RecordCodec.of(Trade.class);
     private static final RecordCodec<Roster> ROSTER_CODEC = RecordCodec.of(Roster.class);
     private static final RecordCodec<PendingTeleport> TELEPORT_CODEC = RecordCodec.of(PendingTeleport.class);
     private static final int MAX_MOVEMENT_BUDGET = Limits.MAX_INPUT_BURST * Limits.MAX_STEP;
     private static final int MOVEMENT_BUDGET_PER_SECOND = 21 * Limits.MAX_STEP;
+    private static final int MAX_CREDITED_BUDGET = SessionLimits.MAX_UNACKNOWLEDGED_INPUTS * Limits.MAX_STEP;
+
+    /** Covers a client's reconnection and the transfer of its backlog. */
+    private static final int CREDIT_LIFETIME_MS = 15_000;
+
+    /** A session is renewed every few seconds, and one that had inputs more recently than this is not cut off. */
+    private static final int MIN_CREDITED_IDLE_MS = 1_000;
+
     private static final int MIN_INPUT_COST = 10;
     private static final int MAX_ENDED_SESSIONS = 8;
     private static final int PERFORMER_FLAG = 1;
@@ -58,6 +70,10 @@ public final class Avatar extends Entity {
     private int heading;
     private long lastInputSequence;
     private int movementBudget = MAX_MOVEMENT_BUDGET;
+
+    /** For how long {@link #movementBudget} may still exceed its maximum. It counts, and is stored, only while it does. */
+    private int creditRemainingMs;
+
     private int idleMs;
     private long sessionId;
     private int sessionEpoch;
@@ -230,9 +246,21 @@ public final class Avatar extends Entity {
         idleMs = 0;
     }
 
-    /** Restarts the logout timeout. */
+    /** Restarts the logout timeout, and treats the time without inputs as an outage. */
     public void renewSession() {
+        if (idleMs >= MIN_CREDITED_IDLE_MS && movementBudget >= MAX_MOVEMENT_BUDGET) {
+            // Time counts once: an avatar earns nothing only while it exceeds the maximum, which the first credit makes
+            // it do.
+            creditOutage(movementBudget > MAX_MOVEMENT_BUDGET ? idleMs : 1);
+        }
         idleMs = 0;
+    }
+
+    /** Adds the movement budget of {@code outageMs}, beyond the usual maximum. The excess expires. */
+    public void creditOutage(int outageMs) {
+        movementBudget = (int)
+                Math.min(MAX_CREDITED_BUDGET, movementBudget + (long) outageMs * MOVEMENT_BUDGET_PER_SECOND / 1000);
+        creditRemainingMs = CREDIT_LIFETIME_MS;
     }
 
     /** Prepares an offline avatar for its handoff to a region. */
@@ -259,7 +287,12 @@ public final class Avatar extends Entity {
 
     /** Lets {@code elapsedMs} pass, and returns whether the avatar has had no input for the logout timeout. */
     public boolean advanceTime(int elapsedMs) {
-        movementBudget = Math.min(MAX_MOVEMENT_BUDGET, movementBudget + elapsedMs * MOVEMENT_BUDGET_PER_SECOND / 1000);
+        if (movementBudget > MAX_MOVEMENT_BUDGET && creditRemainingMs > elapsedMs) {
+            creditRemainingMs -= elapsedMs;
+        } else {
+            movementBudget =
+                    Math.min(MAX_MOVEMENT_BUDGET, movementBudget + elapsedMs * MOVEMENT_BUDGET_PER_SECOND / 1000);
+        }
         if (actionRate != 0) {
             actionRate = actionRate < 0.01f ? 0 : actionRate * (1 - elapsedMs / 5000f);
         }
@@ -327,6 +360,9 @@ public final class Avatar extends Entity {
         writer.writeByte(heading);
         writer.writeVarint(lastInputSequence);
         writer.writeVarint(movementBudget);
+        if (movementBudget > MAX_MOVEMENT_BUDGET) {
+            writer.writeVarint(creditRemainingMs);
+        }
         writer.writeVarint(idleMs);
         writer.writeVarint(sessionId);
         writer.writeVarint(sessionEpoch);
@@ -363,6 +399,7 @@ public final class Avatar extends Entity {
         heading = reader.readUnsignedByte();
         lastInputSequence = reader.readVarint();
         movementBudget = (int) reader.readVarint();
+        creditRemainingMs = movementBudget > MAX_MOVEMENT_BUDGET ? (int) reader.readVarint() : 0;
         idleMs = (int) reader.readVarint();
         sessionId = reader.readVarint();
         sessionEpoch = (int) reader.readVarint();

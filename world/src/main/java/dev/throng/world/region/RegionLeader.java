@@ -30,6 +30,9 @@ public final class RegionLeader implements ShardLeader {
     /** A region's time advances only with its entries, so one that has emptied writes a few until its hints expire. */
     private static final long IDLE_ENTRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
+    /** An avatar's own burst allowance covers a shorter outage. */
+    private static final long MIN_CREDITED_OUTAGE_NS = TimeUnit.SECONDS.toNanos(2);
+
     private final NodeContext context;
     private final NodeLoad nodeLoad;
     private final RegionState state;
@@ -42,12 +45,12 @@ public final class RegionLeader implements ShardLeader {
     private final LeafMeters meters;
     private final SlowCommits slowCommits;
     private final InputBacklog inputs = new InputBacklog();
-    private final List<Command> treeCommands = new ArrayList<>();
+    private final List<Command> queuedCommands = new ArrayList<>();
     private final Map<Long, Consumer<Boolean>> callbacksByTransferId = new HashMap<>();
     private long releasedNs;
     private boolean leavesChanged;
 
-    public RegionLeader(NodeContext context, NodeLoad nodeLoad, RegionState state) {
+    public RegionLeader(NodeContext context, NodeLoad nodeLoad, RegionState state, long precedingOutageNs) {
         this.context = context;
         this.nodeLoad = nodeLoad;
         this.state = state;
@@ -65,6 +68,10 @@ public final class RegionLeader implements ShardLeader {
         getEntities()
                 .forEach(entity ->
                         entity.displaced = !getBounds().isWithin(entity.x(), entity.y(), MovePlanner.BORDER_MARGIN));
+        if (precedingOutageNs >= MIN_CREDITED_OUTAGE_NS && countAvatars() > 0) {
+            queuedCommands.add(new Command.CreditOutage(
+                    (int) Math.min(TimeUnit.NANOSECONDS.toMillis(precedingOutageNs), Avatar.MAX_CREDITED_OUTAGE_MS)));
+        }
         state.setLeader(new Observer());
         nodeLoad.add(this);
     }
@@ -105,7 +112,7 @@ public final class RegionLeader implements ShardLeader {
     public boolean hasPendingWork() {
         return !isEmptyRegion()
                 || inputs.hasBatches()
-                || !treeCommands.isEmpty()
+                || !queuedCommands.isEmpty()
                 || ledger.hasDeferredRequests()
                 || attachments.hasPendingWork()
                 || (state.getHints().hasExpiringHints() && ledger.getCommitAgeNs() >= IDLE_ENTRY_INTERVAL_NS);
@@ -122,8 +129,8 @@ public final class RegionLeader implements ShardLeader {
         attachments.collect(commands);
         sessionRenewal.collectCommands(context.nanoTime(), commands);
         moves.collect(getBounds(), commands);
-        commands.addAll(treeCommands);
-        treeCommands.clear();
+        commands.addAll(queuedCommands);
+        queuedCommands.clear();
         inputs.collectInputs(entryInputs);
     }
 
@@ -210,12 +217,12 @@ public final class RegionLeader implements ShardLeader {
 
     /** Proposes {@code transfer} in the next tick. If it commits in this term, {@code callback} learns whether it released the leaves. */
     public void proposeTransfer(Command.TransferLeaves transfer, Consumer<Boolean> callback) {
-        treeCommands.add(transfer);
+        queuedCommands.add(transfer);
         callbacksByTransferId.put(transfer.transferId(), callback);
     }
 
     public void proposeCoalescing(Rectangle subtree) {
-        treeCommands.add(new Command.CoalesceLeaves(subtree));
+        queuedCommands.add(new Command.CoalesceLeaves(subtree));
     }
 
     @Override

@@ -27,6 +27,7 @@ import dev.throng.world.shard.ShardState;
 import dev.throng.world.shard.SnapshotWriter;
 import dev.throng.world.shard.StateHash;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -285,12 +286,8 @@ public final class RegionState implements ShardState {
                         .forEach(traveller -> release(traveller, land.target(), land.reservationKey()));
             case Command.RefuseTeleport refuse ->
                 teleports.finish(entities.findAvatar(refuse.avatarId()), ActionStatus.REFUSED);
-            case Command.RenewSessions _ ->
-                entities.getAll().forEach(entity -> {
-                    if (entity instanceof Avatar avatar) {
-                        avatar.renewSession();
-                    }
-                });
+            case Command.RenewSessions _ -> forEachAvatar(Avatar::renewSession);
+            case Command.CreditOutage credit -> forEachAvatar(avatar -> avatar.creditOutage(credit.outageMs()));
             case Command.TransferLeaves transfer -> {
                 RectangleSet formerBounds = territory.getBounds();
                 observer.onTransferApplied(transfer, territory.releaseLeaves(transfer), formerBounds);
@@ -301,6 +298,14 @@ public final class RegionState implements ShardState {
             }
             case Command.Format2Split split -> format2Area.applySplit(split);
             case Command.Format2Merge merge -> format2Area.applyMerge(merge.child());
+        }
+    }
+
+    private void forEachAvatar(Consumer<Avatar> action) {
+        for (Entity entity : entities.getAll()) {
+            if (entity instanceof Avatar avatar) {
+                action.accept(avatar);
+            }
         }
     }
 

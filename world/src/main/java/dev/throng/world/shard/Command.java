@@ -54,6 +54,10 @@ public sealed interface Command {
     @Tag(24)
     record RenewSessions() implements ForRegion {}
 
+    /** Gives every avatar in the region the movement budget of an outage of {@code outageMs}, so that its backlog applies at once. */
+    @Tag(27)
+    record CreditOutage(int outageMs) implements ForRegion {}
+
     /** {@link LogIn} as format 2 stored it. */
     @Tag(7)
     record Format2LogIn(

@@ -199,6 +199,11 @@ final class TestShard {
         public void setPreferredLeader(int nodeId) {}
 
         @Override
+        public long getPrecedingOutageNs() {
+            return 0;
+        }
+
+        @Override
         public List<Integer> getMemberNodeIds() {
             return List.of();
         }
