@@ -26,13 +26,13 @@ public record LeafHistory(
         boolean dormant) {
     public static final LeafHistory NONE = new LeafHistory(0, 0, 0, 0, 0, 0, 0, 0, 0, false);
 
-    /** Returns the history of a part that has {@code fraction} of the demand. */
-    public LeafHistory scaleDemand(double fraction) {
+    /** Returns the history of a part that has {@code fraction} of the demand and {@code growthFraction} of its growth. */
+    public LeafHistory scaleDemand(double fraction, double growthFraction) {
         return new LeafHistory(
                 (int) Math.round(demand * fraction),
-                (int) (slowGrowth * fraction),
-                (int) (fastGrowth * fraction),
-                (int) (burstGrowth * fraction),
+                (int) (slowGrowth * growthFraction),
+                (int) (fastGrowth * growthFraction),
+                (int) (burstGrowth * growthFraction),
                 (int) (walkingPeak * fraction),
                 ageMs,
                 lightMs,

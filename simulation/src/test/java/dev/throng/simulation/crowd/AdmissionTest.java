@@ -31,7 +31,7 @@ class AdmissionTest {
                         burstSeconds,
                         45,
                         population("leaving", 400, FIELD, 0, 2, DANCE, step(30, "leave", "")),
-                        population("rush", 3_000, FIELD, 3, burstSeconds, DANCE),
+                        population("burst", 3_000, FIELD, 3, burstSeconds, DANCE),
                         population("elsewhere", 40, TOWNS, 24, 1, DANCE),
                         population("late", 200, FIELD, 34, 3, DANCE)),
                 NODE_COUNT,

@@ -121,7 +121,7 @@ class PartitioningTest {
 
         assertThat(run.crowd.countInside(FIELD_BOUNDS.expand(500))).isEqualTo(6_500);
         assertThat(run.crowd.teleportNs.getMax()).isLessThan(TimeUnit.SECONDS.toNanos(1));
-        assertThat(run.crowd.secondHopCount).isLessThan(6_500 / 3);
+        assertThat(run.crowd.secondHopCount).isLessThan(1_300);
         assertThat(last.getRegionsPerBusyNode()).isLessThan(1.5);
     }
 
@@ -181,6 +181,17 @@ class PartitioningTest {
         run.cluster.getNode(4).kill();
 
         assertThat(run.runUntil(16).getMaxAvatarCount()).isLessThanOrEqualTo(CAPACITY);
+    }
+
+    @Test
+    void survivorsShareTheExcessOfOverfullCluster() {
+        var run = new CrowdRun(createScenario(8, 30, population("crowd", 2_000, FIELD, 0, 6, DANCE)), 8, CAPACITY);
+        new CrowdFaults(run.cluster, 1).scheduleFault(new Fault(12, Fault.Kind.KILL, Fault.Target.BUSIEST, 2, 15));
+
+        CrowdRun.Sample after = run.runUntil(16);
+
+        assertThat(after.getAvatarCount()).isEqualTo(2_000);
+        assertThat(after.getMaxAvatarCount()).isLessThan(2_000 / 6 + CAPACITY / 10);
     }
 
     /** The other nodes are too full to take all avatars out of the failed nodes' regions. */

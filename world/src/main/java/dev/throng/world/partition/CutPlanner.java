@@ -21,7 +21,12 @@ public final class CutPlanner {
     /** Breaks ties in favour of cutting the longer axis. */
     private static final double ASPECT_WEIGHT = 0.02;
 
-    public record Point(int x, int y, float weight) {}
+    /** {@code entering} marks the request of a login or teleport. */
+    public record Point(int x, int y, float weight, boolean entering) {
+        public Point(int x, int y, float weight) {
+            this(x, y, weight, false);
+        }
+    }
 
     public record Share(int regionId, double weight) {}
 

@@ -57,11 +57,10 @@ final class LeafAssigner {
                 .filter(leaf -> evacuating || (leaf.getDemand() > 0 && !pinnedLeaves.contains(leaf)))
 
                 // The node keeps the first leaves: those that would move the most avatars for their weight.
-                .sorted(Comparator.comparingDouble(
-                                (LeafLoad leaf) -> (double) weigher.applyAsInt(leaf) / leaf.getDemand())
+                .sorted(Comparator.comparingLong(this::rankWeightPerAvatar)
                         .thenComparing(
                                 leaf -> leaf.regionId() != snapshot.node().regionId())
-                        .thenComparing(leaf -> leaf.history().routeMs() == 0)
+                        .thenComparing(leaf -> !leaf.isOnRoute())
                         .thenComparingInt(leaf -> -leaf.getDemand()))
                 .forEach(this::assignLeaf);
     }
@@ -73,6 +72,12 @@ final class LeafAssigner {
     /** Returns about the length along which {@code bounds} adjoins {@code area}. */
     static long measureBorder(Rectangle bounds, List<Rectangle> area) {
         return area.stream().mapToLong(bounds.expand(1)::measureOverlap).sum();
+    }
+
+    /** The steps are coarse, so that noise does not decide between leaves of ordinary avatars. */
+    private long rankWeightPerAvatar(LeafLoad leaf) {
+        return Math.round(
+                4.0 * weigher.applyAsInt(leaf) / Math.max(1, leaf.points().size()));
     }
 
     private void assignLeaf(LeafLoad leaf) {
@@ -101,26 +106,15 @@ final class LeafAssigner {
         }
         var divider = new LeafDivider(
                 leaf,
+                weight,
                 tolerance / weight,
                 snapshot.trend().speedX(),
                 snapshot.trend().speedY());
-        List<CutPlanner.Part> parts = divider.divideLeaf(shares);
-        if (shares.size() == 2) {
-            List<CutPlanner.Part> mirrored = divider.divideLeaf(shares.reversed());
-            parts = sumBorders(mirrored) > sumBorders(parts) ? mirrored : parts;
-        }
-        for (CutPlanner.Part part : parts) {
+        for (CutPlanner.Part part : divider.divideLeaf(shares)) {
             if (bins.containsKey(part.regionId())) {
                 addLeaf(getBin(part.regionId()), leaf.getPart(part.leaf()));
             }
         }
-    }
-
-    private long sumBorders(List<CutPlanner.Part> parts) {
-        return parts.stream()
-                .filter(part -> bins.containsKey(part.regionId()))
-                .mapToLong(part -> measureBorder(part.leaf().getBounds(), getBin(part.regionId()).area))
-                .sum();
     }
 
     private void addLeaf(Bin bin, LeafLoad leaf) {

@@ -1,6 +1,5 @@
 package dev.throng.world.partition;
 
-import dev.throng.protocol.node.LeafHistory;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.world.region.CellGrid;
 import java.util.ArrayDeque;
@@ -8,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /**
  * Divides one leaf by shares. Where cuts must pass through a crowd, other regions get only a box around that crowd. They
@@ -39,27 +37,17 @@ final class LeafDivider {
     private final double tolerance;
     private final CutPlanner.CrossingWeights weights;
 
-    /** {@code tolerance} is the fraction of the leaf's demand by which a part may miss its share for the sake of a gap. */
-    LeafDivider(LeafLoad load, double tolerance, double speedX, double speedY) {
+    /** {@code weight} is the leaf's demand or its forecast. A part may miss its share by the fraction {@code tolerance} for the sake of a gap. */
+    LeafDivider(LeafLoad load, int weight, double tolerance, double speedX, double speedY) {
         this.leaf = load.leaf();
         this.growing = load.isGrowing();
-        this.points = samplePoints(load.points());
+        this.points = samplePoints(load.listPoints(weight));
         this.tolerance = tolerance;
         double ratio = Math.clamp((speedX + BASE_SPEED) / (speedY + BASE_SPEED), 1 / MAX_SPEED_RATIO, MAX_SPEED_RATIO);
         this.weights = new CutPlanner.CrossingWeights(Math.sqrt(ratio), 1 / Math.sqrt(ratio));
     }
 
-    /** Divides an artificial crowd. Loading this code takes most of a tick, which a node's first split cannot spare. */
-    static void loadClasses() {
-        List<CutPlanner.Point> points = IntStream.range(0, 1_000)
-                .mapToObj(index ->
-                        new CutPlanner.Point(1_000_000 + 100 * (index % 37), 1_000_000 + 100 * (index / 37), 1))
-                .toList();
-        var _ = new LeafDivider(new LeafLoad(1, TreeLeaf.ROOT, LeafHistory.NONE, points), 0.05, 0, 0)
-                .divideLeaf(List.of(new CutPlanner.Share(2, 0.5), new CutPlanner.Share(3, 0.5)));
-    }
-
-    /** Returns a partition of the leaf. {@code shares} are fractions of its demand. The surroundings of a box are kept. */
+    /** Returns a partition of the leaf. {@code shares} are fractions of its weight. The surroundings of a box are kept. */
     List<CutPlanner.Part> divideLeaf(List<CutPlanner.Share> shares) {
         List<CutPlanner.Part> plainParts = CutPlanner.partition(leaf, points, shares, tolerance, weights);
         List<CutPlanner.Point> crowd = listCrowds(points).stream()

@@ -21,7 +21,13 @@ public record LeafLoad(int regionId, TreeLeaf leaf, LeafHistory history, List<Cu
     private static final int GROWTH_UNIT = 1_000;
 
     /** The fast rate is noisy, since avatars come in groups. */
-    private static final double FAST_RATE_TOLERANCE = 4;
+    private static final double FAST_RATE_TOLERANCE = 2;
+
+    /** Fewer requests at once are a few large groups, not a burst. */
+    private static final int MIN_BURST_REQUEST_COUNT = 12;
+
+    /** The first sample of a burst stands for the average's whole window of two samples, and covers only part of its own interval. */
+    private static final int FIRST_BURST_SAMPLE_WEIGHT = 3;
 
     public Rectangle getBounds() {
         return leaf.getBounds();
@@ -57,14 +63,35 @@ public record LeafLoad(int regionId, TreeLeaf leaf, LeafHistory history, List<Cu
 
     /** Returns whether a crowd is entering this dormant leaf. */
     public boolean isReturnDue(int capacity) {
-        return history.dormant() && getDemand() > capacity * NOISE;
+        return history.dormant() && getDemand() > capacity * VACANT;
     }
 
     /** Returns the load within {@code part}. */
     public LeafLoad getPart(TreeLeaf part) {
         List<CutPlanner.Point> within = CutPlanner.listWithin(points, part.getBounds());
         double fraction = CutPlanner.sumWeights(within) / Math.max(1, CutPlanner.sumWeights(points));
-        return new LeafLoad(regionId, part, history.scaleDemand(fraction), within);
+        double growthFraction = isInBurst() ? (double) countEntries(within) / countEntries(points) : fraction;
+        return new LeafLoad(regionId, part, history.scaleDemand(fraction, growthFraction), within);
+    }
+
+    /** Returns the points with their parts of {@code load}. The growth of a burst is where its requests are, not where avatars stand. */
+    List<CutPlanner.Point> listPoints(int load) {
+        if (load <= getDemand() || !isInBurst()) {
+            return points;
+        }
+        float growth = (float) (load - getDemand()) / countEntries(points);
+        return points.stream()
+                .map(point ->
+                        new CutPlanner.Point(point.x(), point.y(), point.weight() + (point.entering() ? growth : 0)))
+                .toList();
+    }
+
+    private boolean isInBurst() {
+        return history.burstGrowth() > 0 && countEntries(points) >= MIN_BURST_REQUEST_COUNT;
+    }
+
+    private static long countEntries(List<CutPlanner.Point> points) {
+        return points.stream().filter(CutPlanner.Point::entering).count();
     }
 
     public LeafLoad withHistory(LeafHistory newHistory) {
@@ -83,7 +110,9 @@ public record LeafLoad(int regionId, TreeLeaf leaf, LeafHistory history, List<Cu
     public LeafLoad addSample(Sample sample, int elapsedMs, int capacity) {
         int demand = sample.demand;
         int netEntryCount = sample.entryCount - sample.exitCount;
-        int burstCount = Math.abs(netEntryCount) > Limits.MAX_GROUP_SIZE ? netEntryCount : 0;
+        boolean burst = netEntryCount < -Limits.MAX_GROUP_SIZE
+                || (netEntryCount > Limits.MAX_GROUP_SIZE && countEntries(sample.points) >= MIN_BURST_REQUEST_COUNT);
+        int burstCount = burst ? netEntryCount * (history.burstGrowth() == 0 ? FIRST_BURST_SAMPLE_WEIGHT : 1) : 0;
         // An exit counts twice, so that the noise on the peak does not outlast the crowd.
         int peak = Math.max(demand, history.walkingPeak() - 2 * sample.exitCount);
         int routeMs = peak <= capacity * NOISE ? 0 : Math.max(0, history.routeMs() - elapsedMs);

@@ -29,10 +29,6 @@ public final class Partitioner {
     /** Merges are planned in one of this many intervals, at random, since two nodes that offer at once both decline. */
     private static final int INTERVALS_PER_MERGE = 5;
 
-    static {
-        LeafDivider.loadClasses();
-    }
-
     private final NodeContext context;
     private final NodeLoad nodeLoad;
     private final Advertiser advertiser;

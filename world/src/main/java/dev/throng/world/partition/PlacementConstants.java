@@ -5,10 +5,10 @@ import java.util.Arrays;
 
 /** The constants of the placement policies. Loads are fractions of a node's usable capacity. */
 public final class PlacementConstants {
-    /** A leaf at or below this is vacant. */
+    /** A leaf at or below this is vacant. A dormant leaf above it returns to its last owner. */
     static final double VACANT = 0.025;
 
-    /** A smaller difference of load is noise. A dormant leaf above this returns to its last owner. */
+    /** A smaller difference of load is noise. */
     static final double NOISE = 0.05;
 
     /** The least part for which a node is split, once entries are about to wait. */
@@ -42,10 +42,6 @@ public final class PlacementConstants {
 
     /** Pinned leaves move after all once their demand alone exceeds this. */
     static final double MAX_PINNED = 1.25;
-    /** A node whose forecast is this many times its demand splits above {@link #BURST_SPLIT}, since it fills within ticks. */
-    static final double BURST_FACTOR = 5;
-
-    static final double BURST_SPLIT = 0.45;
 
     static final int MAX_TARGET_COUNT = 31;
 
@@ -94,7 +90,7 @@ public final class PlacementConstants {
     static {
         requireAscending("part sizes", VACANT, NOISE, MIN_URGENT_PART, SHARE_TOLERANCE, MIN_PART);
         requireAscending("a merge must not undo a split", LIGHT, MIN_PART, TARGET / 2);
-        requireAscending("a merge must not cause a split", BURST_SPLIT, TARGET, MERGE, SPLIT - NOISE);
+        requireAscending("a merge must not cause a split", TARGET, MERGE, SPLIT - NOISE);
         requireAscending(
                 "a node splits before requests wait",
                 SPLIT,

@@ -25,16 +25,11 @@ final class SplitPolicy {
     /** The load by which nodes are levelled. */
     private enum Basis {
         PRESENT,
-        FORECAST,
-        /** Load that came on foot may leave and return, so other nodes are judged by their peaks. */
-        PEAK;
+        /** Load that came on foot may leave and return, so the forecast of another node starts from its peak. */
+        FORECAST;
 
         int getLoad(Advertisement.Node node) {
-            return switch (this) {
-                case PRESENT -> node.load();
-                case FORECAST -> node.forecastLoad() + node.peakLoad() - node.load();
-                case PEAK -> node.peakLoad();
-            };
+            return this == FORECAST ? node.forecastLoad() + node.peakLoad() - node.load() : node.load();
         }
 
         double getFraction(Advertisement.Node node) {
@@ -77,14 +72,11 @@ final class SplitPolicy {
         // With a fixed threshold, the noise on an oscillating crowd's peaks would split some node for ever.
         double threshold = recurring
                 ? Math.clamp(snapshot.trend().earlierPeak() / capacity + PEAK_MARGIN, SPLIT, MAX_SPLIT)
-                : forecast > demand * PlacementConstants.BURST_FACTOR
-                        ? PlacementConstants.BURST_SPLIT
-                        : getThreshold(snapshot);
+                : getThreshold(snapshot);
         if (demand <= threshold) {
             return List.of();
         }
-        List<Transfer> transfers =
-                new SplitPolicy(snapshot, recurring ? Basis.PEAK : Basis.FORECAST, false).planLevelling(MIN_PART);
+        List<Transfer> transfers = new SplitPolicy(snapshot, Basis.FORECAST, false).planLevelling(MIN_PART);
         if (!transfers.isEmpty() || demand < (recurring ? Capacity.CROSSING : Capacity.HOTSPOT_ENTRY)) {
             return transfers;
         }
@@ -132,10 +124,10 @@ final class SplitPolicy {
         return basis == Basis.FORECAST ? Math.max(1, (double) node.forecastLoad() / Math.max(1, node.load())) : 1;
     }
 
-    /** A node that is beyond its capacity or must be emptied may fill the others as far as crossings can. */
+    /** A node that is beyond its capacity or must be emptied may fill the others beyond the limit for entries. */
     private double getMaxLevel() {
         double level = evacuating || snapshot.node().avatarCount() > snapshot.getCapacity()
-                ? Capacity.CROSSING
+                ? Capacity.getDisplacedLimit(snapshot.filledFraction())
                 : Capacity.HOTSPOT_ENTRY;
         return level * Math.max(1, ownLoad / Math.max(1, snapshot.sumDemand()));
     }
@@ -157,19 +149,21 @@ final class SplitPolicy {
     }
 
     /**
-     * Returns the leaves of a settled route, unless an idle node can take them or the overload is severe or lasting. On a busy target
-     * they would overload it at another phase of the oscillation, and each such move would cause the next.
+     * Returns the leaves of a settled route, unless they alone overload the node and an idle node can take them, or the overload is severe
+     * or lasting. On a busy target they would overload it at another phase of the oscillation, and each such move would cause the next.
      */
     private List<LeafLoad> listPinnedLeaves() {
         List<LeafLoad> routeLeaves = snapshot.leaves().stream()
                 .filter(leaf -> leaf.isOnRoute() && !leaf.isGrowing())
                 .toList();
+        boolean idleTarget =
+                snapshot.listTargets().stream().anyMatch(node -> node.peakLoad() <= node.usableCapacity() * VACANT);
         boolean pinned = !evacuating
                 && snapshot.trend().onRouteMs() >= PlacementConstants.ROUTE_SETTLING_MS
                 && snapshot.trend().highMs() < PlacementConstants.PIN_TIMEOUT_MS
                 && snapshot.node().avatarCount() <= snapshot.getCapacity()
-                && Basis.PRESENT.sumWeights(routeLeaves) <= snapshot.getCapacity() * PlacementConstants.MAX_PINNED
-                && snapshot.listTargets().stream().allMatch(node -> Basis.PEAK.getFraction(node) > VACANT);
+                && Basis.PRESENT.sumWeights(routeLeaves)
+                        <= snapshot.getCapacity() * (idleTarget ? SPLIT : PlacementConstants.MAX_PINNED);
         return pinned ? routeLeaves : List.of();
     }
 

@@ -115,7 +115,11 @@ final class ReservationLedger {
     List<CutPlanner.Point> listDemand() {
         return Stream.concat(granted.values().stream(), waiting.values().stream())
                 .filter(claim -> claim.remainingCount > 0)
-                .map(claim -> new CutPlanner.Point(claim.reservation.x(), claim.reservation.y(), claim.remainingCount))
+                .map(claim -> new CutPlanner.Point(
+                        claim.reservation.x(),
+                        claim.reservation.y(),
+                        claim.remainingCount,
+                        claim.reservation.kind() == Reservation.Kind.ENTRY))
                 .toList();
     }
 
@@ -189,7 +193,12 @@ final class ReservationLedger {
                                 || (Capacity.admitsEntry(admittedCount, reservation.count(), capacity, Capacity.ENTRY)
                                         && (reservation.anywhere()
                                                 || !nodeLoad.isHotspot(reservation.x(), reservation.y())));
-                    case CROSSING, DISPLACED -> admittedCount + reservation.count() <= capacity * Capacity.CROSSING;
+                    case CROSSING -> admittedCount + reservation.count() <= capacity * Capacity.CROSSING;
+                    case DISPLACED ->
+                        admittedCount + reservation.count()
+                                <= capacity
+                                        * Capacity.getDisplacedLimit(
+                                                context.getClusterLoad().getFilledFraction());
                     case STRAGGLER -> admittedCount + reservation.count() <= capacity;
                 };
     }

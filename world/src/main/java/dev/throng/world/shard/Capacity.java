@@ -15,7 +15,18 @@ public final class Capacity {
     /** Crossings may fill it to this; the remainder is for stragglers. */
     public static final double CROSSING = 0.95;
 
+    /** Groups cannot be divided, so levelling needs this much room above the cluster's mean. */
+    private static final double LEVELLING_MARGIN = 0.05;
+
     private Capacity() {}
+
+    /**
+     * Returns the fraction to which transfers may fill a node. If failures leave too little capacity, the survivors share the excess, which would
+     * otherwise stay on the nodes that won the elections. It exceeds 1 only if the cluster's {@code filledFraction} does.
+     */
+    public static double getDisplacedLimit(double filledFraction) {
+        return Math.clamp(filledFraction + LEVELLING_MARGIN, CROSSING, filledFraction > 1 ? Double.MAX_VALUE : 1);
+    }
 
     /** Returns whether a node with {@code load} takes {@code requestedCount} entries. A large group may take a node that is not due to split past {@code fraction}. */
     public static boolean admitsEntry(int load, int requestedCount, int capacity, double fraction) {

@@ -83,7 +83,8 @@ class LeafDividerTest {
 
     private static List<CutPlanner.Part> divideEqually(
             List<CutPlanner.Point> points, int childCount, double speedX, double speedY) {
-        return new LeafDivider(new LeafLoad(1, TreeLeaf.ROOT, LeafHistory.NONE, points), 0.04, speedX, speedY)
+        return new LeafDivider(
+                        new LeafLoad(1, TreeLeaf.ROOT, LeafHistory.NONE, points), points.size(), 0.04, speedX, speedY)
                 .divideLeaf(IntStream.rangeClosed(0, childCount)
                         .mapToObj(index -> new CutPlanner.Share(PARENT_ID + index, 1.0 / (childCount + 1)))
                         .toList());

@@ -61,9 +61,57 @@ class PlannerTest {
 
     @Test
     void burstIsSplitOverMoreNodesThanItFillsYet() {
-        LeafLoad load = createLoad(WEST, 720);
-        load = load.addSample(new LeafLoad.Sample(load.points(), 720, 200, 0), 100, CAPACITY);
-        assertThat(planTransfers(load)).hasSizeGreaterThan(5);
+        assertThat(planTransfers(addEntries(createLoad(WEST, 520), WEST, 200, 1)))
+                .hasSizeGreaterThan(5);
+    }
+
+    @Test
+    void burstIsCutWhereItsRequestsAre() {
+        LeafLoad town = createLoad(WEST, 600);
+        LeafLoad load = addEntries(new LeafLoad(town.regionId(), VENUE, town.history(), town.points()), EAST, 120, 1);
+
+        List<Transfer> transfers = planTransfers(load);
+
+        assertThat(transfers)
+                .hasSizeGreaterThan(5)
+                .allSatisfy(transfer -> assertThat(transfer.leaves().stream()
+                                .flatMap(part -> part.points().stream())
+                                .filter(CutPlanner.Point::entering))
+                        .hasSizeBetween(3, 20));
+    }
+
+    @Test
+    void twoLargeGroupsAreNoBurst() {
+        assertThat(planTransfers(addEntries(createLoad(WEST, 620), WEST, 2, 50)))
+                .hasSize(1);
+    }
+
+    @Test
+    void busyAvatarsMoveBeforeOrdinaryOnes() {
+        LeafLoad traders = createLoad(EAST, 200);
+        List<CutPlanner.Point> points = traders.points().stream()
+                .map(point -> new CutPlanner.Point(point.x(), point.y(), 3))
+                .toList();
+
+        List<Transfer> transfers = planTransfers(
+                createLoad(WEST, 400), traders.addSample(new LeafLoad.Sample(points, 600, 0, 0), 0, CAPACITY));
+
+        assertThat(transfers)
+                .flatExtracting(Transfer::leaves)
+                .isNotEmpty()
+                .allMatch(part -> EAST.containsLeaf(part.leaf()));
+    }
+
+    @Test
+    void settledRouteStaysWhileAnotherLeafOverloadsItsNode() {
+        onRouteMs = PlacementConstants.ROUTE_SETTLING_MS;
+
+        List<Transfer> transfers = planTransfers(createRouteLoad(WEST, 650), createLoad(EAST, 250));
+
+        assertThat(transfers)
+                .flatExtracting(Transfer::leaves)
+                .extracting(LeafLoad::leaf)
+                .containsExactly(EAST);
     }
 
     @Test
@@ -76,9 +124,7 @@ class PlannerTest {
 
     @Test
     void settledRouteMovesOnlyToIdleNodesOrUnderLastingLoad() {
-        LeafLoad peak = createLoad(WEST, 980);
-        LeafLoad returned = peak.addSample(new LeafLoad.Sample(List.of(), 0, 0, 0), 100, CAPACITY)
-                .addSample(new LeafLoad.Sample(peak.points(), 980, 0, 0), 100, CAPACITY);
+        LeafLoad returned = createRouteLoad(WEST, 980);
         setOtherLoads(200);
         assertSingleTransfer(Transfer.Reason.SPLIT, returned);
 
@@ -225,6 +271,21 @@ class PlannerTest {
                 .toList();
         return new LeafLoad(getRegionId(1), leaf, LeafHistory.NONE, List.of())
                 .addSample(new LeafLoad.Sample(points, demand, 0, 0), 0, CAPACITY);
+    }
+
+    private static LeafLoad createRouteLoad(TreeLeaf leaf, int demand) {
+        LeafLoad peak = createLoad(leaf, demand);
+        return peak.addSample(new LeafLoad.Sample(List.of(), 0, 0, 0), 100, CAPACITY)
+                .addSample(new LeafLoad.Sample(peak.points(), demand, 0, 0), 100, CAPACITY);
+    }
+
+    private static LeafLoad addEntries(LeafLoad load, TreeLeaf destination, int groupCount, int groupSize) {
+        Stream<CutPlanner.Point> requests = createLoad(destination, groupCount).points().stream()
+                .map(point -> new CutPlanner.Point(point.x(), point.y(), groupSize, true));
+        List<CutPlanner.Point> points =
+                Stream.concat(load.points().stream(), requests).toList();
+        int entryCount = groupCount * groupSize;
+        return load.addSample(new LeafLoad.Sample(points, load.getDemand() + entryCount, entryCount, 0), 100, CAPACITY);
     }
 
     private static LeafLoad advanceTime(LeafLoad load, int elapsedMs) {
