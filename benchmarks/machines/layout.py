@@ -1,0 +1,70 @@
+"""The roles of the machines in a run, and the addresses of their servers."""
+
+import json
+import ssl
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+from urllib.request import Request, urlopen
+
+CLIENT_PORT = 7400
+ADMIN_PORT = 7401
+ZOOKEEPER_PORT = 7404
+FILE_PORT = 7410
+ENSEMBLE_SIZE = 5
+FIRST_GATEWAY_ID = 1001
+
+
+@dataclass(frozen=True)
+class Layout:
+    """Host names by role. A host in both `gateways` and `bots` divides its CPUs, and its bots log in at its gateway."""
+
+    nodes: list[str]
+    gateways: list[str]
+    bots: list[str]
+
+    @staticmethod
+    def read(path: Path) -> "Layout":
+        return Layout(**json.loads(path.read_text()))
+
+    def get_hosts_by_server_id(self) -> dict[int, str]:
+        return dict(enumerate(self.nodes, 1)) | dict(enumerate(self.gateways, FIRST_GATEWAY_ID))
+
+    def get_checker_host(self) -> str:
+        return self.bots[-1]
+
+
+class AdminClient:
+    def __init__(self, credentials_directory: Path) -> None:
+        self.context = ssl.create_default_context(cafile=credentials_directory / "ca.pem")
+        self.authorization = "Bearer " + (credentials_directory / "admin.token").read_text().strip()
+
+    def send_request(self, host: str, path: str, body: dict[str, Any] | None = None) -> bytes:
+        """Sends a POST if there is a `body`, and otherwise a GET."""
+        data = None if body is None else json.dumps(body).encode()
+        request = Request(f"https://{host}:{ADMIN_PORT}{path}", data, {"Authorization": self.authorization})
+        with urlopen(request, timeout=10, context=self.context) as response:
+            return bytes(response.read())
+
+
+def download_file(host: str, name: str, deadline: float) -> bytes:
+    """Reads a file that `host` publishes, and retries until the Unix time `deadline`."""
+    while True:
+        try:
+            with urlopen(f"http://{host}:{FILE_PORT}/{name}", timeout=30) as response:
+                return bytes(response.read())
+        except OSError as error:
+            if time.time() > deadline:
+                raise TimeoutError(f"host={host} did not publish {name}") from error
+            time.sleep(0.2)
+
+
+def publish_file(path: Path, content: bytes) -> None:
+    partial_path = path.with_suffix(".partial")
+    partial_path.write_bytes(content)
+    partial_path.rename(path)
+
+
+def sleep_until(unix_seconds: float) -> None:
+    time.sleep(max(0, unix_seconds - time.time()))
