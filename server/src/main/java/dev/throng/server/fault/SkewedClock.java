@@ -2,6 +2,7 @@ package dev.throng.server.fault;
 
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
+import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,11 @@ public final class SkewedClock implements Clock, InstantSource {
     @Override
     public long nanoTime() {
         return skew.convert(System.nanoTime());
+    }
+
+    @Override
+    public long getThreadCpuTimeNs() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     @Override

@@ -89,6 +89,18 @@ class SlowNodeTest {
     }
 
     @Test
+    void stallsThatBeginWithinCallsAreDetected() {
+        CrowdRun run = createSettledRun(1_200);
+        WorldCluster.Node slowNode = findBusiestNode(run);
+        for (long delayNs = 0; delayNs < 5_000_000_000L; delayNs += 100_000_000) {
+            run.cluster.loop.scheduleAfter(delayNs, () -> slowNode.pendingStallNs = 30_000_000);
+        }
+
+        assertThat(run.runUntil(24).getCounter("avoided")).isEqualTo(1);
+        assertThat(countAvatars(slowNode)).isZero();
+    }
+
+    @Test
     void fullClusterKeepsUsingSlowNode() {
         CrowdRun run = createSettledRun(2_450);
         new CrowdFaults(run.cluster, 1).injectFault(Fault.Kind.SLOW_CPU, findBusiestNode(run), 15);

@@ -5,6 +5,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.link.ComponentIds;
 import dev.throng.protocol.link.Packet;
 import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.NodeDescriptor;
@@ -59,7 +60,7 @@ final class WorldCluster {
             : System::nanoTime;
 
     /** One node. It meters what its world component sends to other nodes, and the real time that it computes. */
-    final class Node implements Component {
+    final class Node implements Component, Clock {
         final int nodeId;
         final DriftingClock clock;
         final IntHashSet peerIds = new IntHashSet();
@@ -82,6 +83,11 @@ final class WorldCluster {
 
         /** The virtual time that the game rules take for one action on this node. */
         long actionCostNs;
+
+        /** For how long the thread loses its CPU within the next action. */
+        long pendingStallNs;
+
+        private long cpuTimeNs;
 
         private final Queue<Runnable> delayedSends = new ArrayDeque<>();
         private long busyUntilNs = Long.MIN_VALUE;
@@ -168,17 +174,25 @@ final class WorldCluster {
         }
 
         /** The node's own work advances its clock, but not the event loop. */
-        private long getNowNs() {
+        @Override
+        public long nanoTime() {
             return Math.max(clock.nanoTime(), busyUntilNs);
         }
 
+        @Override
+        public long getThreadCpuTimeNs() {
+            return cpuTimeNs;
+        }
+
         private Optional<byte[]> applyAction(GameRules.Actor actor, byte[] payload) {
-            busyUntilNs = getNowNs() + actionCostNs;
+            busyUntilNs = nanoTime() + actionCostNs + pendingStallNs;
+            cpuTimeNs += actionCostNs;
+            pendingStallNs = 0;
             return Optional.of(payload);
         }
 
         private void start(NodeDescriptor descriptor) {
-            var environment = new NodeEnvironment(nodeId, this::getNowNs, random.split(), this::sendMessage);
+            var environment = new NodeEnvironment(nodeId, this, random.split(), this::sendMessage);
             world = new WorldNode(
                     environment,
                     descriptor,
@@ -216,7 +230,7 @@ final class WorldCluster {
 
         /** A message leaves once the work before it is done. */
         private void sendMessage(int targetNodeId, Service service, byte[] message) {
-            long busyNs = getNowNs() - clock.nanoTime();
+            long busyNs = nanoTime() - clock.nanoTime();
             if (busyNs == 0 && delayedSends.isEmpty()) {
                 transmitMessage(targetNodeId, service, message);
             } else {

@@ -46,7 +46,13 @@ public final class SlownessDetector {
     private double medianLateTickPercent;
     private List<Integer> lateNodeIds = List.of();
     private long wakeDueNs;
+    private long wakeNs;
     private long stalledNs;
+
+    /** The duration of the calls since the last evaluation that were long enough to contain a stall. */
+    private long longCallsNs;
+
+    private long evaluatedCpuTimeNs;
     private double stallPercent;
     private long evaluatedNs;
     private long unchangedNs;
@@ -62,6 +68,7 @@ public final class SlownessDetector {
 
     /** Call it at the start of each call into the node. */
     public void onWake(long nowNs) {
+        wakeNs = nowNs;
         if (nowNs - wakeDueNs >= MIN_DELAY_NS) {
             stalledNs += Math.min(MAX_DELAY_NS, nowNs - wakeDueNs);
         } else {
@@ -71,6 +78,7 @@ public final class SlownessDetector {
 
     /** Call it at the end of each call, so that the node's own work is no stall. Its next poll is due at {@code pollDueNs}. */
     public void onReturn(long nowNs, long pollDueNs) {
+        longCallsNs += nowNs - wakeNs >= MIN_DELAY_NS ? nowNs - wakeNs : 0;
         wakeDueNs = nowNs + Math.max(0, pollDueNs - nowNs);
         if (wakeDueNs != nowNs) {
             tickLateness.onIdle();
@@ -104,6 +112,7 @@ public final class SlownessDetector {
         if (nowNs - evaluatedNs < INTERVAL_NS - Limits.TICK_NS / 2) {
             return;
         }
+        addStallsWithinCalls();
         stallPercent = smoothValue(stallPercent, 100.0 * stalledNs / (nowNs - evaluatedNs));
         stalledNs = 0;
         evaluatedNs = nowNs;
@@ -126,6 +135,16 @@ public final class SlownessDetector {
             context.getCapacityMeter().limitToHalf();
             context.getMetrics().add("avoidances", wasAvoided ? 0 : 1);
         }
+    }
+
+    /** A periodic stall can begin within a call every time. The thread's CPU time tells it from the node's own work. */
+    private void addStallsWithinCalls() {
+        long cpuTimeNs = context.getThreadCpuTimeNs();
+        if (longCallsNs > 0) {
+            stalledNs += Math.clamp(longCallsNs - (cpuTimeNs - evaluatedCpuTimeNs), 0, MAX_DELAY_NS);
+        }
+        longCallsNs = 0;
+        evaluatedCpuTimeNs = cpuTimeNs;
     }
 
     /**

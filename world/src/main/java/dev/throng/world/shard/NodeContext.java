@@ -63,6 +63,10 @@ public final class NodeContext {
         return environment.clock().nanoTime();
     }
 
+    public long getThreadCpuTimeNs() {
+        return environment.clock().getThreadCpuTimeNs();
+    }
+
     public WorldTiming getTiming() {
         return timing;
     }
