@@ -87,8 +87,6 @@ public final class BotWorker {
         reserveDescriptors(groups.stream().mapToInt(PlannedGroup::size).sum());
         var tokens = new JwtTokens(settings.credentials().readTokenKey(), InstantSource.system());
         Duration tokenLifetime = TOKEN_LIFETIME_MARGIN.plusSeconds((long) scenario.durationSeconds());
-        // The first token loads the cryptography classes, which would stall a loop.
-        tokens.issueToken(new Identity(1, false, Roster.NONE), tokenLifetime);
         Preloader.initializeModules(List.of(Identity.class, ClientLoop.class, BotWorker.class));
         WarmUp.runProvider();
         RunPlan runPlan = RunPlans.create(
@@ -96,6 +94,10 @@ public final class BotWorker {
         var clients = new NettyClientGroup(
                 assignment.threadCount(), settings.credentials().getAuthorityFile(), settings.transport());
 
+        ConnectionWarmUp.openConnections(
+                clients.getLoops(),
+                settings.gatewayAddresses(),
+                tokens.issueToken(new Identity(1, false, Roster.NONE), TOKEN_LIFETIME_MARGIN.negated()));
         output.println(READY_LINE);
         RunClock clock = RunClock.startingAt(Instant.parse(readLine(input)));
         Thread.ofPlatform().daemon().start(() -> readLine(input));
