@@ -28,7 +28,7 @@ Half of the time is therefore a cost per message. Peer connections are one-way, 
 
 | Option | Result |
 | --- | --- |
-| An avatar keeps its roster's encoding for hashes and snapshots | Hashing had 91 of 3239 world samples before and 70 of 3543 after, in one run each; the second also had `-XX:-ZProactive`. The thread's total did not fall (2.4 to 3.7 ms per tick). Kept for the shorter hash step; it costs one array per avatar |
+| An avatar keeps its roster's encoding for hashes and snapshots | Hashing had 91 of 3239 world samples before and 70 of 3543 after, in one run each; the second also had `-XX:-ZProactive`. The thread's total did not fall (2.4 to 3.7 ms per tick). Removed again, since it cost one array per avatar for no measured gain |
 | `-XX:-ZProactive` | Not adopted. On its own machine a node ran a proactive collection of 120 ms every 7 to 8 s, but a run of 80 s cannot show that the heap stays bounded without them |
 | `TCP_QUICKACK=0` before each read of a peer | Not built. It could save part of the 9%, but changes the sender's round-trip estimate, so it needs a test between machines |
 | The clients' direct TLS path for peers | Not built. Netty's handler itself has 1 to 3% of the samples |

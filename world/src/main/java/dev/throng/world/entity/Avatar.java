@@ -95,9 +95,6 @@ public final class Avatar extends Entity {
     final LongArrayList invitedGroupIds = new LongArrayList(0, -1);
     private Roster roster = Roster.NONE;
 
-    /** The encoding of {@link #roster}, or null. Encoding it for each state hash would cost a cache miss per member. */
-    private byte @Nullable [] encodedRoster;
-
     /** The identifier in {@link #roster}, which each frame reads. */
     private long groupId;
 
@@ -162,7 +159,6 @@ public final class Avatar extends Entity {
 
     void setRoster(Roster newRoster) {
         roster = newRoster;
-        encodedRoster = null;
         groupId = newRoster.groupId();
     }
 
@@ -377,10 +373,7 @@ public final class Avatar extends Entity {
         LongLists.write(writer, endedSessionIds);
         LongLists.write(writer, invitedGroupIds);
         results.write(writer);
-        if (encodedRoster == null) {
-            encodedRoster = ROSTER_CODEC.encode(roster);
-        }
-        writer.writeRaw(encodedRoster, 0, encodedRoster.length);
+        ROSTER_CODEC.write(writer, roster);
         ROSTER_CODEC.write(writer, pendingRoster);
         writer.writeVarint(trades.size());
         for (OpenTrade open : trades) {
