@@ -53,3 +53,21 @@ median latency stayed at 500 ms with only 545 bots a machine, while the same mac
 
 The answer timeout now includes the measured round trip, and repeated stalls double the timeouts. The cost is that a client on a
 congested path notices a real failure up to 450 ms later.
+
+## TCP's retransmissions looked like a failed gateway
+
+At 200 ms with 3% loss, the simulator showed 4 needless switches among 600 WebSocket clients. Linux's TCP (BBR), through `benchmarks/lossy-link/run`, had 182 resumes among
+240 clients in 80 s, of which the scenario asked for 2. The model never lost a retransmission; it does now.
+
+| Option | Assessment |
+| --- | --- |
+| A timeout that grows with the round trip | A loss-free long path would miss the recovery deadline. Not built |
+| The standby asks the silent gateway whether it is alive | Exact, but every failover would wait for that question. Not built |
+| **A longer timeout only on a long path whose frames have lately been a round trip late** | Chosen. No needless resume in three runs of 240 to 360 clients, two with BBR and one with Reno |
+
+CUBIC was not run, since the kernel did not allow it in a network namespace. In two of five runs over both transports, one login moved to another gateway before it was answered.
+The cost is that a lossy WebSocket, or one in its first 10 s, notices a paused gateway 315 ms later at a round trip of 75 ms, and 1,190 ms later at 200 ms (calculated).
+That exceeds the recovery deadline of 500 ms plus the round trip.
+
+A failover takes three round trips, and the deadline allows one. With UDP at 75 ms and 1% loss, the simulated p99 was 580 ms against 575. The other connections therefore
+ping up to 50 ms sooner. Eight gateway faults then had a p99 of 567 ms, and `market-faults.json` 563 ms. At a longer round trip the deadline is out of reach.

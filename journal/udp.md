@@ -39,6 +39,43 @@ In the simulator: 600 dancers of `steady-field.json` for 60 s, on 5 nodes and 3 
 
 No session was reset. The second row's slowest sample took 422 ms. With the first fallback rule and an earlier view format, it took 298 ms, and the run had no violation.
 
+## The tail of the repair
+
+The P3 violations above were second-tier updates. Their cycle of 400 ms leaves 250 ms for the link, and the rule judges every frame, so one stall in a million
+frames fails a run. A gap was reported only by the second segment after it, and a lost retransmission cost another round trip.
+
+Frames that were over 200 ms late, of 4 million of 900 bytes on 2,000 connections at 76 ms and 1% loss. Each row adds to the previous one:
+
+| Change | Frames | Remark |
+| --- | --- | --- |
+| Report each gap at once; repeat a retransmission with two more writes while parity is on; overlap single-segment groups; the byte budget | 17 | Not measured separately. Two of three crowd runs still failed |
+| Resend a segment whose acknowledgement is overdue | 18 | With random input phases from here on. Frames over 150 ms late fell from 306 to 58 |
+| Repeat retransmissions before parity is on too | 2 | The wrong guess was that long bursts made the tail. It was each connection's first loss |
+
+Parity for every two frames took a dense view of 144 kbit/s beyond its budget. Groups now grow to four segments while messages and parity exceed 200 kbit/s. With all
+headers, frames of 900 bytes take 216 kbit/s at 1% loss, and 298 at 3%, where the budget does not apply. Splitting each frame over two packets would repair
+sooner for the same bytes, at twice the packets (calculated, not built).
+
+Simulated, before and after, with 5 nodes and 3 gateways:
+
+| Crowd | Link | P3 violations | Worst-window p99, ms | Marked stale, % |
+| --- | --- | --- | --- | --- |
+| 1,500 dancers, 80 s | 75 ms, 1% | 122, 0 | 132, 134 | 0.024, 0.005 |
+| 600 dancers, 80 s | 75 ms, 1% | 16, 0 | 131, 131 | 0.021, 0.002 |
+| `flash-mob.json` at scale 0.02 | 75 ms, 1% | 68, 0 | 132, 132 | 0.020, 0.001 |
+| 600 dancers, 80 s | 200 ms, 3% | 4,116, 296 | 330, 256 | 38, 0.15 |
+
+With real processes and TLS, through `benchmarks/lossy-link/run` on five CPUs of a shared machine:
+
+| Crowd | Link | Result |
+| --- | --- | --- |
+| `flash-mob.json` at scale 0.02, without a split | 75 ms, 1% | Pass; worst-window p99 151 ms |
+| The same with 17 splits | 75 ms, 1% | Pass; 166 ms |
+| 240 dancers | 200 ms, 3% | No session ended, was reset or switched; 271 ms. 21 second-tier updates and 89 logins were late, and 0.87% were marked |
+| 480 dancers | 200 ms, 3% | None either; 312 ms. 251 updates and 145 logins were late, and 13% were marked |
+
+A login takes five round trips, so at 200 ms it has little slack against its deadline of 1.2 s.
+
 ## CPU
 
 Thread CPU time in µs per client-tick, views and inputs included. `steady-field.json` at scale 0.1, shortened to 42 s, with TLS, 2 gateways and 6 session
