@@ -88,3 +88,10 @@ Three planted bugs were each caught: group chat sent to every group, an ignored 
 
 The staleness oracle's 202 ms at each timer call allowed 252 ms between calls. The client now runs its timer at the
 deadline, and the oracle requires 250 ms before and after every timer call and before every frame.
+
+## A resume that ended one index early
+
+`market-faults.json` in the simulator (8 nodes, scale 0.01, capacity 200) lost two second-tier avatars from one view for 250 ms, 4 s after a partition
+had healed. Sessions were returning to the healed gateway. An avatar that is in handoff during a keyframe appears only in the second spatial index after
+it, so a resume waited 275 ms, but only if its area was not covered when it opened. The second session into an area did not wait, and `END_RESUME` dropped
+those avatars. The index now says whether it is the first after a keyframe, and no resume ends on such an index within its 600 ms.

@@ -59,7 +59,7 @@ public final class Mirror {
     private final AtomicLong repairCount = new AtomicLong();
     private final Subscriptions subscriptions;
     private final AreaPlanner planner;
-    private volatile SpatialIndex index = new SpatialIndex(new long[0], 0);
+    private volatile SpatialIndex index = new SpatialIndex(new long[0], 0, false);
     private long keyframeCount;
     private long tickTimeNs;
     private long indexDueNs;
@@ -169,7 +169,7 @@ public final class Mirror {
                 sweepDueNs = nowNs + SWEEP_INTERVAL_NS;
                 sweep(runningNs);
             }
-            index = new SpatialIndex(writer.copyPositions(), keyframeCount);
+            index = new SpatialIndex(writer.copyPositions(), keyframeCount, index.keyframeCount != keyframeCount);
             counters.set(Counter.MIRROR_ENTITIES, (long) index.avatars.size() + index.objects.size());
             indexDueNs = TickPhase.findNextTimeNs(
                     tickTimeNs + INDEX_PHASE_NS, nowNs + INDEX_INTERVAL_TICKS * Limits.TICK_NS - Limits.TICK_NS / 2);

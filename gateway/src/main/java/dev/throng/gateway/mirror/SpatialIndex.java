@@ -18,12 +18,16 @@ public final class SpatialIndex {
     /** The keyframes that the mirror had applied. A greater count means that entities may have appeared anywhere. */
     public final long keyframeCount;
 
+    /** Whether this is the first index after a keyframe. It then lacks the avatars that were in handoff during that keyframe. */
+    public final boolean followsKeyframe;
+
     private final long[] positionsByHandle;
     private final Int2IntCounterMap avatarCountsByCell = new Int2IntCounterMap(0);
 
-    SpatialIndex(long[] positionsByHandle, long keyframeCount) {
+    SpatialIndex(long[] positionsByHandle, long keyframeCount, boolean followsKeyframe) {
         this.positionsByHandle = positionsByHandle;
         this.keyframeCount = keyframeCount;
+        this.followsKeyframe = followsKeyframe;
         var avatarKeys = new long[countPoints(EntityRows.AVATAR)];
         var objectKeys = new long[countPoints(0)];
         var performers = new IntArrayList();

@@ -55,7 +55,6 @@ public final class ClientView {
     private final long openedMs;
     private final long sessionStartMs;
     private final boolean resumed;
-    private final long minResumeMs;
 
     /** The state in which the own avatar has yet to enter a new view. */
     private WorldNotice.@Nullable Attached unsentOwnState;
@@ -121,7 +120,6 @@ public final class ClientView {
             firstTier.requireReset();
         }
         position = PackedPosition.pack(state.position().x(), state.position().y(), 0);
-        minResumeMs = context.mirror.isCovered(position) ? 0 : CursorVerifier.NEW_AREA_DELAY_MS;
         startArea(nowMs);
         schedulerIndex = context.scheduler.addView(this, nowMs);
         context.counters.increment(Counter.VIEWS);
@@ -379,7 +377,7 @@ public final class ClientView {
     private void writeTierChanges(SpatialIndex index, boolean covered, long frameEpoch, long nowMs) {
         boolean endsResume = resuming
                 && !resumeSelected
-                && nowMs - openedMs >= (covered ? minResumeMs : TierSelection.FILL_DURATION_MS);
+                && ((covered && !index.followsKeyframe) || nowMs - openedMs >= TierSelection.FILL_DURATION_MS);
         if ((endsResume || selection.isDue(index, nowMs)) && !marks.isInResumeGrace(nowMs)) {
             selection.selectEntities(index, ownHandle, position, nowMs);
             epoch = frameEpoch;

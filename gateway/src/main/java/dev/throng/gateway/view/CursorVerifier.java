@@ -15,8 +15,8 @@ final class CursorVerifier {
     /** The stranger was out of range at the cursor's version. */
     static final int NOT_ENTITLED = -1;
 
-    /** An avatar that is in handoff during the keyframes of a new area appears only in the second index after them. */
-    static final long NEW_AREA_DELAY_MS = 275;
+    /** Lets the mirror learn of a region that has just taken leaves nearby, and of the handoffs to it. */
+    private static final long NEW_AREA_DELAY_MS = 275;
 
     private static final long[] NO_POSITIONS = {};
 

@@ -162,6 +162,27 @@ class ViewFaultsTest {
         assertThat(client.leftIds).isEmpty();
     }
 
+    /** The first spatial index after a region's keyframe lacks the avatars that were in handoff. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 60, 90, 120, 150, 180})
+    void resumeKeepsSecondTierOnGatewayThatHasJustSubscribed(int resumeDelayMs) {
+        var newWorld = new FakeWorld(1, 2);
+        int westId = newWorld.addRegion(new Rectangle(0, 0, 1_000, Limits.WORLD_SIZE), 1).regionId;
+        int eastId = newWorld.addRegion(Rectangle.WORLD, 1).regionId;
+        List<FakeEntity> crowd = newWorld.addCrowd(300, new Rectangle(0, 0, 2_000, 2_000));
+        newWorld.behaviour = entity -> entity.forcedShardId =
+                entity.id() <= 2 || newWorld.random.nextInt(4) > 0 ? -1 : westId + eastId - entity.getRegionId();
+        CheckedClient client = newWorld.connectClient(crowd.getFirst(), 1);
+        newWorld.runFor(2_000);
+
+        newWorld.connectClient(crowd.get(1), 2);
+        newWorld.runFor(resumeDelayMs);
+        client.connect(2);
+        newWorld.runFor(1_000);
+
+        assertThat(client.leftIds).isEmpty();
+    }
+
     @Test
     void continuesStreamOfNewLeaderWithoutKeyframe() {
         createWorld(1, 300);
