@@ -52,3 +52,6 @@ A reviewer who wrote none of the excuses compared each with the contract's text.
 | A venue's node that serves another crowd | Kept. It is left out of both the peak and the remainder, and is bounded by that crowd's size |
 | `DriftTracker`'s attribution | Kept. Both limits are upper bounds of the crowd's moves. It trusts the nodes' counter, and misses a near leaf that is lost and regained between two samples |
 | An outage excuses every region | Kept, since P5 covers only two failures. It hides a violation of P8's "a stalled region delays no other" during an outage: histories do not name a shard's replicas |
+
+One rule was wrong in the other direction. A group teleport moved an absent member out of range, so it got no further second-tier update and left at the next
+selection. Its own bot knew neither the teleport nor the position, and the observer reported 947 ms without an update. An absent subject now has the 1.25 s of a selection.

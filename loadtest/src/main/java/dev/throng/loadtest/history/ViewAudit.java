@@ -372,7 +372,10 @@ final class ViewAudit {
             return;
         }
         long supersededUs = subject.findSupersededTimeUs(version);
-        if (supersededUs < nowUs - DeadlineKind.MAX_SECOND_TIER_AGE_US - session.getStallUs(nowUs)
+        // An absent subject does not know yet whether its group's teleport has taken it out of range.
+        long limitUs =
+                subject.wasAbsentSince(supersededUs) ? MAX_SELECTION_LAG_US : DeadlineKind.MAX_SECOND_TIER_AGE_US;
+        if (supersededUs < nowUs - limitUs - session.getStallUs(nowUs)
                 && !session.wasAbsentSince(supersededUs)
                 && Math.max(session.teleportedUs, subject.teleportedUs) < supersededUs - MAX_SELECTION_LAG_US
                 && Position.isWithin(subject.x - session.x, subject.y - session.y, VIEW_RADIUS)) {

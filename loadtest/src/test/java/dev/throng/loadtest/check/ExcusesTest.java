@@ -519,6 +519,20 @@ class ExcusesTest extends SyntheticRunTestBase {
         assertFinding(violated, Promise.P3, "got no update of second-tier avatar 1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 121, false", "true, 131, true", "false, 121, true"})
+    void absenceOfSubjectExcusesSecondTierUpdateUntilNextSelection(boolean absent, int resumeTick, boolean violated) {
+        if (absent) {
+            run.schedule(5_200, 1, client -> client.recorder.onReadingChange(false));
+        }
+        run.tier = delivery -> matchPair(3, 1).test(delivery) ? Tier.SECOND : Tier.FIRST;
+        run.doctor = (delivery, version) ->
+                matchPair(3, 1).test(delivery) && delivery.tick() > 101 && delivery.tick() < resumeTick
+                        ? null
+                        : version;
+        assertFinding(violated, Promise.P3, "got no update of second-tier avatar 1");
+    }
+
     @Test
     void avatarThatIsNoBotLeavesObjectsUncheckedAndExcusesNoAvatar() {
         var person = new FakeEntity.Version(99, 1, 1, SyntheticRun.ORIGIN, SyntheticRun.ORIGIN, 0, 0, 0, List.of());
