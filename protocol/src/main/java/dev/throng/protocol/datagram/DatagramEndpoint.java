@@ -203,7 +203,8 @@ public final class DatagramEndpoint {
         var reader = new ByteReader(context.incomingPacket, 0, packetBytes);
         PacketType type = PacketType.readType(reader);
         switch (type) {
-            case ACKNOWLEDGEMENT, SEGMENT, PROTECTED_SEGMENT, PARITY -> receiveDataPacket(type, reader, nowNs);
+            case ACKNOWLEDGEMENT, SEGMENT, PROTECTED_SEGMENT, PARITY, SEGMENT_PAIR ->
+                receiveDataPacket(type, reader, nowNs);
             case PROBE, CHALLENGE, RESPONSE -> {
                 int tokenOffset = reader.position();
                 reader.skip(Long.BYTES);
@@ -222,8 +223,11 @@ public final class DatagramEndpoint {
         }
         if (type == PacketType.PARITY) {
             context.restoredCount += receiveWindow.applyParity(Parity.readFrom(reader), nowNs) ? 1 : 0;
+        } else if (type == PacketType.SEGMENT_PAIR) {
+            receiveSegmentPair(reader, nowNs);
         } else if (type != PacketType.ACKNOWLEDGEMENT) {
-            receiveSegment(reader, type == PacketType.PROTECTED_SEGMENT, nowNs);
+            long sequence = DatagramFormat.readSequence(reader);
+            receiveSegment(sequence, reader, type == PacketType.PROTECTED_SEGMENT, nowNs);
         }
         if (backlogSinceNs != NEVER) {
             flushMessages(nowNs);
@@ -241,8 +245,16 @@ public final class DatagramEndpoint {
         }
     }
 
-    private void receiveSegment(ByteReader reader, boolean retained, long nowNs) {
+    private void receiveSegmentPair(ByteReader reader, long nowNs) {
+        int copyLength = reader.readBounded(DatagramFormat.MAX_SEGMENT_BYTES);
         long sequence = DatagramFormat.readSequence(reader);
+        var copyReader = new ByteReader(reader.array(), reader.position(), Math.min(copyLength, reader.remaining()));
+        reader.skip(copyLength);
+        receiveSegment(sequence, copyReader, false, nowNs);
+        receiveSegment(sequence + 1, reader, false, nowNs);
+    }
+
+    private void receiveSegment(long sequence, ByteReader reader, boolean retained, long nowNs) {
         if (!receiveWindow.isMissing(sequence)) {
             return;
         }
@@ -266,12 +278,12 @@ public final class DatagramEndpoint {
         boolean singleSegmentWrite = sendQueue.getSizeBytes() <= DatagramFormat.MAX_SEGMENT_BYTES;
         while (!sendQueue.isEmpty() && !sendWindow.isFull()) {
             Segment segment = sendQueue.removeSegment(DatagramFormat.MAX_SEGMENT_BYTES);
-            sendWindow.addSegment(segment, nowNs);
             if (level == LossLevel.NONE) {
                 parityEncoder.clearGroup();
-                sendOverUdp(PacketType.SEGMENT, segment, nowNs);
+                sendWithoutParity(segment, nowNs);
                 continue;
             }
+            sendWindow.addSegment(segment, nowNs);
             sendOverUdp(PacketType.PROTECTED_SEGMENT, segment, nowNs);
             if (parityEncoder.addSegment(segment, level, singleSegmentWrite, sendQueue.isEmpty(), nowNs)) {
                 sendParity(nowNs);
@@ -280,14 +292,33 @@ public final class DatagramEndpoint {
         backlogSinceNs = sendQueue.isEmpty() ? NEVER : Math.min(backlogSinceNs, nowNs);
     }
 
+    /** A copy adds no datagram, so it costs an overloaded peer little. */
+    private void sendWithoutParity(Segment segment, long nowNs) {
+        Segment copy = isCongested()
+                ? null
+                : sendWindow.takeCopy(DatagramFormat.MAX_SEGMENT_BYTES - Short.BYTES - segment.length(), nowNs);
+        sendWindow.addSegment(segment, nowNs);
+        if (copy == null) {
+            sendOverUdp(PacketType.SEGMENT, segment, nowNs);
+            return;
+        }
+        ByteWriter packet = startDataPacket(PacketType.SEGMENT_PAIR, nowNs);
+        packet.writeVarint(copy.length());
+        writeSegment(packet, copy);
+        packet.writeRaw(segment.bytes(), segment.offset(), segment.length());
+        sendPacket();
+    }
+
     private LossLevel selectRedundancyLevel() {
         return isRedundancyAllowed() ? getLossLevel() : LossLevel.NONE;
     }
 
     private boolean isRedundancyAllowed() {
-        return sendWindow.getRoundTripNs() >= MIN_REDUNDANCY_ROUND_TRIP_NS
-                && backlogSinceNs == NEVER
-                && getLossLevel() != LossLevel.CONGESTED;
+        return sendWindow.getRoundTripNs() >= MIN_REDUNDANCY_ROUND_TRIP_NS && !isCongested();
+    }
+
+    private boolean isCongested() {
+        return backlogSinceNs != NEVER || getLossLevel() == LossLevel.CONGESTED;
     }
 
     /** Loss in one direction predicts loss in the other, and using both halves the time to detect a lossy link. */

@@ -18,7 +18,9 @@ public enum PacketType {
     CHALLENGE,
 
     /** The token of a challenge, which proves that the client receives at its source address. */
-    RESPONSE;
+    RESPONSE,
+    /** A copy of the previous segment, and a new one. */
+    SEGMENT_PAIR;
 
     private static final PacketType[] VALUES = values();
 

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The segments that were sent over UDP and await acknowledgement. A segment is lost once one that was sent clearly later has
@@ -17,6 +18,17 @@ final class SendWindow {
     private static final int REORDERING_SEGMENT_COUNT = 3;
     private static final int REPETITION_COUNT = 2;
     private static final long MIN_REPETITION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** An increase of the round trip by more than a tick. */
+    private static final long DELAY_SURGE_NS = TimeUnit.MILLISECONDS.toNanos(60);
+
+    /** Each segment earns one credit and a copy costs ten, so copies cover a few seconds and add at most a tenth in the long run. */
+    private static final int CREDITS_PER_COPY = 10;
+
+    private static final int MAX_COPY_CREDITS = 128 * CREDITS_PER_COPY;
+
+    /** A copy of a segment this small, such as an input, is negligible beside a datagram's headers. */
+    private static final int MAX_INPUT_SEGMENT_BYTES = 32;
 
     private static final class Transmission {
         final Segment segment;
@@ -38,6 +50,7 @@ final class SendWindow {
     private final ArrayDeque<Transmission> transmissions = new ArrayDeque<>();
     private final CongestionWindow congestion = new CongestionWindow();
     private int unacknowledgedBytes;
+    private int copyCredits = MAX_COPY_CREDITS;
     private long minRoundTripNs = Long.MAX_VALUE;
     private long latestRoundTripNs = INITIAL_ROUND_TRIP_NS;
 
@@ -62,6 +75,29 @@ final class SendWindow {
     void addSegment(Segment segment, long nowNs) {
         transmissions.add(new Transmission(segment, nowNs));
         unacknowledgedBytes += segment.length();
+        copyCredits = Math.min(MAX_COPY_CREDITS, copyCredits + 1);
+    }
+
+    /**
+     * Returns the newest segment, if the next datagram should repeat it within {@code maxBytes}. That is while the round trip has
+     * surged, as at a slow gateway, where the wait for a retransmission would come on top of a delay that is already long.
+     */
+    @Nullable
+    Segment takeCopy(int maxBytes, long nowNs) {
+        Transmission newest = transmissions.peekLast();
+        if (newest == null || newest.acknowledged || newest.segment.length() > maxBytes) {
+            return null;
+        }
+        // The first sample of a surge takes a round trip. Until then its only sign is a missing acknowledgement.
+        if (newest.segment.length() <= MAX_INPUT_SEGMENT_BYTES
+                && nowNs - newest.firstSentNs >= getRoundTripNs() + MAX_REORDERING_NS) {
+            return newest.segment;
+        }
+        if (latestRoundTripNs - getRoundTripNs() < DELAY_SURGE_NS || copyCredits < CREDITS_PER_COPY) {
+            return null;
+        }
+        copyCredits -= CREDITS_PER_COPY;
+        return newest.segment;
     }
 
     /** Returns the segments that the caller must retransmit now. */

@@ -98,6 +98,45 @@ class DatagramDeliveryTest {
     }
 
     @Test
+    void repairsALossWithTheNextDatagramWhileTheRoundTripHasSurged() {
+        DatagramFixture local = DatagramFixture.createActive(1, 2);
+        local.links = ClientLinks.createLossy(ClientTransport.UDP, 100, 0);
+        local.runTicks(6, 300);
+        local.downstreamDatagrams.clear();
+        local.downstreamFilter = _ -> false;
+        local.runTicks(1, 300);
+        local.downstreamFilter = _ -> true;
+        local.runTicks(20, 300);
+
+        assertThat(Collections.max(local.frameDelaysMs)).isEqualTo(50 + 50);
+        assertThat(local.downstreamDatagrams).hasSize(21);
+    }
+
+    @Test
+    void repairsTheFirstInputOfASurgeWithTheNextOne() {
+        DatagramFixture local = DatagramFixture.createActive(1, 2);
+        local.links = ClientLinks.createLossy(ClientTransport.UDP, 90, 0);
+        local.upstreamFilter = _ -> false;
+        local.runTicks(1, 300);
+        local.upstreamFilter = _ -> true;
+        local.runTicks(1, 300);
+
+        assertThat(local.receivedByGateway).isEqualTo(local.sentByClient);
+    }
+
+    @Test
+    void copiesATenthOfTheSegmentsDuringALastingDelay() {
+        fixture.links = ClientLinks.createLossy(ClientTransport.UDP, 200, 0);
+        fixture.runTicks(200, 300);
+        fixture.downstreamDatagrams.clear();
+        fixture.runTicks(200, 300);
+
+        assertThat(fixture.downstreamDatagrams)
+                .filteredOn(sent -> sent.bytes().length > 600)
+                .hasSize(20);
+    }
+
+    @Test
     void retransmitsConsecutiveLossesBeforeALaterSegmentRevealsThem() {
         enableParity();
         fixture.downstreamFilter = _ -> false;
