@@ -148,7 +148,7 @@ public final class Gateway implements Component {
         dueNs = Math.min(dueNs, context.voice().poll(nowNs, context.mirror().getTickTimeNs()));
         dueNs = Math.min(dueNs, context.mirror().poll());
         dueNs = Math.min(dueNs, context.health().poll(nowNs, getSessionCount() > 0));
-        dueNs = Math.min(dueNs, context.migrations().poll(nowNs, context.health()));
+        dueNs = Math.min(dueNs, context.migrations().poll(nowNs, context.health(), context.lateness()));
         return Math.min(dueNs, refreshDueNs);
     }
 

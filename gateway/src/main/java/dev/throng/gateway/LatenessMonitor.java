@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement.Lateness;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -18,9 +19,15 @@ final class LatenessMonitor {
     /** The backlog of a saturated thread has no bound, and must not change the advertisement without end. */
     private static final int MAX_LATENESS_MS = 200;
 
+    private static final int DELAY_RISE_MS = Limits.TICK_MS;
+
     private final LongAccumulator maxBacklogNs = new LongAccumulator(Math::max, 0);
     private final ArrayDeque<Lateness> samples =
             new ArrayDeque<>(Collections.nCopies(SAMPLES_PER_SECOND, Lateness.NONE));
+
+    /** Spans the time until a slow gateway sheds. */
+    private final ArrayDeque<Integer> recentDelaysMs = new ArrayDeque<>(Collections.nCopies(2 * SAMPLES_PER_SECOND, 0));
+
     private long maxStallNs;
     private long minRoundTripNs = Long.MAX_VALUE;
     private long timerDueNs;
@@ -55,6 +62,8 @@ final class LatenessMonitor {
         long delayNs = Math.max(maxStallNs, minRoundTripNs == Long.MAX_VALUE ? 0 : minRoundTripNs);
         samples.removeFirst();
         samples.addLast(new Lateness(toBoundedMs(delayNs), toBoundedMs(maxBacklogNs.getThenReset())));
+        recentDelaysMs.removeFirst();
+        recentDelaysMs.addLast(samples.getLast().delayMs());
         maxStallNs = 0;
         minRoundTripNs = Long.MAX_VALUE;
         return true;
@@ -62,6 +71,11 @@ final class LatenessMonitor {
 
     long getDueNs() {
         return timerDueNs;
+    }
+
+    /** Returns whether the latest sample's delay has risen, before the median and the balancer can show that. */
+    boolean isDelayRising() {
+        return recentDelaysMs.getLast() - Collections.min(recentDelaysMs) >= DELAY_RISE_MS;
     }
 
     Lateness getLateness() {

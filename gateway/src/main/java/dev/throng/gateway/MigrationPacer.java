@@ -106,11 +106,14 @@ final class MigrationPacer {
         waitingArrivals.add(channel);
     }
 
-    long poll(long nowNs, ClusterHealth health) {
+    long poll(long nowNs, ClusterHealth health, LatenessMonitor lateness) {
         if (health.isDisconnected(nowNs)) {
             waitingArrivals.clear();
         } else if (!waitingArrivals.isEmpty() && !health.isConfirmed(nowNs)) {
             health.requestCheck();
+            return nowNs + ARRIVAL_POLL_INTERVAL_NS;
+        } else if (!waitingArrivals.isEmpty() && lateness.isDelayRising()) {
+            // This gateway may be about to shed, and a resume would cross its delay twice.
             return nowNs + ARRIVAL_POLL_INTERVAL_NS;
         }
         while (!waitingArrivals.isEmpty()) {

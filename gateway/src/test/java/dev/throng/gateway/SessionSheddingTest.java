@@ -53,6 +53,21 @@ class SessionSheddingTest {
     }
 
     @Test
+    void noSessionMigratesToAGatewayThatHasJustBecomeSlow() {
+        List<Player> players = Player.loginMany(cluster, 30, EAST_X);
+        cluster.runFor(2000);
+        cluster.getNode(6).sendDelayNs = DELAY_NS;
+        cluster.runFor(450);
+
+        cluster.getNode(1).execute(() -> cluster.getNode(1).gateway.setDraining(true));
+        cluster.runFor(3000);
+
+        assertThat(players)
+                .allSatisfy(player -> assertThat(player.gatewayIds).hasSize(2).doesNotContain(6));
+        Player.assertConverged(cluster, players);
+    }
+
+    @Test
     void failoverAvoidsASlowStandby() {
         List<Player> players = Player.loginMany(cluster, 30, EAST_X);
         cluster.getNode(6).sendDelayNs = DELAY_NS;

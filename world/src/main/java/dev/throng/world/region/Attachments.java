@@ -7,12 +7,19 @@ import dev.throng.world.entity.Avatar;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongHashSet;
 
 /** Answers gateways' requests for the sessions and locations of a region's avatars. */
 final class Attachments {
     private static final int MAX_PENDING_COUNT = 16_384;
+
+    /** Covers a slow handoff, after which the target answers as soon. */
+    private static final long DEPARTURE_RETENTION_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private record Departure(Avatar avatar, long timeNs) {}
 
     private record Pending(int gatewayNodeId, GatewayRequest.Attach attach) {}
 
@@ -20,6 +27,9 @@ final class Attachments {
     private final RegionState state;
     private final List<Pending> unproposed = new ArrayList<>();
     private final List<Pending> proposed = new ArrayList<>();
+
+    /** Oldest first. */
+    private final LinkedHashMap<Long, Departure> departuresByAvatarId = new LinkedHashMap<>();
 
     /** The avatars that have a {@link Command.ReplaceSession} in the entry in flight. */
     private final LongHashSet replacedAvatarIds = new LongHashSet();
@@ -44,6 +54,19 @@ final class Attachments {
             answer(new Pending(gatewayNodeId, attach));
         } else if (unproposed.size() < MAX_PENDING_COUNT) {
             unproposed.add(new Pending(gatewayNodeId, attach));
+        }
+    }
+
+    /** Keeps the last version of {@code avatar}, so that a resume need not wait until the target has installed it. */
+    void onReleased(Avatar avatar) {
+        departuresByAvatarId.putLast(avatar.id(), new Departure(avatar, context.nanoTime()));
+    }
+
+    void removeExpiredDepartures() {
+        long nowNs = context.nanoTime();
+        while (!departuresByAvatarId.isEmpty()
+                && nowNs - departuresByAvatarId.firstEntry().getValue().timeNs >= DEPARTURE_RETENTION_NS) {
+            departuresByAvatarId.pollFirstEntry();
         }
     }
 
@@ -108,6 +131,11 @@ final class Attachments {
         GatewayRequest.Attach attach = pending.attach;
         Avatar avatar = state.getEntities().findAvatar(attach.avatarId());
         if (avatar == null) {
+            Departure departure = departuresByAvatarId.get(attach.avatarId());
+            if (attach.resume() && departure != null && departure.avatar.getSessionId() == attach.sessionId()) {
+                sendAttached(pending.gatewayNodeId, departure.avatar);
+            }
+            // A client that has a later version needs the target's answer.
             sendLocation(pending.gatewayNodeId, attach.avatarId());
         } else if (!attach.resume() && avatar.isEndedSession(attach.sessionId())) {
             context.getMetrics().increment("loginsSuperseded");
@@ -116,14 +144,18 @@ final class Attachments {
         } else if (avatar.getSessionId() != attach.sessionId()) {
             sendFenced(pending.gatewayNodeId, avatar);
         } else {
-            context.sendToGateway(
-                    pending.gatewayNodeId,
-                    new WorldNotice.Attached(
-                            state.getRegionId(),
-                            avatar.ownerNodeId(),
-                            attach.sessionId(),
-                            avatar.getSessionEpoch(),
-                            avatar.getState()));
+            sendAttached(pending.gatewayNodeId, avatar);
         }
+    }
+
+    private void sendAttached(int gatewayNodeId, Avatar avatar) {
+        context.sendToGateway(
+                gatewayNodeId,
+                new WorldNotice.Attached(
+                        state.getRegionId(),
+                        avatar.ownerNodeId(),
+                        avatar.getSessionId(),
+                        avatar.getSessionEpoch(),
+                        avatar.getState()));
     }
 }

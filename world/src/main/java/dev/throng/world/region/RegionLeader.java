@@ -157,6 +157,7 @@ public final class RegionLeader implements ShardLeader {
     @Override
     public void onTick() {
         ledger.removeExpired();
+        attachments.removeExpiredDepartures();
     }
 
     @Override
@@ -270,7 +271,8 @@ public final class RegionLeader implements ShardLeader {
 
         @Override
         public void onReleased(Entity entity) {
-            if (entity instanceof Avatar) {
+            if (entity instanceof Avatar avatar) {
+                attachments.onReleased(avatar);
                 count(WorldStatus.HANDOFFS);
                 // A handoff within the node changes no owning server.
                 if (entity.displaced

@@ -12,6 +12,7 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.UnretainedStreams;
+import dev.throng.protocol.node.WorldNotice;
 import dev.throng.rules.GameRules;
 import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Avatar;
@@ -23,8 +24,11 @@ import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A delayed login never had the avatar here, as after a refusal, so it is not among the ended sessions. */
 class AttachmentsTest {
@@ -38,8 +42,14 @@ class AttachmentsTest {
             .mapToObj(nodeId -> new NodeDescriptor(nodeId, nodeId, "domain-" + nodeId, "", "", "", 100))
             .toList();
     private final ClusterDefinition cluster = new ClusterDefinition(1, founders);
+    private final List<WorldNotice> notices = new ArrayList<>();
+    private long nowNs;
     private final NodeContext context = new NodeContext(
-            new NodeEnvironment(1, () -> 0, new SplittableRandom(1), (_, _, _) -> {}),
+            new NodeEnvironment(
+                    1,
+                    () -> nowNs,
+                    new SplittableRandom(1),
+                    (_, _, message) -> notices.add(WorldNotice.CODEC.decode(message))),
             founders.getFirst(),
             cluster,
             WorldTiming.DEFAULT);
@@ -95,6 +105,24 @@ class AttachmentsTest {
         commitTick(() -> {});
 
         assertThat(avatar.getSessionId()).isEqualTo(SESSION_ID);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100,199,true", "100,200,false", "200,0,false"})
+    void answersResumeOfSessionWhoseAvatarHasJustLeft(long sessionId, int ageMs, boolean expectedAttached) {
+        avatar.startSession(SESSION_ID);
+        attachments.onReleased(avatar);
+        nowNs += TimeUnit.MILLISECONDS.toNanos(ageMs);
+        attachments.removeExpiredDepartures();
+
+        attachments.onAttach(
+                GATEWAY_NODE_ID,
+                new GatewayRequest.Attach(REGION_ID, new Identity(AVATAR_ID, false, Roster.NONE), sessionId, true, 0),
+                true);
+        commitTick(() -> {});
+
+        assertThat(notices.getFirst() instanceof WorldNotice.Attached).isEqualTo(expectedAttached);
+        assertThat(notices.getLast()).isInstanceOf(WorldNotice.Located.class);
     }
 
     private void installAvatar() {
