@@ -412,6 +412,24 @@ for (const [name, expectedRule, ...faults] of [
   ],
   ["0.1 s after two other nodes have restarted", "late-input", ["kill", [2, 3], 1000, 3900], ["kill", [4], 4000, 9000]],
   ["0.1 s before two other nodes have restarted", undefined, ["kill", [2, 3], 1000, 4100], ["kill", [4], 4000, 9000]],
+  [
+    "9.7 s after gateways returned from an outage",
+    undefined,
+    ["kill", [2, 3, 4], -9000, -8000],
+    ["kill", [11, 13, 14], -9000, -5700],
+  ],
+  [
+    "10.1 s after gateways returned from an outage",
+    "late-input",
+    ["kill", [2, 3, 4], -9000, -8000],
+    ["kill", [11, 13, 14], -9000, -6100],
+  ],
+  [
+    "while two gateways are still down after an outage",
+    "late-input",
+    ["kill", [2, 3, 4], -9000, -8000],
+    ["kill", [11, 13], -9000, 9000],
+  ],
   ["9.7 s after the third failure ended", undefined, ["kill", [2, 3], -9000, 9000], ["pause", [4], -8000, -5700]],
   ["10.1 s after the third failure ended", "late-input", ["kill", [2, 3], -9000, 9000], ["pause", [4], -8000, -6100]],
 ] satisfies [string, string | undefined, ...[FaultAction, number[], number, number][]][])

@@ -64,8 +64,16 @@ export class FaultTimeline {
     const outages = stops
       .filter(({ startMs }) => this.exceedsTolerance(stops, startMs))
       .map(({ startMs }) => {
-        const endTimes = [startMs, ...stops.map(({ endMs }) => endMs)].filter(
-          (timeMs) => timeMs >= startMs && !this.exceedsTolerance(stops, timeMs),
+        const gatewayStops = this.failures.filter(
+          (fault) => isStopOrPartition(fault) && !stops.includes(fault) && fault.startMs <= startMs + RECOVERY_MS,
+        );
+        // Clients cannot return before the dedicated gateways that failed with the nodes do.
+        const endTimes = [startMs, ...[...stops, ...gatewayStops].map(({ endMs }) => endMs)].filter(
+          (timeMs) =>
+            timeMs >= startMs &&
+            !this.exceedsTolerance(stops, timeMs) &&
+            gatewayStops.flatMap(({ nodeIds, endMs }) => (timeMs < endMs ? nodeIds : [])).length <=
+              TOLERATED_FAILURE_COUNT,
         );
         return { startMs: startMs - 100, endMs: Math.min(...endTimes) + SETTLING_MS };
       });
