@@ -1,0 +1,63 @@
+# Inputs behind a slow leader and a slow gateway
+
+## Problem
+
+`RECOVERY` seeds 34814, 35514, 36409 and 37014 missed P5 at 2cfeaee, with 513 to 563 ms, when `slowNetwork` hit two servers. With about 60 hit avatars,
+the p99 is the maximum. An input that crosses a slow gateway and a slow leader is delayed four times by 80 ms: to the leader, in the commit, to the gateway
+and to the client. That lasts until the leader is evacuated and the gateway sheds, both 1.0 to 1.5 s after the fault, so handoffs and migrations coincide with it.
+
+The first guess was that a handoff's target discards early inputs. Traces refuted it: none of the four slowest inputs was in a handoff.
+Three were in a migration to a gateway that lacked the frames, and the fourth fits a lost datagram. All started from about 400 ms, since a leader kept one entry in flight.
+
+The campaign draws this fault once in four `RECOVERY` seeds, so the work used a denser load: `RECOVERY` seeds 1000 to 1059 with all six faults replaced by
+`slowNetwork` on two servers for 5 to 6 s. `SlowServerTest` is one run of that kind.
+
+## Steps
+
+Each row adds to the previous one. The figures are the recovery p99 of about 359 faults, in ms. Other changes landed between the later rows.
+
+| Step | Median | 90% | Maximum | Over 500 |
+| --- | --- | --- | --- | --- |
+| 05e19a2 | 437 | 537 | 641 | 75 |
+| Entries without commands while a commit is overdue; a resume subscribes at once, and a keyframe has the last 10 frames | 426 | 494 | 769 | 26 |
+| Clients migrate just after an acknowledgement; no handoff between two slow regions | 410 | 485 | 541 | 4 |
+| A slow source forwards inputs at its next proposals | 410 | 478 | 524 | 5 |
+| Instead, any source forwards the batches that left before its commit | 407 | 477 | 512 | 1 |
+| The target keeps forwarded inputs for four entries; no handoff into a slow region | 405 | 432 | 528 | 5 |
+| A datagram repeats the previous segment while the round trip has surged | 406 | 430 | 524 | 1 |
+| The same for an input, from its first missing acknowledgement | 408 | 430 | 522 | 1 |
+| The source answers a resume for 200 ms after a release; no migration to a gateway whose delay is rising (3669c43) | 406 | 430 | 453 | 0 |
+| 3669c43 on seeds 91000 to 91059, which no step had used | 396 | 430 | 461 | 0 |
+
+- The first step worsened the maximum. Those inputs were in a handoff from one slow node to the other, with a resume on top.
+- Forwarding gained little until the target kept the inputs, so the first guess became true only once they arrived that early.
+- The five misses of the sixth row were all on UDP, and each shows the delay of one repair: 50 ms until the next datagram reveals the gap, and a round trip of 80 ms.
+  Parity on a surge was rejected without a run, since a late peer looks the same and would get twice the datagrams. A dense view's frames do not fit in pairs, and are not protected.
+- Overlapping entries made leaders with fsyncs of 100 to 140 ms resign. An append suppresses the heartbeat, and was answered only after its fsync.
+  `PartitioningTest.splitsDrainAlthoughCommitsTakeSeveralTicks` caught that. A follower whose disk is behind now answers appends like heartbeats.
+- `PartitioningTest.wanderersInFullClusterSettle` had 181 moves, against a limit of 100, while batches without a send time were forwarded too. That should change only
+  the timing of messages, so the test is probably sensitive to its seed. This was not examined.
+
+Not built: relaying a resumed session's inputs before the owner has confirmed its `sessionId`, which would weaken that check; and more input batches per tick for
+a late region, which would save 20 ms and add messages under overload.
+
+## What remains
+
+The floor is about 400 ms, and a migration adds 30. A migration to a slow gateway in the first 400 ms of the fault, a handoff into a slow region in its first ticks, or two
+lost datagrams can still exceed 500 ms. The CPU cost of overlapping entries and of the keyframe's frames was not measured on real processes.
+
+## Other faults
+
+`RECOVERY` seeds 50000 to 50099, as the median and maximum of the faults' recovery p99, in ms. Stopping includes partitions.
+
+| Fault | 05e19a2 | 3669c43 |
+| --- | --- | --- |
+| One or two nodes stop, with dedicated gateways | 207, 306 | 207, 274 |
+| One or two dedicated gateways stop | 205, 308 | 206, 303 |
+| Nodes with embedded gateways stop | 210, 309 | 211, 322 |
+| `cutLink` | 203, 238 | 205, 228 |
+| `slowCpu` | 110, 290 | 114, 183 |
+| `slowNetwork` | 335, 650 | 270, 432 |
+
+No change aimed at the first three rows, and their differences are probably noise. A silent gateway costs the client's 240 ms and the wait for a tick.
+That timeout was left alone, because shorter ones caused [storms of resumes](mass-failover.md) on real processes, which the simulator cannot show.
