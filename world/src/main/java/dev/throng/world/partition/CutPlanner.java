@@ -32,10 +32,7 @@ public final class CutPlanner {
 
     public record Part(TreeLeaf leaf, int regionId) {}
 
-    /** How much an avatar near a cut counts, for a cut along each axis: the crowd's relative speed across that cut. */
-    public record CrossingWeights(double alongX, double alongY) {}
-
-    private record Candidate(Cut cut, double cost) {}
+    private record Candidate(@Nullable Cut cut, double cost) {}
 
     private CutPlanner() {}
 
@@ -43,14 +40,15 @@ public final class CutPlanner {
      * Returns a partition of {@code leaf}. A share gets no part if the demand cannot be divided that finely.
      *
      * @param tolerance the demand by which a part may miss its share for the sake of a gap
+     * @param speedRatio the crowd's speed along x, relative to that along y; a cut across the faster axis is crossed more often
      */
     public static List<Part> partition(
-            TreeLeaf leaf, List<Point> points, List<Share> shares, double tolerance, CrossingWeights weights) {
+            TreeLeaf leaf, List<Point> points, List<Share> shares, double tolerance, double speedRatio) {
         List<Share> lowerShares = shares.subList(0, shares.size() / 2);
         List<Share> upperShares = shares.subList(shares.size() / 2, shares.size());
         Cut cut = lowerShares.isEmpty()
                 ? null
-                : chooseCut(points, sumShares(lowerShares) / sumShares(shares), tolerance, weights);
+                : chooseCut(points, sumShares(lowerShares) / sumShares(shares), tolerance, speedRatio);
         if (cut == null) {
             return List.of(new Part(leaf, shares.getFirst().regionId));
         }
@@ -62,7 +60,7 @@ public final class CutPlanner {
                     listWithin(points, side),
                     lower ? lowerShares : upperShares,
                     tolerance,
-                    weights));
+                    speedRatio));
         }
         return parts;
     }
@@ -82,7 +80,7 @@ public final class CutPlanner {
     }
 
     private static @Nullable Cut chooseCut(
-            List<Point> points, double lowerFraction, double tolerance, CrossingWeights weights) {
+            List<Point> points, double lowerFraction, double tolerance, double speedRatio) {
         if (points.size() < 2) {
             return null;
         }
@@ -90,17 +88,14 @@ public final class CutPlanner {
         var yAxis = new Projection(points, false);
         int band =
                 Math.max(MIN_BAND, (int) (BAND_FRACTION * Math.sqrt((double) xAxis.getExtent() * yAxis.getExtent())));
-        Candidate best = null;
+        var best = new Candidate(null, Double.MAX_VALUE);
         for (Projection axis : List.of(xAxis, yAxis)) {
             double aspectCost =
                     ASPECT_WEIGHT * (1 - (double) axis.getExtent() / (xAxis.getExtent() + yAxis.getExtent()));
-            double bandWeight = BAND_WEIGHT * (axis.alongX ? weights.alongX : weights.alongY);
-            Candidate candidate = axis.findBestCut(lowerFraction, tolerance, band, bandWeight, aspectCost);
-            if (candidate != null && (best == null || candidate.cost < best.cost)) {
-                best = candidate;
-            }
+            double bandWeight = BAND_WEIGHT * (axis.alongX ? Math.sqrt(speedRatio) : 1 / Math.sqrt(speedRatio));
+            best = axis.findBetterCut(best, lowerFraction, tolerance, band, bandWeight, aspectCost);
         }
-        return best == null ? null : best.cut;
+        return best.cut;
     }
 
     /** The points in order along one axis. */
@@ -130,11 +125,16 @@ public final class CutPlanner {
             return 1 + coordinates[coordinates.length - 1 - outlierCount] - coordinates[outlierCount];
         }
 
-        @Nullable
-        Candidate findBestCut(double lowerFraction, double tolerance, int band, double bandWeight, double aspectCost) {
+        Candidate findBetterCut(
+                Candidate previousBest,
+                double lowerFraction,
+                double tolerance,
+                int band,
+                double bandWeight,
+                double aspectCost) {
             double total = prefixWeights[coordinates.length];
             double maxImbalance = Math.min(tolerance / total, 0.5 * Math.min(lowerFraction, 1 - lowerFraction));
-            Candidate best = null;
+            Candidate best = previousBest;
             int bandStart = 0;
             int bandEnd = 0;
             for (int index = 1; index < coordinates.length; index++) {
@@ -154,7 +154,7 @@ public final class CutPlanner {
                         + 100 * Math.max(0, imbalance - maxImbalance)
                         + bandWeight * bandFraction
                         + aspectCost;
-                if (best == null || cost < best.cost) {
+                if (cost < best.cost) {
                     best = new Candidate(new Cut(alongX, coordinate), cost);
                 }
             }

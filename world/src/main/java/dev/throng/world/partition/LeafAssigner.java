@@ -105,11 +105,7 @@ final class LeafAssigner {
             }
         }
         var divider = new LeafDivider(
-                leaf,
-                weight,
-                tolerance / weight,
-                snapshot.trend().speedX(),
-                snapshot.trend().speedY());
+                leaf, weight, tolerance / weight, snapshot.trend().speedRatio());
         for (CutPlanner.Part part : divider.divideLeaf(shares)) {
             if (bins.containsKey(part.regionId())) {
                 addLeaf(getBin(part.regionId()), leaf.getPart(part.leaf()));

@@ -25,31 +25,24 @@ final class LeafDivider {
     /** Bounds the time that planning takes from the tick thread. */
     private static final int MAX_POINT_COUNT = 2_048;
 
-    /** Movement at this speed, in centimetres a second, causes as many crossings as a crowd that stands. */
-    private static final double BASE_SPEED = 50;
-
-    /** Limits the aspect ratio of the strips into which a marching crowd is cut. */
-    private static final double MAX_SPEED_RATIO = 6;
-
     private final TreeLeaf leaf;
     private final boolean growing;
     private final List<CutPlanner.Point> points;
     private final double tolerance;
-    private final CutPlanner.CrossingWeights weights;
+    private final double speedRatio;
 
     /** {@code weight} is the leaf's demand or its forecast. A part may miss its share by the fraction {@code tolerance} for the sake of a gap. */
-    LeafDivider(LeafLoad load, int weight, double tolerance, double speedX, double speedY) {
+    LeafDivider(LeafLoad load, int weight, double tolerance, double speedRatio) {
         this.leaf = load.leaf();
         this.growing = load.isGrowing();
         this.points = samplePoints(load.listPoints(weight));
         this.tolerance = tolerance;
-        double ratio = Math.clamp((speedX + BASE_SPEED) / (speedY + BASE_SPEED), 1 / MAX_SPEED_RATIO, MAX_SPEED_RATIO);
-        this.weights = new CutPlanner.CrossingWeights(Math.sqrt(ratio), 1 / Math.sqrt(ratio));
+        this.speedRatio = speedRatio;
     }
 
     /** Returns a partition of the leaf. {@code shares} are fractions of its weight. The surroundings of a box are kept. */
     List<CutPlanner.Part> divideLeaf(List<CutPlanner.Share> shares) {
-        List<CutPlanner.Part> plainParts = CutPlanner.partition(leaf, points, shares, tolerance, weights);
+        List<CutPlanner.Part> plainParts = CutPlanner.partition(leaf, points, shares, tolerance, speedRatio);
         List<CutPlanner.Point> crowd = listCrowds(points).stream()
                 .filter(members -> isDivided(getBounds(members), plainParts))
                 .max(Comparator.comparingDouble(CutPlanner::sumWeights))
@@ -70,7 +63,8 @@ final class LeafDivider {
                         ? new CutPlanner.Share(LeafAssigner.KEPT, keptWeight)
                         : share)
                 .toList();
-        List<CutPlanner.Part> parts = new ArrayList<>(CutPlanner.partition(box, within, boxShares, tolerance, weights));
+        List<CutPlanner.Part> parts =
+                new ArrayList<>(CutPlanner.partition(box, within, boxShares, tolerance, speedRatio));
         leaf.subtractLeaf(box).forEach(side -> parts.add(new CutPlanner.Part(side, LeafAssigner.KEPT)));
         return parts;
     }

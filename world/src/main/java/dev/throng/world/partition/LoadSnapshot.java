@@ -33,9 +33,9 @@ record LoadSnapshot(
      * @param highMs for how long the demand has been high enough to make entries wait
      * @param onRouteMs for how long the node has had a leaf to which a crowd is expected back
      * @param tenureMs the time since the node last began to lead a region
-     * @param speedX the mean speed of its avatars along x, in centimetres a second
+     * @param speedRatio the speed of its avatars along x, relative to that along y
      */
-    record Trend(int earlierPeak, int highMs, int onRouteMs, long tenureMs, double speedX, double speedY) {}
+    record Trend(int earlierPeak, int highMs, int onRouteMs, long tenureMs, double speedRatio) {}
 
     int getCapacity() {
         return node.usableCapacity();

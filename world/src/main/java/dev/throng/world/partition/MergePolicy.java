@@ -31,7 +31,7 @@ final class MergePolicy {
     static List<Transfer> planMerges(LoadSnapshot snapshot) {
         var policy = new MergePolicy(snapshot);
         for (LeafLoad leaf : snapshot.leaves()) {
-            if (leaf.history().routeMs() > 0 && leaf.history().vacantMs() >= MERGE_DELAY_MS) {
+            if (leaf.isOnRoute() && leaf.history().vacantMs() >= MERGE_DELAY_MS) {
                 policy.addIfRoom(List.of(leaf), policy.findSurroundingRegionId(leaf.leaf()), Transfer.Reason.VACATE);
             }
         }
@@ -63,9 +63,7 @@ final class MergePolicy {
         double maxDemand = snapshot.getCapacity() * LIGHT;
         if (sibling.isEmpty()
                 || demand > maxDemand
-                || leaves.stream()
-                        .anyMatch(leaf -> leaf.history().lightMs() < MERGE_DELAY_MS
-                                || leaf.history().routeMs() > 0)) {
+                || leaves.stream().anyMatch(leaf -> leaf.history().lightMs() < MERGE_DELAY_MS || leaf.isOnRoute())) {
             return;
         }
         Advertisement.Shard neighbour = snapshot.directory()

@@ -10,7 +10,6 @@ import static dev.throng.world.partition.PlacementConstants.VACANT;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.world.cluster.Advertiser;
-import dev.throng.world.region.Flow;
 import dev.throng.world.region.NodeLoad;
 import dev.throng.world.shard.Capacity;
 import dev.throng.world.shard.Leadership;
@@ -101,13 +100,11 @@ public final class Partitioner {
         onRouteMs = leaves.stream().anyMatch(LeafLoad::isOnRoute)
                 ? Math.min(PlacementConstants.ROUTE_SETTLING_MS, onRouteMs + INTERVAL_MS)
                 : 0;
-        Flow flow = nodeLoad.getFlow();
         return new LoadSnapshot.Trend(
                 (int) earlierPeak.getPeak(nowNs, TimeUnit.MILLISECONDS.toNanos(ROUTE_RETENTION_MS)),
                 highMs,
                 onRouteMs,
                 nodeLoad.getTenureMs(),
-                flow.getSpeedX(),
-                flow.getSpeedY());
+                nodeLoad.getSpeedRatio());
     }
 }

@@ -40,8 +40,7 @@ final class Planner {
     /** Returns the subtrees of one region's {@code leaves} whose cuts are no longer of use. */
     static List<Rectangle> planCoalescing(List<LeafLoad> leaves) {
         List<TreeLeaf> expired = leaves.stream()
-                .filter(leaf -> leaf.history().ageMs() >= CUT_RETENTION_MS
-                        && leaf.history().routeMs() == 0)
+                .filter(leaf -> leaf.history().ageMs() >= CUT_RETENTION_MS && !leaf.isOnRoute())
                 .map(LeafLoad::leaf)
                 .toList();
         return TreeLeaf.joinSiblings(expired).stream()

@@ -7,28 +7,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** The mean speed of a region's avatars along each axis, from the displacement of a sample in the last second. */
-public final class Flow {
+/** The direction in which a region's avatars move, from the displacement of a sample in the last second. */
+final class Flow {
     private static final long INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int SAMPLE_SIZE = 32;
 
     /** A longer displacement is a teleport. */
     private static final int MAX_DISTANCE = 20 * Limits.MAX_STEP;
 
+    /** Movement at this speed, in centimetres a second, causes as many crossings as a crowd that stands. */
+    private static final double BASE_SPEED = 50;
+
+    /** Limits the aspect ratio of the strips into which a marching crowd is cut. */
+    private static final double MAX_SPEED_RATIO = 6;
+
     private record Sample(Avatar avatar, int x, int y) {}
 
     private final List<Sample> samples = new ArrayList<>();
     private long sampledNs;
-    private double speedX;
-    private double speedY;
+    private double speedRatio = 1;
 
-    /** Returns centimetres a second. */
-    public double getSpeedX() {
-        return speedX;
-    }
-
-    public double getSpeedY() {
-        return speedY;
+    /** Returns the mean speed along x, relative to that along y. */
+    double getSpeedRatio() {
+        return speedRatio;
     }
 
     void measure(List<Entity> entities, long nowNs) {
@@ -46,8 +47,8 @@ public final class Flow {
                 count++;
             }
         }
-        speedX = distanceX / Math.max(1, count);
-        speedY = distanceY / Math.max(1, count);
+        double ratio = (distanceX / Math.max(1, count) + BASE_SPEED) / (distanceY / Math.max(1, count) + BASE_SPEED);
+        speedRatio = Math.clamp(ratio, 1 / MAX_SPEED_RATIO, MAX_SPEED_RATIO);
         sampledNs = nowNs;
         samples.clear();
         for (int index = 0; index < entities.size(); index += Math.ceilDiv(entities.size(), SAMPLE_SIZE)) {

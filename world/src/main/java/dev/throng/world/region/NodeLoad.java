@@ -89,8 +89,8 @@ public final class NodeLoad {
         peakLoad.clear();
     }
 
-    public Flow getFlow() {
-        return flow;
+    public double getSpeedRatio() {
+        return flow.getSpeedRatio();
     }
 
     /** Takes a sample of every leaf. */

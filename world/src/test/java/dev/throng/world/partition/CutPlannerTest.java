@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CutPlannerTest {
-    private static final CutPlanner.CrossingWeights EQUAL_WEIGHTS = new CutPlanner.CrossingWeights(1, 1);
+    private static final double EQUAL_SPEEDS = 1;
     private static final int ORIGIN = 1_000_000;
 
     @ParameterizedTest
@@ -25,7 +25,7 @@ class CutPlannerTest {
         points.addAll(createCrowd(random, 400, ORIGIN + 7_500, 4_000, 20_000));
 
         List<CutPlanner.Part> leaves =
-                CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(2), 150, EQUAL_WEIGHTS);
+                CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(2), 150, EQUAL_SPEEDS);
 
         assertThat(leaves.getFirst().leaf().getBounds().maxX()).isBetween(ORIGIN + 6_000, ORIGIN + 7_500);
         assertThat(countPerLeaf(leaves, points)).containsExactly(600L, 400L);
@@ -38,7 +38,7 @@ class CutPlannerTest {
         points.addAll(createCrowd(random, 100, ORIGIN + 12_000, 1_000, 10_000));
 
         List<CutPlanner.Part> leaves =
-                CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(2), 100, EQUAL_WEIGHTS);
+                CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(2), 100, EQUAL_SPEEDS);
 
         assertThat(countPerLeaf(leaves, points))
                 .allSatisfy(count -> assertThat(count).isBetween(400L, 600L));
@@ -51,7 +51,7 @@ class CutPlannerTest {
                 createCrowd(new SplittableRandom(partCount), 1_000 * partCount, ORIGIN, 30_000, 30_000);
 
         List<CutPlanner.Part> leaves =
-                CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(partCount), 300, EQUAL_WEIGHTS);
+                CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(partCount), 300, EQUAL_SPEEDS);
 
         assertThat(countPerLeaf(leaves, points))
                 .hasSize(partCount)
@@ -67,7 +67,7 @@ class CutPlannerTest {
         List<CutPlanner.Point> points = createCrowd(new SplittableRandom(1), 2_000, ORIGIN, 300, 100_000);
 
         List<CutPlanner.Part> leaves =
-                CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(4), 100, EQUAL_WEIGHTS);
+                CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(4), 100, EQUAL_SPEEDS);
 
         assertThat(leaves).hasSize(4).allMatch(part -> part.leaf().getBounds().minX() == 0);
     }
@@ -79,7 +79,7 @@ class CutPlannerTest {
                 .toList();
 
         List<CutPlanner.Part> leaves =
-                CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(2), 20, EQUAL_WEIGHTS);
+                CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(2), 20, EQUAL_SPEEDS);
 
         assertThat(countPerLeaf(leaves, points).getFirst()).isBetween(95L, 125L);
     }
@@ -88,7 +88,7 @@ class CutPlannerTest {
     void leavesCoincidentPointsInOneLeaf() {
         List<CutPlanner.Point> points = Collections.nCopies(500, new CutPlanner.Point(ORIGIN, ORIGIN, 1));
 
-        assertThat(CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(3), 10, EQUAL_WEIGHTS))
+        assertThat(CutPlanner.partition(TreeLeaf.ROOT, points, createEqualShares(3), 10, EQUAL_SPEEDS))
                 .containsExactly(new CutPlanner.Part(TreeLeaf.ROOT, 1));
     }
 

@@ -24,7 +24,7 @@ class LeafDividerTest {
         List<CutPlanner.Point> points = createCrowd(FIELD, 900);
         points.addAll(createCrowd(TOWN, 100));
 
-        List<CutPlanner.Part> parts = divideEqually(points, 2, 0, 0);
+        List<CutPlanner.Part> parts = divideEqually(points, 2, 1);
 
         assertThat(parts)
                 .filteredOn(part -> part.leaf().getBounds().intersects(FIELD))
@@ -47,7 +47,7 @@ class LeafDividerTest {
         List<CutPlanner.Point> points = createCrowd(FIELD, 500);
         points.addAll(createCrowd(TOWN, 450));
 
-        List<CutPlanner.Part> parts = divideEqually(points, 1, 0, 0);
+        List<CutPlanner.Part> parts = divideEqually(points, 1, 1);
 
         assertThat(parts)
                 .hasSize(2)
@@ -59,8 +59,8 @@ class LeafDividerTest {
     void marchingCrowdIsCutAlongItsDirection() {
         List<CutPlanner.Point> points = createCrowd(FIELD, 3_000);
 
-        List<CutPlanner.Part> eastbound = divideEqually(points, 2, 400, 0);
-        List<CutPlanner.Part> northbound = divideEqually(points, 2, 0, 400);
+        List<CutPlanner.Part> eastbound = divideEqually(points, 2, 6);
+        List<CutPlanner.Part> northbound = divideEqually(points, 2, 1.0 / 6);
 
         assertThat(eastbound)
                 .filteredOn(part -> part.leaf().getBounds().intersects(FIELD))
@@ -82,9 +82,9 @@ class LeafDividerTest {
     }
 
     private static List<CutPlanner.Part> divideEqually(
-            List<CutPlanner.Point> points, int childCount, double speedX, double speedY) {
+            List<CutPlanner.Point> points, int childCount, double speedRatio) {
         return new LeafDivider(
-                        new LeafLoad(1, TreeLeaf.ROOT, LeafHistory.NONE, points), points.size(), 0.04, speedX, speedY)
+                        new LeafLoad(1, TreeLeaf.ROOT, LeafHistory.NONE, points), points.size(), 0.04, speedRatio)
                 .divideLeaf(IntStream.rangeClosed(0, childCount)
                         .mapToObj(index -> new CutPlanner.Share(PARENT_ID + index, 1.0 / (childCount + 1)))
                         .toList());

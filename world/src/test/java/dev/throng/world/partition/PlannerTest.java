@@ -182,7 +182,7 @@ class PlannerTest {
     @Test
     void dormantLeafReturnsToItsLastOwner() {
         advertiseLeaf(7, EAST);
-        LeafLoad load = createLoad(new TreeLeaf(WEST.path(), 2, getRegionId(7)), 60);
+        LeafLoad load = createLoad(new TreeLeaf(WEST.path(), 2, getRegionId(7)), 30);
         assertThat(assertSingleTransfer(
                                 Transfer.Reason.RETURN,
                                 load.withHistory(load.history().withDormant(true)))
@@ -236,7 +236,7 @@ class PlannerTest {
         return Planner.planTransfers(new LoadSnapshot(
                 node,
                 List.of(leaves),
-                new LoadSnapshot.Trend(earlierPeak, highMs, onRouteMs, PlacementConstants.MIN_TENURE_MS, 0, 0),
+                new LoadSnapshot.Trend(earlierPeak, highMs, onRouteMs, PlacementConstants.MIN_TENURE_MS, 1),
                 directory,
                 Set.of(),
                 0,
