@@ -55,6 +55,53 @@ A node that a surge overloaded could also shed the oscillating crowd's leaves. A
 With a pin that lapsed after 20 s of high load, `drift` 20 0.1 600 (280 s) went from 10.4% to 0 on seed 1, and of seeds 7 to 17 only seed 12 missed, with 6.7%: one recurring
 peak lasted over 20 s. The timeout is now 45 s.
 
+## Oscillation beside other crowds
+
+| Miss of P7 | Cause | Change |
+| --- | --- | --- |
+| `three-crowds` 16 0.5 150, seed 21: 60 of 400 moved | Busy traders took a node past 125%, so its pin lapsed. Leaves were ranked by weight per demand, in which actions cancel out, so it shed the oscillating crowd | Rank by weight per avatar |
+| None seen; found by reading | Any idle node lifted the pin, even if another leaf caused the overload | The route stays while it alone is below 70% |
+| 800 avatars with a period of 170 s: 3 of 12 seeds moved 5.6 to 7.9% | The region that held the dormant leaves also held part of the crowd. Its walkers entered them without a reservation, and moved with the return | A leaf returns above 2.5% instead of 5%. The worst of 15 seeds moved 4.6% |
+
+## Bursts
+
+A leaf's growth was spread over all its avatars. If a mob landed in a leaf that also held a town, the cuts divided the town, and the mob was split again 100 ms later.
+The first sample of a burst also gave under half of its rate. Second hops of 6,500 teleports into 12 nodes of capacity 800, as the mean of 6 to 12 seeds:
+
+| Variant | Second hops |
+| --- | --- |
+| Before | 1,527 |
+| Growth is where the requests are | 1,276 |
+| Also the first sample counts twice | 1,168 |
+| It counts three times, and no early split at 45%, which cut by too few requests | 1,118 |
+| Instead twice, and entries wait for the first three samples | 1,066. With idle nodes 326 instead of 818, but the teleport p99 was 396 ms instead of 215. Dropped: a second hop is invisible, and a wait is not |
+| As committed: a burst needs 12 requests, with the other changes of this page | 1,202 |
+
+Seeds differ by about 220, so the last four rows are equal. The test's seed meets the old limit of 1,300, and 5 of 12 seeds do not.
+Without the minimum of requests, two large groups were a burst: `field` 48 0.25 600 had 269 leaves instead of 218.
+
+## Overfull clusters
+
+In `three-hours`, two failures at a peak leave about 1,285 avatars on 8 nodes of capacity 150. No transfer could fill a node past 95%, so the two nodes that won the elections kept the
+whole excess, up to 311 avatars, for as long as the failure lasted. Transfers now level the survivors. The winner of an election still has up to 238 for 1 to 3 s, and then no node has over 172; the mean is 161.
+With room in the cluster, a node exceeded its capacity once, for 3 s after a kill. The cost is more leaves: the peaks of the half hours went from 194, 239, 282, 261, 268 and 262 to 242, 388, 411, 387, 355 and 325.
+
+## Code size
+
+The goal of less code than at b293177 was missed. These are physical lines of the main sources:
+
+| Packages | b293177 | Now |
+| --- | --- | --- |
+| `partition` | 1,486 | 1,767 |
+| `partition` and `region`, which held the old pooling and demand history, and holds the old format's replay | 4,268 | 4,277 |
+
+| Mechanism removed for a trial | Result |
+| --- | --- |
+| The early split of a burst; levelling by peaks as a third basis; trying both orders of a cut | No loss. Removed |
+| Loading the planner's classes at startup | The warm-up simulates a split. Removed |
+| Cuts along a crowd's movement | `procession` had 35,322 handoffs instead of 17,646. Kept |
+| Larger parts for growing targets | A flash mob made 53 splits instead of 42. Kept |
+
 ## Tuning the planner
 
 A model of the planner alone, with instant handoffs, ran the full field in seconds. Moves on 54 nodes, as the mean of two seeds:
