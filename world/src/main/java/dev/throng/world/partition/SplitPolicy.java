@@ -153,8 +153,10 @@ final class SplitPolicy {
      * or lasting. On a busy target they would overload it at another phase of the oscillation, and each such move would cause the next.
      */
     private List<LeafLoad> listPinnedLeaves() {
+        // The edge of a route is too light to be recognized as one, and its move would relieve nothing.
         List<LeafLoad> routeLeaves = snapshot.leaves().stream()
-                .filter(leaf -> leaf.isOnRoute() && !leaf.isGrowing())
+                .filter(leaf ->
+                        (leaf.isOnRoute() || leaf.getDemand() <= snapshot.getCapacity() * NOISE) && !leaf.isGrowing())
                 .toList();
         boolean idleTarget =
                 snapshot.listTargets().stream().anyMatch(node -> node.peakLoad() <= node.usableCapacity() * VACANT);

@@ -115,6 +115,14 @@ class PlannerTest {
     }
 
     @Test
+    void edgeOfSettledRouteStaysWithIt() {
+        onRouteMs = PlacementConstants.ROUTE_SETTLING_MS;
+        setOtherLoads(200);
+        assertThat(planTransfers(createRouteLoad(WEST, 970), createLoad(EAST, 30)))
+                .isEmpty();
+    }
+
+    @Test
     void recurringPeakSplitsOnlyIfItLasts() {
         earlierPeak = 800;
         assertThat(planTransfers(createLoad(WEST, 900))).isEmpty();
