@@ -60,6 +60,7 @@ peak lasted over 20 s. The timeout is now 45 s.
 | Miss of P7 | Cause | Change |
 | --- | --- | --- |
 | `three-crowds` 16 0.5 150, seed 21: 60 of 400 moved | Busy traders took a node past 125%, so its pin lapsed. Leaves were ranked by weight per demand, in which actions cancel out, so it shed the oscillating crowd | Rank by weight per avatar |
+| The same, seed 63: 24 were charged | A leaf with 4 of them was too light to count as a route, so it moved. The checker then charged that node's later moves of traders too | Leaves below 5% are pinned with the route |
 | None seen; found by reading | Any idle node lifted the pin, even if another leaf caused the overload | The route stays while it alone is below 70% |
 | 800 avatars with a period of 170 s: 3 of 12 seeds moved 5.6 to 7.9% | The region that held the dormant leaves also held part of the crowd. Its walkers entered them without a reservation, and moved with the return | A leaf returns above 2.5% instead of 5%. The worst of 15 seeds moved 4.6% |
 
