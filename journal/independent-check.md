@@ -359,3 +359,29 @@ These runs have the same seeds, and only the first 2,400 s, with eight faults. T
 | The region count still rose in seed 5100, and both runs have more regions than at 6225c93 | Probably a cost of [parking through failures](parking.md#parking-through-failures): each change of leader holds a region's peak again, for 30 minutes if a crowd is within 1 km, and two of the venues are 500 m apart. Not confirmed |
 | Seed 5100, 1,642 s: a p99 of 173 ms in one second | It came 7 s after the end of a power cut on two nodes, without steal. [soak-lag.md](soak-lag.md#what-remains) has a like spike after a partition |
 | Seed 5101, 425 to 430 s: the worst window, one tick overrun and the slow recovery | Steal was 20 to 34% |
+
+## Review of the audit's view rules
+
+The 38 missing pins of seed 9 at 2ac8256 were the audit's error: it required pins at any distance. A second reviewer compared the replacement rules with the contract.
+
+| Rule | Verdict |
+| --- | --- |
+| A pin is required within 500 m | As strict as the contract |
+| A stranger may be shown up to 550 m | Too weak. It is now 500 m; the window of 1.5 s covers the lag |
+| A missing neighbour whose next version is a teleport | Too weak: any teleport excused it, however short and however much later. It must now end out of range, and have been sent before the leave |
+| Any open offer entitles the offerer | Too weak: it hid [that leak](position-leaks.md). `rejected-offer-was-open` is a safety rule |
+| Restarted nodes count toward an outage for 10 s | Removed, as in the product's checker |
+| An outage ends with its nodes | Too strict: it judged deadlines from 1 s after the first gateway had returned. It now lasts while more than two of its gateways are down |
+
+Each run had `--nodes 5 --gateways 3 --avatars 100`, on five CPUs of a shared machine. Eight processes needed 35 to 45 s to restart there. None had a safety violation.
+
+| Seed | Commit | Plan | Result | With the corrected end of an outage |
+| --- | --- | --- | --- | --- |
+| 7301 | 182ced1 | `kill:gateway,pause+kill,cutLink:gateway,partition+pause:gateway,wipe,slowNetwork` | pass | no outage |
+| 7302 | 182ced1 | `6` | 8 missed deadlines after `all` | 3 late inputs of up to 2.7 s, and a recovery p99 of 2.6 s. The speed limit was draining backlogs of 690 inputs and more; outages had no credit yet |
+| 7303 | 7ee8ebb | `all,partition+partitionOneWay:gateway,drain:gateway,rollback,slowCpu:gateway` | 183 missed deadlines after `all` | p99 of 128 ms in the 10 s from 63 s |
+| 7304 | 7ee8ebb | `6` | 5 missed deadlines after `all` | p99 of 113 ms in the 10 s from 43 s, as a killed node returned |
+| 7305 | 8a901bd | `6`, which drew `all` | | pass |
+| 7306 | 8a901bd | `kill+kill:gateway,cutLink,partitionOneWay,slowCpu:gateway,rollback` | | pass |
+
+The two latency misses were not diagnosed.
