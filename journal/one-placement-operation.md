@@ -64,6 +64,9 @@ peak lasted over 20 s. The timeout is now 45 s.
 | None seen; found by reading | Any idle node lifted the pin, even if another leaf caused the overload | The route stays while it alone is below 70% |
 | 800 avatars with a period of 170 s: 3 of 12 seeds moved 5.6 to 7.9% | The region that held the dormant leaves also held part of the crowd. Its walkers entered them without a reservation, and moved with the return | A leaf returns above 2.5% instead of 5%. The worst of 15 seeds moved 4.6% |
 
+After these changes, `three-crowds` 16 0.5 150 passed in the whole simulator on seeds 64, 65 and 67. Seed 66 was charged 32 moves against a limit of 20, which was not analysed.
+Before the edge was pinned, `drift` 20 0.1 600 passed on seed 61, and none of seeds 1 to 100 of `venue-after-partition` missed P7. Thirteen of those missed P3.
+
 ## Bursts
 
 A leaf's growth was spread over all its avatars. If a mob landed in a leaf that also held a town, the cuts divided the town, and the mob was split again 100 ms later.
@@ -93,8 +96,8 @@ The goal of less code than at b293177 was missed. These are physical lines of th
 
 | Packages | b293177 | Now |
 | --- | --- | --- |
-| `partition` | 1,486 | 1,767 |
-| `partition` and `region`, which held the old pooling and demand history, and holds the old format's replay | 4,268 | 4,277 |
+| `partition` | 1,486 | 1,769 |
+| `partition` and `region`, which held the old pooling and demand history, and holds the old format's replay | 4,268 | 4,313 |
 
 | Mechanism removed for a trial | Result |
 | --- | --- |
