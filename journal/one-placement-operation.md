@@ -133,3 +133,9 @@ A forecast of up to four times the demand spread 1,500 logins over all 24 nodes 
 
 Tick cost lowers capacity; stalls and late messages do not depend on load, so they empty the node. Only stalls of 20 ms count at once: on separate machines about 4 of 50 nodes had 20 to 50% of CPU steal
 at any time, and emptying each would move more avatars than the field has (an estimate). Shorter stalls therefore count over 20 s, for at most 5% of the nodes, and hold for 3 minutes. The thresholds have been tested in virtual time only.
+
+## Stalls within a call
+
+On separate machines, a node under `slowCpu` kept its region for the whole 15 s, and the worst-window p99 was 116 ms. The same fault was detected on one machine.
+The fault's period is two ticks, so every stop has the same phase. The stage times put it 18 ms after the tick, in the background window, and the detector counted all time within a call as the
+node's own work. That reading was not confirmed on those machines, but `SlowNodeTest` reproduces the effect. The detector now subtracts the thread's CPU time from its long calls, with one reading per 100 ms.

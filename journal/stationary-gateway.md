@@ -51,3 +51,29 @@ Disabling the halt state enabled no polling; `haltpoll.guest_halt_poll_ns` did. 
 | --- | --- | --- | --- | --- |
 | `short-field` at scale 1, 602 | 48 of 3 cores, 52 | Pass | 94, 90 | The slowest nodes had about 10% steal, perhaps from a host quota that polling exhausts; commit p99 20 ms |
 | `field`, 9101 | 48 of 4 cores with one offline, 52 | Fail | 105, 86 | Commit p99 11 ms, but one machine's bots were 1 s late in the worst window. The probe gave no output |
+
+## The stall at the first large collection
+
+Three further full-size runs were stopped early, since each collapsed 20 to 25 s into the logins. Several gateways had a backlog of over 200 ms at once, their
+clients failed over, and they shed sessions. A session that leaves its bots' machine crosses the software tunnel, whose two single-threaded processes then took
+1.4 cores, so the targets became late in turn: the first run made 146,000 redirects in 340 s.
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| A gateway on three CPUs is too small | Four CPUs and 60 gateways | The same collapse at the same time |
+| The machines' memory was cold | A second run on the same machines | The same |
+| The heap grows during a collection | Per-thread CPU time and page faults; two synthetic allocation loops with three heap sizes | Every gateway collected at that time, with 4,000 to 10,000 page faults. The synthetic loops never grew their heap, and showed nothing |
+| The same, on the product | Six gateways with `-Xms1g` or `-Xms1536m`, and JFR's `ZPageAllocation` | Confirmed. In the two recordings read with 1 GiB, a collector thread took 150 and 173 ms to commit a 32 MiB page, and in one of them all four serving threads waited 86 to 110 ms meanwhile. The two with 1.5 GiB had no such event |
+
+`-Xms` had equalled `SoftMaxHeapSize`. ZGC starts collecting at 92% of the soft maximum and needs free pages to relocate into, and a virtual machine takes 20 µs for the first
+write to each 4 KiB. All gateways allocate at the same rate, so they stalled together. With the larger initial heap the next run had 51 redirects in its first 220 s, against 17,000 in 65 s.
+
+| Also tried, one run each on 6 nodes and 6 gateways | Result |
+| --- | --- |
+| Bots on three CPUs, so that one CPU of the machine stays offline for the host's work | Steal fell from 2% to about 0, but the bots' read p99 rose to 25 ms and more. Not used |
+| No uncommon traps in gateways and bots, for a gateway's failure | Recovery p99 1,969 ms against 1,551 ms; both void |
+
+A killed gateway is hard on this layout: all its bots are on one machine, and resume through one tunnel. With 1,261 avatars hit and four bot CPUs, the recovery p99 was 687 ms, and
+the bots' own read p99 was 338 ms. Their profile then has mostly the checks of stale marks, and 84 deoptimizations.
+
+The first login of a bot process loaded its socket and TLS code, and delayed that thread by up to 0.9 s. Bots now open a few connections before the start.
