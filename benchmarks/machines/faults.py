@@ -15,6 +15,7 @@ from layout import AdminClient, Layout, download_file, publish_file, sleep_until
 Json = dict[str, Any]
 SELECTION_LEAD_SECONDS = 2
 DISK_COPY_AGE_SECONDS = 5
+RESTART_TIMEOUT_SECONDS = 120
 SUPPORTED_ACTIONS = "kill wipe rollback pause slowCpu slowNetwork cutLink partition partitionOneWay clockSkew drain".split()
 
 
@@ -35,13 +36,7 @@ class Server:
 
     def restart_process(self) -> None:
         self.start_process()
-        while self.process.poll() is None:
-            try:
-                self.admin.send_request(self.host, "/ready")
-                return
-            except OSError:
-                time.sleep(0.25)
-        raise RuntimeError(f"server_id={self.server_id} exited after its restart; see {self.log_path}")
+        self.admin.wait_until_ready(self.host, time.time() + RESTART_TIMEOUT_SECONDS)
 
 
 def get_selection_seconds(fault: Json) -> float:

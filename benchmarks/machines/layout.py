@@ -3,6 +3,7 @@
 import json
 import ssl
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -47,17 +48,27 @@ class AdminClient:
         with urlopen(request, timeout=10, context=self.context) as response:
             return bytes(response.read())
 
+    def wait_until_ready(self, host: str, deadline: float) -> None:
+        retry_until(lambda: self.send_request(host, "/ready"), deadline, f"host={host} did not become ready")
 
-def download_file(host: str, name: str, deadline: float) -> bytes:
-    """Reads a file that `host` publishes, and retries until the Unix time `deadline`."""
+
+def retry_until(request: Callable[[], bytes], deadline: float, error_message: str) -> bytes:
+    """Repeats `request` after each network error, until the Unix time `deadline`."""
     while True:
         try:
-            with urlopen(f"http://{host}:{FILE_PORT}/{name}", timeout=30) as response:
-                return bytes(response.read())
+            return request()
         except OSError as error:
             if time.time() > deadline:
-                raise TimeoutError(f"host={host} did not publish {name}") from error
-            time.sleep(0.2)
+                raise TimeoutError(error_message) from error
+            time.sleep(0.25)
+
+
+def download_file(host: str, name: str, deadline: float) -> bytes:
+    def read_file() -> bytes:
+        with urlopen(f"http://{host}:{FILE_PORT}/{name}", timeout=30) as response:
+            return bytes(response.read())
+
+    return retry_until(read_file, deadline, f"host={host} did not publish {name}")
 
 
 def publish_file(path: Path, content: bytes) -> None:

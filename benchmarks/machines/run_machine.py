@@ -20,7 +20,6 @@ from pathlib import Path
 from faults import SUPPORTED_ACTIONS, Server, inject_faults, merge_faults, publish_statuses
 from layout import ADMIN_PORT, CLIENT_PORT, ENSEMBLE_SIZE, FILE_PORT, ZOOKEEPER_PORT, AdminClient, Layout, download_file, publish_file, sleep_until
 
-BOT_LEAD_SECONDS = 30
 COLLECTION_TIMEOUT_SECONDS = 120
 
 
@@ -29,7 +28,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--layout", type=Path, required=True, help='JSON: {"nodes": [HOST, ...], "gateways": [...], "bots": [...]}')
     parser.add_argument("--host", required=True, help="this machine's name in the layout")
-    parser.add_argument("--start-at", type=int, required=True, help="Unix seconds, at least 50 s ahead")
+    parser.add_argument("--start-at", type=int, required=True, help="Unix seconds, at least 70 s ahead")
     parser.add_argument("--throng", required=True, help="the path of bin/throng")
     parser.add_argument("--credentials", type=Path, required=True)
     parser.add_argument("--work-directory", type=Path, required=True, help="must not exist")
@@ -61,7 +60,7 @@ def create_server_command(options: argparse.Namespace, layout: Layout, server_id
     ]
 
 
-def play_bots(options: argparse.Namespace, layout: Layout, cpus: list[int]) -> None:
+def play_bots(options: argparse.Namespace, layout: Layout, admin: AdminClient, cpus: list[int]) -> None:
     shard_index = layout.bots.index(options.host)
     gateway_hosts = [options.host] if options.host in layout.gateways else layout.gateways
     command = [
@@ -72,7 +71,8 @@ def play_bots(options: argparse.Namespace, layout: Layout, cpus: list[int]) -> N
     ]
     if shard_index == 0:
         command.append("--admin=" + ",".join(f"https://{host}:{ADMIN_PORT}" for host in layout.nodes + layout.gateways))
-    sleep_until(options.start_at - BOT_LEAD_SECONDS)
+    for host in gateway_hosts:
+        admin.wait_until_ready(host, options.start_at)
     with (options.work_directory / "bots.log").open("w") as log:
         subprocess.run(command, stdout=log, stderr=log, check=True)
     archive = subprocess.run(["tar", "-cC", options.work_directory / "history", "."], stdout=subprocess.PIPE, check=True).stdout
@@ -121,7 +121,7 @@ def main() -> int:
     executor = ThreadPoolExecutor(16)
     try:
         executor.submit(file_server.serve_forever)
-        tasks = [executor.submit(play_bots, options, layout, bot_cpus)] if options.host in layout.bots else []
+        tasks = [executor.submit(play_bots, options, layout, admin, bot_cpus)] if options.host in layout.bots else []
         if is_checker:
             tasks.append(executor.submit(publish_statuses, faults, layout, admin, options.start_at, public_directory))
         for server in servers:
