@@ -174,6 +174,16 @@ test("an outage of the cluster costs one further connection in 5 s, and no resum
   assert.deepEqual([gateways.sockets.length, gateways.listResumedSockets()], [5, []]);
 });
 
+test("a login is repeated if its connection ends before the first frame", async (context) => {
+  const gateways = new FakeGateways(context);
+  await gateways.advance(20);
+  gateways.sockets[0]!.deliver({ type: "Attached", sessionEpoch: 1, state: INITIAL_STATE });
+  gateways.sockets[0]!.close(4008);
+  await gateways.advance(400);
+  assert.equal(gateways.sockets.flatMap((socket) => socket.listReceived("Login")).length, 2);
+  assert.deepEqual(gateways.listResumedSockets(), []);
+});
+
 test("standbys open only after the delay that the gateway names", async (context) => {
   const gateways = new FakeGateways(context);
   await gateways.advance(20);

@@ -38,6 +38,8 @@ export class Session implements RoutedSession {
   private readonly spawn: Position;
   private readonly preferSavedPosition: boolean;
   private readonly latestVoices = new Map<number, { sessionEpoch: number; sequence: number }>();
+  /** The login's answer, which takes effect with the first frame. Without a frame there is no cursor to resume from. */
+  private pendingAttached: { sessionEpoch: number; state: AvatarState } | undefined;
   private sessionEpoch = 0;
   private attachRequestMs = 0;
   private voiceSequence = 0;
@@ -123,6 +125,7 @@ export class Session implements RoutedSession {
     this.attachRequestMs = performance.now();
     const { avatar, view, sessionId, sessionEpoch } = this;
     if (!avatar || !view) {
+      this.pendingAttached = undefined;
       const ageMs = Math.min(Math.floor(performance.now() - this.startMs), 2 ** 31 - 1);
       const { spawn, preferSavedPosition } = this;
       return connection.send({ type: "Login", sessionId, spawn, ageMs, preferSavedPosition });
@@ -144,12 +147,14 @@ export class Session implements RoutedSession {
     if (message.type === "LoginPending") {
       this.events.emit("onLoginPending");
     } else if (message.type === "Attached") {
-      this.onAttached(message.sessionEpoch, message.state);
+      if (this.avatar) this.onAttached(message.sessionEpoch, message.state);
+      else this.pendingAttached = message;
     } else if (message.type === "Resumed") {
       this.onServed();
     } else if (message.type === "ClockReply") {
       this.view?.timer.onClockReply(message.clientTimeMs, message.gatewayTimeMs);
     } else if (message.type === "ResetRequired" && this.router.active) {
+      this.completeLogin();
       this.resetRequired = true;
       this.attach(this.router.active);
     } else if (message.type === "Voice") {
@@ -158,6 +163,8 @@ export class Session implements RoutedSession {
   }
 
   onViewFrame(frame: Uint8Array): void {
+    this.completeLogin();
+    if (!this.open) return;
     if (!this.view) throw new MalformedMessageError("received a view frame before Attached");
     const nowMs = performance.now();
     this.view.decodeFrame(frame, nowMs);
@@ -195,6 +202,12 @@ export class Session implements RoutedSession {
     this.view?.timer.restart(this.attachRequestMs);
     const endpoint = this.router.active?.endpoint;
     if (endpoint) this.events.emit("onGatewayChange", endpoint.nodeId);
+  }
+
+  private completeLogin(): void {
+    const attached = this.pendingAttached;
+    this.pendingAttached = undefined;
+    if (attached) this.onAttached(attached.sessionEpoch, attached.state);
   }
 
   private onAttached(sessionEpoch: number, state: AvatarState): void {

@@ -51,6 +51,10 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     private @Nullable OwnAvatar avatar;
     private @Nullable ViewTap tap;
     private @Nullable ViewDecoder decoder;
+
+    /** The login's answer, which takes effect with the first frame. Without a frame there is no cursor to resume from. */
+    private GatewayMessage.@Nullable Attached pendingAttached;
+
     private int sessionEpoch;
     private long attachRequestNs;
     private long voiceSequence;
@@ -172,6 +176,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     @Override
     public void onActivated(GatewayLink link) {
         if (avatar == null || decoder == null) {
+            pendingAttached = null;
             long ageMs = Math.min(TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNs), Integer.MAX_VALUE);
             attachRequestNs = loop.nanoTime();
             link.sendMessage(new ClientMessage.Login(sessionId, spawn, ageMs, preferSavedPosition));
@@ -183,6 +188,10 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
 
     @Override
     public void onViewFrame(byte[] bytes, int offset, int length) {
+        completeLogin();
+        if (closed) {
+            return;
+        }
         if (decoder == null || resetRequired) {
             throw new MalformedMessageException("view frame precedes Attached");
         }
@@ -208,6 +217,9 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
 
     @Override
     public void onSessionMessage(GatewayLink link, GatewayMessage message) {
+        if (message instanceof GatewayMessage.ResetRequired) {
+            completeLogin();
+        }
         switch (message) {
             case GatewayMessage.LoginPending _
             when avatar == null && !pendingReported -> {
@@ -217,6 +229,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             case GatewayMessage.Health _
             when avatar == null && loop.nanoTime() - link.getLastSendNs() >= LOGIN_CONFIRMATION_INTERVAL_NS ->
                 link.sendPing();
+            case GatewayMessage.Attached attached when avatar == null -> pendingAttached = attached;
             case GatewayMessage.Attached attached -> onAttached(link, attached);
             case GatewayMessage.Resumed _ -> onServed(link);
             case GatewayMessage.ClockReply reply
@@ -311,6 +324,14 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         requestPoll(Math.min(deferred ? nowNs + backlogNs : links.poll(nowNs), nowNs + Limits.TICK_NS));
         if (decoder != null && !closed) {
             requestPoll(decoder.checkStaleness(nowNs));
+        }
+    }
+
+    private void completeLogin() {
+        GatewayMessage.Attached attached = pendingAttached;
+        if (attached != null) {
+            pendingAttached = null;
+            onAttached(Objects.requireNonNull(links.getActiveLink()), attached);
         }
     }
 

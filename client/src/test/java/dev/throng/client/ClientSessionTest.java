@@ -23,6 +23,9 @@ import org.junit.jupiter.api.Test;
 class ClientSessionTest implements ClientLoop, ClientListener {
     private static final Position SPAWN = new Position(1, 2, 3);
 
+    /** A frame with only {@code START}. */
+    private static final byte[] FIRST_FRAME = {0, 0, 0, 1, 2, 0};
+
     private record Timer(long timeNs, int index, Runnable task) {}
 
     private final PriorityQueue<Timer> timers =
@@ -32,6 +35,8 @@ class ClientSessionTest implements ClientLoop, ClientListener {
     private long nowNs;
     private int timerCount;
     private int resumeCount;
+    private int loginCount;
+    private boolean firstFrameLost;
     private boolean tokenExpired;
     private String outcome;
 
@@ -67,7 +72,13 @@ class ClientSessionTest implements ClientLoop, ClientListener {
                 case ClientMessage.Hello _ ->
                     deliverMessage(
                             new GatewayMessage.Welcome(7, new Endpoint(Integer.parseInt(address), address, address)));
-                case ClientMessage.Login _ -> deliverMessage(createAttached(new byte[0]));
+                case ClientMessage.Login _ -> {
+                    loginCount++;
+                    deliverMessage(createAttached(new byte[0]));
+                    if (!firstFrameLost) {
+                        deliverBytes(FIRST_FRAME);
+                    }
+                }
                 case ClientMessage.Ping _ -> deliverMessage(new GatewayMessage.Health(true, new byte[0]));
                 case ClientMessage.Resume _ -> resumeCount++;
                 default -> {}
@@ -97,6 +108,22 @@ class ClientSessionTest implements ClientLoop, ClientListener {
         assertThat(outcome).as("outcome while the link may only have stalled").isNull();
         runFor(3000);
         assertThat(outcome).isEqualTo("UNAUTHORIZED token has expired");
+    }
+
+    @Test
+    void repeatsTheLoginIfTheConnectionEndsBeforeTheFirstFrame() {
+        client.close();
+        loginCount = 0;
+        firstFrameLost = true;
+        startSession();
+        firstFrameLost = false;
+
+        client.reconnect(0);
+        runFor(100);
+
+        assertThat(loginCount).isEqualTo(2);
+        assertThat(resumeCount).isZero();
+        assertThat(client.getState()).isNotNull();
     }
 
     @Test

@@ -83,6 +83,8 @@ final class ScriptedGateway implements AutoCloseable {
                 var state = new AvatarState(
                         7, 1, 0, login.spawn(), 0, Roster.NONE, List.of(), List.of(), List.of(), new byte[100_000]);
                 sendInTwoFragments(context, new GatewayMessage.Attached(1, state));
+                byte[] firstFrame = {0, 0, 0, 1, 2, 0};
+                context.writeAndFlush(new BinaryWebSocketFrame(Unpooled.wrappedBuffer(firstFrame)));
             }
         }
 

@@ -25,7 +25,9 @@ final class ConnectionWarmUp {
             throws InterruptedException {
         var options = new LoginOptions(gatewayAddresses, () -> expiredToken, new Position(0, 0, 0));
         long deadlineNs = loops.getFirst().nanoTime() + TIMEOUT_NS;
-        for (int count = 0; count < CONNECTION_COUNT && loops.getFirst().nanoTime() < deadlineNs; count += loops.size()) {
+        for (int count = 0;
+                count < CONNECTION_COUNT && loops.getFirst().nanoTime() < deadlineNs;
+                count += loops.size()) {
             var openConnections = new CountDownLatch(loops.size());
             var listener = new ClientListener() {
                 @Override
