@@ -77,3 +77,29 @@ A killed gateway is hard on this layout: all its bots are on one machine, and re
 the bots' own read p99 was 338 ms. Their profile then has mostly the checks of stale marks, and 84 deoptimizations.
 
 The first login of a bot process loaded its socket and TLS code, and delayed that thread by up to 0.9 s. Bots now open a few connections before the start.
+
+## The runs after that fix
+
+| Commit | Seed | Nodes, gateways | Result | Probe's p99, ms |
+| --- | --- | --- | --- | --- |
+| 05e19a2 | 9201 | 48, 52 | Never started, through an error in the setup; the repeat was stopped at 345 s (above) | 77 to 94 |
+| 8db9657 with the scripts | 9202, 9203 | 40, 60 | Stopped after about 100 and 55 s (above) | 85 to 94 |
+| e359c29 | 9204 | 40, 60 | Fail: 101.2 ms, 22 late logins | 101 |
+| e359c29 | 9205 | 42, 58 | Invalid: two machines' bots started before their gateways listened, and exited | 91 to 97 |
+| e359c29 | 9206 | 42, 58 | Fail: 97.3 ms, 139 late logins, one reset | 97 to 105 |
+| e359c29 | 9207 | 41, 57 | Fail: 96.0 ms, 67 late logins | 69 to 84 |
+
+Between the runs, machines were replaced by a speed test and by the previous run's slowest stages. The last two probes leave out one gateway, whose machine was checking the previous run.
+
+The checker had just begun to judge logins during the warm-up. They count from when they were due, so a bot's own lag is included, and in each run one machine's bots were a second late at the start.
+The guess was cold TLS code, since every bot makes three handshakes. More warm-up connections did reduce the lag in the first 10 s. These are single runs on different machines:
+
+| Connections before the start | Bot machines | Lag p99 of the median machine | Of the slowest | Longest login |
+| --- | --- | --- | --- | --- |
+| None, three CPUs | 6 | 80 ms | 513 ms | 889 ms |
+| 16 | 57 | 28 ms | 1,116 ms | 1,638 ms |
+| 400 (chosen) | 6 | 6 ms | 144 ms | 475 ms |
+
+The reset's history shows a login, and a scripted reconnect 1 ms later, before the first frame. The client then had no cursor. It now treats `Attached` and the first frame as one answer.
+
+Not tried: a third input batch. Between 1.5 and 3% of the inputs miss their tick, which by a rough calculation is half of the slowest 1%. A batch at 9 ms would cut that by 60%, for half as many messages again.
