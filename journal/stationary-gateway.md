@@ -90,6 +90,7 @@ The first login of a bot process loaded its socket and TLS code, and delayed tha
 | e359c29 | 9207 | 41, 57 | Fail: 96.0 ms, 67 late logins | 69 to 84 |
 
 Between the runs, machines were replaced by a speed test and by the previous run's slowest stages. The last two probes leave out one gateway, whose machine was checking the previous run.
+The probe of 9206 ran beside the idle servers of 9205, and that of 9207 still included the two machines that were then left out.
 
 The checker had just begun to judge logins during the warm-up. They count from when they were due, so a bot's own lag is included, and in each run one machine's bots were a second late at the start.
 The guess was cold TLS code, since every bot makes three handshakes. More warm-up connections did reduce the lag in the first 10 s. These are single runs on different machines:
