@@ -88,3 +88,9 @@ ignores its answers. With the change to `FrameLog` alone, the seed passes on 1f8
 ## The clock fault that the simulator lacked
 
 `clockSkew` steps a real node's monotonic clock, while the simulator only changed its rate. See [neighbour-time.md](neighbour-time.md#steps-of-the-monotonic-clock).
+
+## A paused leader's status let a third disk be wiped
+
+Seed 920400 was the one failure in 1,024 at 92bbfeb: a region never had a leader again. Its leader was paused, and the next leader and another replica were wiped. The fault generator
+allows two lost disks until every shard has five healthy replicas, and took the paused leader's status as proof of that. So it wiped a third of the five, after which P2 lets a region stop.
+Paused processes no longer count in that test. The product is unchanged.

@@ -9,6 +9,7 @@ import dev.throng.protocol.node.WorldStatus;
 import dev.throng.simulation.cluster.ClusterProfile;
 import dev.throng.simulation.cluster.SimulatedCluster;
 import dev.throng.simulation.cluster.SimulatedNode;
+import dev.throng.simulation.cluster.SimulatedProcess;
 import dev.throng.simulation.network.PeerNetwork.Obstruction;
 import dev.throng.simulation.runtime.EventLoop;
 import java.util.ArrayList;
@@ -38,6 +39,17 @@ class OutageSessionTest {
                 .toList();
         runForSeconds(5);
         ownerNodeId = players.getFirst().getOwnerNodeId();
+    }
+
+    /** The random faults wipe no further disk while a shard is degraded. */
+    @Test
+    void shardOfPausedLeaderCountsAsDegraded() {
+        assertThat(cluster.listDegradedShards()).isEmpty();
+
+        cluster.listProcesses().forEach(SimulatedProcess::pause);
+        runForSeconds(1);
+
+        assertThat(cluster.listDegradedShards()).isNotEmpty().allMatch(shard -> shard.endsWith("no leader"));
     }
 
     /** After 205 s the clients' input queues are full. */

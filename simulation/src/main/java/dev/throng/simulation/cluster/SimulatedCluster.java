@@ -124,7 +124,11 @@ public final class SimulatedCluster {
         Map<Integer, String> degradedShards = new TreeMap<>();
         listProcesses().forEach(this::recordAdvertisedShards);
         advertisedShardIds.forEach(shardId -> degradedShards.put(shardId, "no leader"));
-        List<WorldStatus> statuses = listStatuses();
+        // A paused leader still reports the health that it saw before its pause.
+        List<WorldStatus> statuses = listProcesses().stream()
+                .filter(process -> process.hasWorld() && !process.isPaused())
+                .map(process -> process.getWorld().getStatus())
+                .toList();
         statuses.forEach(status -> status.shards().forEach(shard -> degradedShards.remove(shard.shardId())));
         for (WorldStatus status : statuses) {
             for (WorldStatus.ShardStatus shard : status.shards()) {

@@ -131,6 +131,10 @@ public final class SimulatedProcess {
         return (world == null || world.isDrained()) && (gateway == null || gateway.getSessionCount() == 0);
     }
 
+    boolean isPaused() {
+        return threads.stream().anyMatch(SimulatedThread::isPaused);
+    }
+
     public void pause() {
         threads.forEach(SimulatedThread::pause);
     }

@@ -55,6 +55,10 @@ public final class SimulatedThread {
         requestPoll(BATCH_NS);
     }
 
+    public boolean isPaused() {
+        return paused;
+    }
+
     public void pause() {
         paused = true;
     }
