@@ -70,16 +70,19 @@ final class ServerCommandLine {
         return arguments;
     }
 
-    /** The gateways' session threads get three quarters of the servers' CPUs, which is their share of the work. */
+    /** The gateways' session threads get at least three quarters of the servers' CPUs, which is their share of the work. */
     private static List<String> listGatewayArguments(
             ClusterOptions options, ClusterManifest manifest, NodeProcess process) throws IOException {
-        int cpuCount = options.getCpuCount() * 3 / 4 / manifest.gatewayCount();
+        int cpuCount = options.getCpuCount() * 3 / 4;
         List<String> arguments = readJvmOptions(
-                "gateway", cpuCount > 0 ? List.of() : List.of(C1_ONLY, "-Xms256m", "-XX:SoftMaxHeapSize=256m"));
+                "gateway",
+                cpuCount >= manifest.gatewayCount()
+                        ? List.of()
+                        : List.of(C1_ONLY, "-Xms256m", "-XX:SoftMaxHeapSize=256m"));
         arguments.addAll(List.of(
                 process.getIdentifyingArgument(),
                 GatewayCommand.class.getName(),
-                "--session-threads=" + Math.max(1, cpuCount),
+                "--session-threads=" + Math.max(1, Math.ceilDiv(cpuCount, manifest.gatewayCount())),
                 "--session-capacity=" + computeSessionCapacity(manifest.gatewayCount())));
         return arguments;
     }

@@ -42,7 +42,7 @@ public final class UdpListener {
     private static final int DATAGRAMS_PER_READ = 64;
 
     /** A cycle can read two ticks' inputs of a full thread. */
-    private static final int READS_PER_CYCLE = 75;
+    private static final int DATAGRAMS_PER_CYCLE = 4800;
 
     /** The classic BPF instructions {@code BPF_LD | BPF_B | BPF_ABS} and {@code BPF_RET | BPF_A}. */
     private static final short BPF_LOAD_BYTE = 0x30;
@@ -103,7 +103,7 @@ public final class UdpListener {
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new FixedRecvByteBufAllocator(datagramsPerRead * DatagramFormat.MAX_DATAGRAM_BYTES)
-                                .maxMessagesPerRead(READS_PER_CYCLE * DATAGRAMS_PER_READ / datagramsPerRead))
+                                .maxMessagesPerRead(DATAGRAMS_PER_CYCLE))
                 .handler(sockets.createInitializer(channel -> channel.pipeline().addLast(new Dispatcher(threads))));
         if (Epoll.isAvailable()) {
             // The payload size makes Netty read with recvmmsg.

@@ -35,6 +35,9 @@ class UdpListenerTest {
     private static final byte PROBE_TYPE = 4;
     private static final int OVERHEAD_BYTES = 28;
 
+    /** Fits the receive buffer of a kernel with default limits. */
+    private static final int BACKLOG_DATAGRAM_COUNT = 200;
+
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final List<SessionThread> threads =
             Stream.generate(this::createThread).limit(3).toList();
@@ -96,14 +99,7 @@ class UdpListenerTest {
     void answersWhileTheOtherThreadsAreBlocked() throws IOException {
         Assumptions.assumeTrue(Epoll.isAvailable());
         var _ = UdpListener.bindSockets(threads, SOCKETS, new InetSocketAddress(LOOPBACK, 0), null);
-        var blocked = new Semaphore(0);
-        var resumed = new CompletableFuture<Void>();
-        threads.subList(0, 2)
-                .forEach(thread -> thread.loop.execute(() -> {
-                    blocked.release();
-                    resumed.join();
-                }));
-        blocked.acquireUninterruptibly(2);
+        CompletableFuture<Void> resumed = blockThreads(threads.subList(0, 2));
         try {
             for (int index = 0; index < 10; index++) {
                 assertProbeAnswered(requestOffer(threads.getLast()));
@@ -111,6 +107,30 @@ class UdpListenerTest {
         } finally {
             resumed.complete(null);
         }
+    }
+
+    @Test
+    void readsBacklogOfDatagramsBeforeNextPoll() throws IOException {
+        SessionThread thread = threads.getFirst();
+        int port = UdpListener.bindSockets(List.of(thread), SOCKETS, new InetSocketAddress(LOOPBACK, 0), null);
+        var countAtFirstPoll = new CompletableFuture<Long>();
+        thread.loop.startDutyCycle(() -> {
+            long count = thread.getDatagramServer().getCounters().get("udpDatagramsRejected");
+            if (count > 0) {
+                countAtFirstPoll.complete(count);
+            }
+            return Long.MAX_VALUE;
+        });
+        CompletableFuture<Void> resumed = blockThreads(List.of(thread));
+        try (var socket = new DatagramSocket(0, LOOPBACK)) {
+            for (int index = 0; index < BACKLOG_DATAGRAM_COUNT; index++) {
+                socket.send(new DatagramPacket(new byte[1], 1, LOOPBACK, port));
+            }
+        } finally {
+            resumed.complete(null);
+        }
+
+        assertThat(countAtFirstPoll.join()).isEqualTo(BACKLOG_DATAGRAM_COUNT);
     }
 
     @Test
@@ -132,6 +152,18 @@ class UdpListenerTest {
                     .isInstanceOf(UsageException.class)
                     .hasMessageStartingWith("--client-port (UDP): cannot bind");
         }
+    }
+
+    /** Blocks {@code blockedThreads} until the caller completes the result. */
+    private static CompletableFuture<Void> blockThreads(List<SessionThread> blockedThreads) {
+        var blocked = new Semaphore(0);
+        var resumed = new CompletableFuture<Void>();
+        blockedThreads.forEach(thread -> thread.loop.execute(() -> {
+            blocked.release();
+            resumed.join();
+        }));
+        blocked.acquireUninterruptibly(blockedThreads.size());
+        return resumed;
     }
 
     private SessionThread createThread() {
