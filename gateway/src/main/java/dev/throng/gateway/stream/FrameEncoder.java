@@ -2,6 +2,7 @@ package dev.throng.gateway.stream;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.codec.CacheLines;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.node.PublishedEntity;
 import java.util.Arrays;
@@ -23,17 +24,19 @@ final class FrameEncoder {
     private static final int INPUT_SEQUENCE = 1;
     private static final int GROUP_ID = 2;
     private static final int OWNER_AND_ROLE = 3;
-    private static final int FIELD_COUNT = 4;
+    private static final int ENTITY_ID = 4;
+    private static final int FIELD_COUNT = 5;
 
     private final Long2LongHashMap slotsById = new Long2LongHashMap(NO_SLOT);
     private final BitSet usedSlots = new BitSet();
-    private long[] fields = new long[0];
-    private long[] idsBySlot = new long[1];
+    private long[] fields = new long[FIELD_COUNT];
 
-    /** For each slot, the one that was encoded after it last time. Ticks mostly repeat that order, which saves a map lookup. */
-    private int[] nextSlots = new int[1];
+    /** The slot that was last found for each {@link PublishedEntity#getCacheIndex}, which saves a map lookup. */
+    private int[] cachedSlots = new int[0];
 
-    private int previousSlot;
+    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+    private long prefetchChecksum;
+
     private long layoutId;
 
     /** Memory that all encoders of one thread share. */
@@ -54,18 +57,16 @@ final class FrameEncoder {
         return (int) slotsById.get(entity.id());
     }
 
-    byte[] encodeFrame(long frameNumber, List<? extends PublishedEntity> changedEntities, Buffers buffers) {
+    byte[] encodeFrame(long frameNumber, Iterable<? extends PublishedEntity> changedEntities, Buffers buffers) {
         buffers.changedSlots.clear();
         buffers.departedIds.clear();
         buffers.departures.clear();
         buffers.records.clear();
         buffers.frame.clear();
-        int maxSlotCount = usedSlots.length() + changedEntities.size();
-        if (buffers.wordsBySlot.length < maxSlotCount) {
-            buffers.wordsBySlot = new int[2 * maxSlotCount];
-        }
-        for (int index = 0; index < changedEntities.size(); index++) {
-            encodeEntity(changedEntities.get(index), buffers);
+        prefetchChecksum = CacheLines.prefetchLongs(fields, usedSlots.length() * FIELD_COUNT)
+                + CacheLines.prefetchInts(cachedSlots, cachedSlots.length);
+        for (PublishedEntity entity : changedEntities) {
+            encodeEntity(entity, buffers);
         }
         buffers.departedIds.forEachOrderedLong(this::releaseSlot);
         RegionFrame.write(
@@ -103,22 +104,35 @@ final class FrameEncoder {
     }
 
     private void encodeEntity(PublishedEntity entity, Buffers buffers) {
-        int predictedSlot = nextSlots[previousSlot];
-        int slot = idsBySlot[predictedSlot] == entity.id() ? predictedSlot : getSlot(entity);
+        int slot = findCachedSlot(entity);
         boolean first = slot == NO_SLOT;
         if (first) {
             slot = usedSlots.nextClearBit(0);
             assignSlot(entity, slot);
         }
-        nextSlots[previousSlot] = slot;
-        previousSlot = slot;
         buffers.changedSlots.set(slot);
+        if (slot >= buffers.wordsBySlot.length) {
+            buffers.wordsBySlot = Arrays.copyOf(buffers.wordsBySlot, fields.length / FIELD_COUNT);
+        }
         buffers.wordsBySlot[slot] = encodeVersion(entity, slot * FIELD_COUNT, first, buffers.records);
         storeFields(entity, slot * FIELD_COUNT);
         if (entity.departure() != null) {
             buffers.departedIds.addLong(entity.id());
             RegionFrame.writeDeparture(buffers.departures, entity.id(), slot);
         }
+    }
+
+    private int findCachedSlot(PublishedEntity entity) {
+        int index = entity.getCacheIndex();
+        if (index >= cachedSlots.length) {
+            cachedSlots = Arrays.copyOf(cachedSlots, index + index / 2 + 1);
+        }
+        int slot = cachedSlots[index];
+        if (fields[slot * FIELD_COUNT + ENTITY_ID] != entity.id()) {
+            slot = getSlot(entity);
+            cachedSlots[index] = Math.max(0, slot);
+        }
+        return slot;
     }
 
     private int encodeVersion(PublishedEntity entity, int offset, boolean first, ByteWriter records) {
@@ -152,17 +166,15 @@ final class FrameEncoder {
         if (fields.length <= slot * FIELD_COUNT) {
             int capacity = slot + slot / 2 + 1;
             fields = Arrays.copyOf(fields, capacity * FIELD_COUNT);
-            idsBySlot = Arrays.copyOf(idsBySlot, capacity);
-            nextSlots = Arrays.copyOf(nextSlots, capacity);
         }
-        idsBySlot[slot] = entity.id();
+        fields[slot * FIELD_COUNT + ENTITY_ID] = entity.id();
         storeFields(entity, slot * FIELD_COUNT);
     }
 
     private void releaseSlot(long entityId) {
         int slot = (int) slotsById.remove(entityId);
         usedSlots.clear(slot);
-        idsBySlot[slot] = 0;
+        fields[slot * FIELD_COUNT + ENTITY_ID] = 0;
     }
 
     private void storeFields(PublishedEntity entity, int offset) {

@@ -57,7 +57,8 @@ final class RegionStream implements RegionStreams.Stream {
     }
 
     @Override
-    public void publishFrame(long newFrameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
+    public void publishFrame(
+            long newFrameNumber, int ownerNodeId, Iterable<? extends PublishedEntity> changedEntities) {
         frameNumber = newFrameNumber;
         publishTimeNs = Math.min(publisher.nanoTime(), publisher.getTickTimeNs() + MAX_PUBLISH_DELAY_NS);
         keyframe = NO_KEYFRAME;

@@ -98,6 +98,20 @@ public final class ByteReader {
     }
 
     public long readVarint() {
+        // Most values have at most three bytes. Decoding those without a branch per byte avoids a misprediction each.
+        if (limit - position >= 3) {
+            int first = bytes[position];
+            int second = bytes[position + 1] & (first >> 7);
+            int third = bytes[position + 2] & (second >> 7);
+            if (third >= 0) {
+                position += 1 - (first >> 7) - (second >> 7);
+                return (first & 0x7F) | (second & 0x7F) << 7 | third << 14;
+            }
+        }
+        return readLongVarint();
+    }
+
+    private long readLongVarint() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             byte next = readByte();

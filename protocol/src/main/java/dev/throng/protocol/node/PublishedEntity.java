@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 public interface PublishedEntity {
     long id();
 
+    /** Returns a small number that seldom changes and that few of the region's entities share, as the index of a cache. */
+    default int getCacheIndex() {
+        return 0;
+    }
+
     /** Grows by 1 in each frame that lists the entity, which includes its arrival and its departure. */
     long version();
 

@@ -18,8 +18,9 @@ public interface RegionStreams extends Component {
          * region that owns entities has a frame every tick; an empty one has frames only while it receives messages.
          *
          * @param ownerNodeId the leader that proposed the tick
+         * @param changedEntities each element is valid only until the next
          */
-        void publishFrame(long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities);
+        void publishFrame(long frameNumber, int ownerNodeId, Iterable<? extends PublishedEntity> changedEntities);
 
         void setLeader(boolean leader);
 

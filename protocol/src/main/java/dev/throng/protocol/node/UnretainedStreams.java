@@ -7,7 +7,7 @@ import java.util.List;
 public final class UnretainedStreams implements RegionStreams {
     /** Takes the arguments of {@link RegionStreams.Stream#publishFrame}. */
     public interface FrameListener {
-        void onFrame(long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities);
+        void onFrame(long frameNumber, int ownerNodeId, Iterable<? extends PublishedEntity> changedEntities);
     }
 
     /** Takes the arguments of {@link RegionStreams#openStream}. */
@@ -27,7 +27,7 @@ public final class UnretainedStreams implements RegionStreams {
         return new Stream() {
             @Override
             public void publishFrame(
-                    long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
+                    long frameNumber, int ownerNodeId, Iterable<? extends PublishedEntity> changedEntities) {
                 listener.onFrame(frameNumber, ownerNodeId, changedEntities);
             }
 

@@ -16,6 +16,9 @@ final class Outbox {
     private static final class Batch {
         ByteWriter writer = new ByteWriter();
         boolean urgent;
+
+        /** Whether a message was added since the last heartbeat. */
+        boolean used;
     }
 
     private final Transport transport;
@@ -42,14 +45,15 @@ final class Outbox {
     /** Returns whether it sent a batch. */
     boolean flushBatches(boolean heartbeat) {
         if (heartbeat) {
-            batches.values().removeIf(batch -> batch.writer.size() == 0 && !batch.urgent);
+            batches.values().removeIf(batch -> !batch.used);
+            batches.values().forEach(batch -> batch.used = false);
         } else if (!urgent) {
             return false;
         }
         urgent = false;
         long previousBatchCount = sentBatchCount;
         batches.forEach((nodeId, batch) -> {
-            if (heartbeat || batch.urgent) {
+            if (batch.urgent || (heartbeat && batch.writer.size() > 0)) {
                 sendBatch(nodeId, batch);
             }
         });
@@ -73,6 +77,7 @@ final class Outbox {
             batch.writer.writeByte(Message.VERSION);
         }
         Message.CODEC.write(batch.writer, message);
+        batch.used = true;
         return batch;
     }
 

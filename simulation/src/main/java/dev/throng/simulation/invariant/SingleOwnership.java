@@ -6,6 +6,7 @@ import dev.throng.protocol.node.RegionStreams;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.world.entity.Avatar;
+import dev.throng.world.entity.EntityCursor;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -45,7 +46,8 @@ public final class SingleOwnership {
         return new ObservedStreams(streams);
     }
 
-    void checkFrame(int regionId, long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
+    void checkFrame(
+            int regionId, long frameNumber, int ownerNodeId, Iterable<? extends PublishedEntity> changedEntities) {
         long hash = ownerNodeId;
         for (PublishedEntity entity : changedEntities) {
             hash = hash * 31 + hashEntity(entity);
@@ -87,7 +89,7 @@ public final class SingleOwnership {
                                     history.ownershipEpoch,
                                     history.ownerShardId));
         }
-        if (entity instanceof Avatar avatar) {
+        if ((entity instanceof EntityCursor row ? row.peekEntity() : entity) instanceof Avatar avatar) {
             checkSession(history, avatar);
         }
         FrameReference arrival = entity.arrival();
@@ -162,7 +164,8 @@ public final class SingleOwnership {
         }
 
         @Override
-        public void publishFrame(long frameNumber, int ownerNodeId, List<? extends PublishedEntity> changedEntities) {
+        public void publishFrame(
+                long frameNumber, int ownerNodeId, Iterable<? extends PublishedEntity> changedEntities) {
             checkFrame(regionId, frameNumber, ownerNodeId, changedEntities);
             stream.publishFrame(frameNumber, ownerNodeId, changedEntities);
         }

@@ -34,6 +34,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -237,7 +238,7 @@ final class SyntheticCrowd {
     }
 
     /** Every replica publishes each frame; the first counts. */
-    private void onFrame(int regionId, Frame frame, List<? extends PublishedEntity> changedEntities) {
+    private void onFrame(int regionId, Frame frame, Iterable<? extends PublishedEntity> changedEntities) {
         Frame previous = latestFrameByRegionId.get(regionId);
         if (previous != null && frame.number <= previous.number) {
             return;
@@ -246,7 +247,7 @@ final class SyntheticCrowd {
         maxFrameIntervalNsByRegionId.merge(regionId, previous == null ? 0 : frame.timeNs - previous.timeNs, Math::max);
         maxFrameHandoffCount = Math.max(
                 maxFrameHandoffCount,
-                changedEntities.stream()
+                StreamSupport.stream(changedEntities.spliterator(), false)
                         .filter(entity -> entity.arrival() != null || entity.departure() != null)
                         .count());
         changedEntities.forEach(entity -> onChanged(regionId, entity));

@@ -65,7 +65,7 @@ public final class Actions {
 
     /** Applies {@code action} by the rules of the entry's {@code formatVersion}; {@code hint} is described in {@link InputRecords}. */
     public void apply(Avatar actor, Action action, int hint, int formatVersion) {
-        actor.actionRate += 0.2f;
+        actor.setActionRate(actor.getActionRate() + 0.2f);
         ActionStatus status = execute(actor, action, hint, formatVersion);
         if (status != ActionStatus.PENDING) {
             actor.complete(actor.lastInputSequence(), status);
@@ -128,7 +128,7 @@ public final class Actions {
         }
         var object = new GroundObject(host.allocateId(), itemId);
         host.addObject(object);
-        object.move(actor.x, actor.y, actor.z);
+        object.move(actor.x(), actor.y(), actor.z());
         return ActionStatus.OK;
     }
 
@@ -136,9 +136,9 @@ public final class Actions {
         var view = new GameRules.Actor(
                 actor.id,
                 actor.lastInputSequence(),
-                actor.x,
-                actor.y,
-                actor.z,
+                actor.x(),
+                actor.y(),
+                actor.z(),
                 actor.performer(),
                 actor.listItemIds(),
                 actor.customState().clone());

@@ -1,6 +1,5 @@
 package dev.throng.world.entity;
 
-import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.RecordCodec;
@@ -10,7 +9,6 @@ import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Ids;
-import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
@@ -41,25 +39,11 @@ public final class Avatar extends Entity {
     /** A teleport that waits for reservations at its destination. */
     public record PendingTeleport(long sequence, Action.Teleport action, int ageMs) {}
 
-    /** A client's queue of inputs is full after this long. */
-    public static final int MAX_CREDITED_OUTAGE_MS = SessionLimits.MAX_UNACKNOWLEDGED_INPUTS * Limits.TICK_MS;
-
     private static final RecordCodec<Trade> TRADE_CODEC = RecordCodec.of(Trade.class);
     private static final RecordCodec<Roster> ROSTER_CODEC = RecordCodec.of(Roster.class);
     private static final RecordCodec<PendingTeleport> TELEPORT_CODEC = RecordCodec.of(PendingTeleport.class);
-    private static final int MAX_MOVEMENT_BUDGET = Limits.MAX_INPUT_BURST * Limits.MAX_STEP;
-    private static final int MOVEMENT_BUDGET_PER_SECOND = 21 * Limits.MAX_STEP;
-    private static final int MAX_CREDITED_BUDGET = SessionLimits.MAX_UNACKNOWLEDGED_INPUTS * Limits.MAX_STEP;
-
-    /** Covers a client's reconnection and the transfer of its backlog. */
-    private static final int CREDIT_LIFETIME_MS = 15_000;
-
-    /** A session is renewed every few seconds, and one that had inputs more recently than this is not cut off. */
-    private static final int MIN_CREDITED_IDLE_MS = 1_000;
-
-    private static final int MIN_INPUT_COST = 10;
     private static final int MAX_ENDED_SESSIONS = 8;
-    private static final int PERFORMER_FLAG = 1;
+    private static final int IS_PERFORMER_FLAG = 1;
 
     /** Format 2 never sets it, so its avatars, which can still be in a channel after an upgrade, need no conversion. */
     private static final int HAS_CLAIMS_FLAG = 2;
@@ -67,17 +51,7 @@ public final class Avatar extends Entity {
     /** Encodes an unannounced offer in the field {@code remainingMs}, which is positive in format 2 and unused at an offerer. */
     private static final int UNANNOUNCED_MS = 0;
 
-    private int heading;
-    private long lastInputSequence;
-    private int movementBudget = MAX_MOVEMENT_BUDGET;
-
-    /** For how long {@link #movementBudget} may still exceed its maximum. It counts, and is stored, only while it does. */
-    private int creditRemainingMs;
-
-    private int idleMs;
     private long sessionId;
-    private int sessionEpoch;
-    private boolean performer;
 
     /** A token that was issued before this time is superseded. */
     private long minIssuedAtMs;
@@ -89,14 +63,13 @@ public final class Avatar extends Entity {
 
     private final ResultHistory results = new ResultHistory();
 
-    /** Avatars share the empty list, which saves a cache miss per tick. */
     private List<OpenTrade> trades = List.of();
 
     final LongArrayList invitedGroupIds = new LongArrayList(0, -1);
     private Roster roster = Roster.NONE;
 
-    /** The identifier in {@link #roster}, which each frame reads. */
-    private long groupId;
+    /** The first member of {@link #roster}, or 0. Planners read it often, and this copy saves them four cache misses. */
+    private long firstMemberId;
 
     /** While a group change is unanswered, the newest known roster of that group; otherwise {@link Roster#NONE}. */
     Roster pendingRoster = Roster.NONE;
@@ -106,11 +79,9 @@ public final class Avatar extends Entity {
 
     public @Nullable PendingTeleport pendingTeleport;
 
-    /** Actions a second, smoothed, for the load estimate. Not replicated. */
-    public float actionRate;
-
     Avatar(long id) {
         super(id);
+        Movements.resetBudget(this);
     }
 
     /** Returns a new offline avatar with its starter items. */
@@ -121,26 +92,6 @@ public final class Avatar extends Entity {
             avatar.itemIds.addLong(Ids.getStarterItemId(id, index));
         }
         return avatar;
-    }
-
-    @Override
-    public int heading() {
-        return heading;
-    }
-
-    @Override
-    public long lastInputSequence() {
-        return lastInputSequence;
-    }
-
-    @Override
-    public long groupId() {
-        return groupId;
-    }
-
-    @Override
-    public boolean performer() {
-        return performer;
     }
 
     @Override
@@ -157,9 +108,19 @@ public final class Avatar extends Entity {
         return roster;
     }
 
+    public long getFirstMemberId() {
+        return firstMemberId;
+    }
+
     void setRoster(Roster newRoster) {
         roster = newRoster;
-        groupId = newRoster.groupId();
+        firstMemberId =
+                newRoster.memberIds().isEmpty() ? 0 : newRoster.memberIds().getFirst();
+        setLong(GROUP_ID, newRoster.groupId());
+    }
+
+    boolean hasTimers() {
+        return pendingTeleport != null || !trades.isEmpty();
     }
 
     List<OpenTrade> getTrades() {
@@ -184,10 +145,6 @@ public final class Avatar extends Entity {
         return sessionId;
     }
 
-    public int getSessionEpoch() {
-        return sessionEpoch;
-    }
-
     /** Returns whether a login of {@code candidateId} is a delayed copy, which must not take the avatar back. */
     public boolean isEndedSession(long candidateId) {
         return endedSessionIds.containsLong(candidateId);
@@ -200,7 +157,7 @@ public final class Avatar extends Entity {
         }
         endSession();
         sessionId = newSessionId;
-        emit(new EntityEvent.SessionStarted(sessionEpoch));
+        emit(new EntityEvent.SessionStarted(getSessionEpoch()));
         return true;
     }
 
@@ -217,11 +174,11 @@ public final class Avatar extends Entity {
     /** Takes the role from {@code token}, which supersedes the tokens of earlier logins. */
     void acceptToken(Identity token) {
         minIssuedAtMs = token.issuedAtMs() != 0 ? token.issuedAtMs() : minIssuedAtMs + 1;
-        performer = token.performer();
+        setPerformer(token.performer());
     }
 
     void setPerformer(boolean performer) {
-        this.performer = performer;
+        setFlags(PERFORMER_FLAG, performer);
     }
 
     /** Fences the current session for ever. */
@@ -238,62 +195,14 @@ public final class Avatar extends Entity {
     /** Fences the current session. It may log in again, since its client may still await the first answer. */
     public void expireSession() {
         sessionId = 0;
-        sessionEpoch++;
-        idleMs = 0;
-    }
-
-    /** Restarts the logout timeout, and treats the time without inputs as an outage. */
-    public void renewSession() {
-        if (idleMs >= MIN_CREDITED_IDLE_MS && movementBudget >= MAX_MOVEMENT_BUDGET) {
-            // Time counts once: an avatar earns nothing only while it exceeds the maximum, which the first credit makes
-            // it do.
-            creditOutage(movementBudget > MAX_MOVEMENT_BUDGET ? idleMs : 1);
-        }
-        idleMs = 0;
-    }
-
-    /** Adds the movement budget of {@code outageMs}, beyond the usual maximum. The excess expires. */
-    public void creditOutage(int outageMs) {
-        movementBudget = (int)
-                Math.min(MAX_CREDITED_BUDGET, movementBudget + (long) outageMs * MOVEMENT_BUDGET_PER_SECOND / 1000);
-        creditRemainingMs = CREDIT_LIFETIME_MS;
+        setInt(SESSION_EPOCH, getSessionEpoch() + 1);
+        setInt(IDLE_MS, 0);
     }
 
     /** Prepares an offline avatar for its handoff to a region. */
     public void spawn(Position position) {
-        move(position.x() - x, position.y() - y, position.z() - z);
-        movementBudget = MAX_MOVEMENT_BUDGET;
-        idleMs = 0;
-    }
-
-    /** Applies the movement of the next input, or returns false if the movement budget does not cover it yet. */
-    public boolean applyMovement(Input input) {
-        int squaredLength = input.dx() * input.dx() + input.dy() * input.dy() + input.dz() * input.dz();
-        int cost = input.action() != null ? Limits.MAX_STEP : Math.max(MIN_INPUT_COST, (int) Math.sqrt(squaredLength));
-        if (cost > movementBudget) {
-            return false;
-        }
-        movementBudget -= cost;
-        idleMs = 0;
-        lastInputSequence++;
-        heading = input.heading();
-        move(input.dx(), input.dy(), input.dz());
-        return true;
-    }
-
-    /** Lets {@code elapsedMs} pass, and returns whether the avatar has had no input for the logout timeout. */
-    public boolean advanceTime(int elapsedMs) {
-        if (movementBudget > MAX_MOVEMENT_BUDGET && creditRemainingMs > elapsedMs) {
-            creditRemainingMs -= elapsedMs;
-        } else {
-            movementBudget =
-                    Math.min(MAX_MOVEMENT_BUDGET, movementBudget + elapsedMs * MOVEMENT_BUDGET_PER_SECOND / 1000);
-        }
-        if (actionRate != 0) {
-            actionRate = actionRate < 0.01f ? 0 : actionRate * (1 - elapsedMs / 5000f);
-        }
-        idleMs += elapsedMs;
-        return idleMs >= Limits.LOGOUT_TIMEOUT_MS;
+        move(position.x() - x(), position.y() - y(), position.z() - z());
+        Movements.resetBudget(this);
     }
 
     /** Records the final result of the action with {@code sequence}. */
@@ -337,10 +246,10 @@ public final class Avatar extends Entity {
     public AvatarState getState() {
         return new AvatarState(
                 id,
-                version,
-                lastInputSequence,
-                new Position(x, y, z),
-                heading,
+                version(),
+                lastInputSequence(),
+                new Position(x(), y(), z()),
+                heading(),
                 roster,
                 listItemIds(),
                 trades.stream()
@@ -353,17 +262,10 @@ public final class Avatar extends Entity {
 
     @Override
     void writeDetails(ByteWriter writer) {
-        writer.writeByte(heading);
-        writer.writeVarint(lastInputSequence);
-        writer.writeVarint(movementBudget);
-        if (movementBudget > MAX_MOVEMENT_BUDGET) {
-            writer.writeVarint(creditRemainingMs);
-        }
-        writer.writeVarint(idleMs);
         writer.writeVarint(sessionId);
-        writer.writeVarint(sessionEpoch);
+        writer.writeVarint(getSessionEpoch());
         boolean hasClaims = minIssuedAtMs != 0;
-        writer.writeByte((performer ? PERFORMER_FLAG : 0) | (hasClaims ? HAS_CLAIMS_FLAG : 0));
+        writer.writeByte((performer() ? IS_PERFORMER_FLAG : 0) | (hasClaims ? HAS_CLAIMS_FLAG : 0));
         if (hasClaims) {
             writer.writeVarint(minIssuedAtMs);
             ROSTER_CODEC.write(writer, claimedParty);
@@ -389,15 +291,10 @@ public final class Avatar extends Entity {
 
     @Override
     void readDetails(ByteReader reader) {
-        heading = reader.readUnsignedByte();
-        lastInputSequence = reader.readVarint();
-        movementBudget = (int) reader.readVarint();
-        creditRemainingMs = movementBudget > MAX_MOVEMENT_BUDGET ? (int) reader.readVarint() : 0;
-        idleMs = (int) reader.readVarint();
         sessionId = reader.readVarint();
-        sessionEpoch = (int) reader.readVarint();
+        setInt(SESSION_EPOCH, (int) reader.readVarint());
         int flags = reader.readUnsignedByte();
-        performer = (flags & PERFORMER_FLAG) != 0;
+        setPerformer((flags & IS_PERFORMER_FLAG) != 0);
         if ((flags & HAS_CLAIMS_FLAG) != 0) {
             minIssuedAtMs = reader.readVarint();
             claimedParty = ROSTER_CODEC.read(reader);
@@ -407,8 +304,8 @@ public final class Avatar extends Entity {
         LongLists.read(reader, endedSessionIds);
         LongLists.read(reader, invitedGroupIds);
         results.read(reader);
-        setRoster(ROSTER_CODEC.read(reader));
-        pendingRoster = ROSTER_CODEC.read(reader);
+        setRoster(readRoster(reader));
+        pendingRoster = readRoster(reader);
         for (int remaining = reader.readLength(); remaining > 0; remaining--) {
             Trade trade = TRADE_CODEC.read(reader);
             int remainingMs = reader.readSignedInt();
@@ -420,5 +317,16 @@ public final class Avatar extends Entity {
             addTrade(open);
         }
         pendingTeleport = reader.readByte() == 1 ? TELEPORT_CODEC.read(reader) : null;
+    }
+
+    /** Shares the objects of an equal roster. The group is usually the claimed party, and is most of an avatar's memory. */
+    private Roster readRoster(ByteReader reader) {
+        Roster stored = ROSTER_CODEC.read(reader);
+        if (stored.equals(Roster.NONE)) {
+            return Roster.NONE;
+        }
+        return stored.memberIds().equals(claimedParty.memberIds())
+                ? new Roster(stored.groupId(), stored.version(), claimedParty.memberIds())
+                : stored;
     }
 }

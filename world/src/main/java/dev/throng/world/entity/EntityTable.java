@@ -1,40 +1,60 @@
 package dev.throng.world.entity;
 
+import static dev.throng.world.entity.EntityRow.CELL_COUNT;
+
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.codec.CacheLines;
+import dev.throng.protocol.node.PublishedEntity;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** The entities that one region owns, in an order that is the same on every replica. */
+/**
+ * The entities that one region owns, in an order that is the same on every replica, and the array of their {@link EntityRow}s.
+ * The table caches facts about an entity's other fields, so change those only on the result of {@link #find} or
+ * {@link EntityCursor#getEntity}, and within the same entry.
+ */
 public final class EntityTable {
     private final List<Entity> entities = new ArrayList<>();
-    private final Long2ObjectHashMap<Entity> entitiesById = new Long2ObjectHashMap<>();
-    private final List<Entity> changedEntities = new ArrayList<>();
+    private final RowIndex rowIndex = new RowIndex();
+    private final IntArrayList changedOffsets = new IntArrayList();
+    private final List<Entity> departedEntities = new ArrayList<>();
+    private int[] cells = new int[0];
+    private int endOffset;
     private int avatarCount;
 
     @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
-    private long prefetchChecksum;
+    private int prefetchChecksum;
 
-    /** Returns the live list of entities, which only {@link #add} and {@link #endTick} change. */
+    /** Returns the live list of entities for reading. Only {@link #add} and {@link #endTick} change it. */
     public List<Entity> getAll() {
         return entities;
     }
 
-    public List<Entity> getChanged() {
-        return changedEntities;
+    public EntityCursor createCursor() {
+        return new EntityCursor(this, cells);
     }
 
     public int getAvatarCount() {
         return avatarCount;
     }
 
-    /** Returns the entity, unless it is absent or has departed in this tick. */
+    /** Returns the entity, unless it is absent or has departed in this tick. The caller may change it. */
     public @Nullable Entity find(long entityId) {
-        Entity entity = entitiesById.get(entityId);
-        return entity == null || entity.departure() != null ? null : entity;
+        Entity entity = findReadOnly(entityId);
+        return entity == null ? null : accessEntity(entity.offset);
+    }
+
+    /** As {@link #find}, for a caller that changes no replicated state. */
+    public @Nullable Entity findReadOnly(long entityId) {
+        int offset = findOffset(entityId);
+        return offset == RowIndex.NO_OFFSET || peekEntity(offset).hasDeparted() ? null : peekEntity(offset);
     }
 
     public @Nullable Avatar findAvatar(long avatarId) {
@@ -42,38 +62,75 @@ public final class EntityTable {
     }
 
     public void add(Entity entity) {
-        if (entitiesById.put(entity.id, entity) != null) {
+        if (findOffset(entity.id) != RowIndex.NO_OFFSET) {
             throw new IllegalStateException(
                     "entityId=%d with ownershipEpoch=%d is already owned".formatted(entity.id, entity.ownershipEpoch));
         }
+        if (endOffset == cells.length) {
+            cells = Arrays.copyOf(cells, (entities.size() * 3 / 2 + 1) * CELL_COUNT);
+            entities.forEach(other -> other.cells = cells);
+            rowIndex.rebuildIndex(cells, endOffset);
+        }
+        moveRow(entity, cells, endOffset);
+        rowIndex.putRow(cells, endOffset);
         entity.table = this;
-        entity.tableIndex = entities.size();
         entities.add(entity);
+        endOffset += CELL_COUNT;
         avatarCount += entity instanceof Avatar ? 1 : 0;
     }
 
-    /** Reads what a tick touches of each entity. That memory is cold, and in this short loop the cache misses overlap. */
-    public void prefetchEntities() {
-        long checksum = 0;
-        for (int index = 0; index < entities.size(); index++) {
-            if (entities.get(index) instanceof Avatar avatar) {
-                checksum += avatar.version
-                        + avatar.lastInputSequence()
-                        + avatar.getTrades().size();
-            }
-        }
-        prefetchChecksum = checksum;
+    public void prefetchRows() {
+        prefetchChecksum = CacheLines.prefetchInts(cells, endOffset) + rowIndex.prefetchBuckets();
     }
 
-    /** Removes the departed entities, and starts the next version of the others. */
-    public void endTick() {
-        for (Entity entity : changedEntities) {
-            entity.endTick();
-            if (entity.departure() != null) {
-                remove(entity);
+    /**
+     * Ends the changes of a tick that {@code ownerNodeId} proposed, and returns the departed entities in the order of their
+     * first change.
+     */
+    public List<Entity> finishVersions(int ownerNodeId) {
+        EntityCursor row = createCursor();
+        for (int index = 0; index < changedOffsets.size(); index++) {
+            row.offset = changedOffsets.getInt(index);
+            row.setInt(EntityRow.OWNER_NODE_ID, ownerNodeId);
+            if (row.hasDeparted()) {
+                departedEntities.add(row.getEntity());
             }
         }
-        changedEntities.clear();
+        return departedEntities;
+    }
+
+    /** Returns the entities that have a version in this tick, in the order of their first change. It reuses one cursor. */
+    public Iterable<PublishedEntity> getChanged() {
+        return ChangedIterator::new;
+    }
+
+    /** Removes the departed entities, and starts the next version of the others. Call it after {@link #finishVersions}. */
+    public void endTick() {
+        for (EntityCursor row = createCursor(); row.moveToNext(); ) {
+            if (row.hasFlag(EntityRow.ANNOTATED_FLAG)) {
+                row.peekEntity().clearAnnotations();
+            }
+            row.setFlags(EntityRow.CHANGED_FLAG | EntityRow.ANNOTATED_FLAG, false);
+        }
+        changedOffsets.clear();
+        departedEntities.forEach(this::remove);
+        departedEntities.clear();
+    }
+
+    /** Returns a hash of all that {@link #write} stores. It encodes the fields outside a row again only after an access. */
+    public long computeHash(ToLongFunction<Consumer<ByteWriter>> hasher) {
+        EntityCursor row = createCursor();
+        Consumer<ByteWriter> detailsEncoder = writer -> row.peekEntity().writeWithoutTickFields(writer);
+        Consumer<ByteWriter> rowEncoder = row::writeTickFields;
+        long hash = 0;
+        while (row.moveToNext()) {
+            if (!row.hasFlag(EntityRow.DETAILS_HASHED_FLAG)) {
+                row.setInt(EntityRow.DETAILS_HASH, Long.hashCode(hasher.applyAsLong(detailsEncoder)));
+                row.setFlags(EntityRow.DETAILS_HASHED_FLAG, true);
+            }
+            hash = hash * 31 + hasher.applyAsLong(rowEncoder) + row.getInt(EntityRow.DETAILS_HASH);
+        }
+        return hash;
     }
 
     /** Returns the partial hash that entries of format 2 carry. */
@@ -81,8 +138,8 @@ public final class EntityTable {
         long hash = 0;
         for (Entity entity : entities) {
             hash = hash * 31 + entity.id;
-            hash = hash * 31 + entity.version;
-            hash = hash * 31 + (((long) entity.x << 32) | entity.y);
+            hash = hash * 31 + entity.version();
+            hash = hash * 31 + (((long) entity.x() << 32) | entity.y());
             hash = hash * 31 + Arrays.hashCode(entity.customState());
         }
         return hash;
@@ -95,24 +152,72 @@ public final class EntityTable {
 
     public void read(ByteReader reader) {
         entities.clear();
-        entitiesById.clear();
+        cells = new int[0];
+        rowIndex.rebuildIndex(cells, 0);
+        endOffset = 0;
         avatarCount = 0;
         for (int remaining = reader.readLength(); remaining > 0; remaining--) {
             add(Entity.read(reader));
         }
     }
 
-    void onChanged(Entity entity) {
-        changedEntities.add(entity);
+    int getEndOffset() {
+        return endOffset;
     }
 
+    int findOffset(long entityId) {
+        return rowIndex.findOffset(cells, entityId);
+    }
+
+    Entity peekEntity(int offset) {
+        return entities.get(offset / CELL_COUNT);
+    }
+
+    Entity accessEntity(int offset) {
+        Entity entity = peekEntity(offset);
+        entity.setFlags(EntityRow.NO_TIMERS_FLAG | EntityRow.DETAILS_HASHED_FLAG, false);
+        return entity;
+    }
+
+    void onChanged(int offset) {
+        changedOffsets.addInt(offset);
+    }
+
+    /** The removed entity keeps its last version, in an array of its own. */
     private void remove(Entity entity) {
-        entitiesById.remove(entity.id);
+        int offset = entity.offset;
+        rowIndex.removeRow(cells, offset);
+        moveRow(entity, new int[CELL_COUNT], 0);
+        entity.table = null;
         Entity last = entities.removeLast();
+        endOffset -= CELL_COUNT;
         if (last.id != entity.id) {
-            last.tableIndex = entity.tableIndex;
-            entities.set(last.tableIndex, last);
+            moveRow(last, cells, offset);
+            rowIndex.putRow(cells, offset);
+            entities.set(offset / CELL_COUNT, last);
         }
         avatarCount -= entity instanceof Avatar ? 1 : 0;
+    }
+
+    private static void moveRow(Entity entity, int[] targetCells, int targetOffset) {
+        System.arraycopy(entity.cells, entity.offset, targetCells, targetOffset, CELL_COUNT);
+        entity.cells = targetCells;
+        entity.offset = targetOffset;
+    }
+
+    private final class ChangedIterator implements Iterator<PublishedEntity> {
+        private final EntityCursor row = createCursor();
+        private int index;
+
+        @Override
+        public boolean hasNext() {
+            return index < changedOffsets.size();
+        }
+
+        @Override
+        public PublishedEntity next() {
+            row.offset = changedOffsets.getInt(index++);
+            return row;
+        }
     }
 }

@@ -35,26 +35,6 @@ public final class GroundObject extends Entity {
     }
 
     @Override
-    public int heading() {
-        return 0;
-    }
-
-    @Override
-    public long lastInputSequence() {
-        return 0;
-    }
-
-    @Override
-    public long groupId() {
-        return 0;
-    }
-
-    @Override
-    public boolean performer() {
-        return false;
-    }
-
-    @Override
     public byte[] customState() {
         return NO_STATE;
     }

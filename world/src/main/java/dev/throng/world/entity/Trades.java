@@ -47,7 +47,7 @@ public final class Trades {
         }
         var trade = new Trade(
                 offerer.id, offerer.lastInputSequence(), action.targetId(), action.itemId(), action.requestedItemId());
-        var offer = new EntityMessage.Offer(trade, offerer.x, offerer.y);
+        var offer = new EntityMessage.Offer(trade, offerer.x(), offerer.y());
         if (formatVersion == 2) {
             open(offerer, trade);
             sender.sendToEntity(action.targetId(), regionHint, new EntityMessage.Format2Offer(offer));

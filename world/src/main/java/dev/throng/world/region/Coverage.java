@@ -2,6 +2,8 @@ package dev.throng.world.region;
 
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.world.entity.Entity;
+import dev.throng.world.entity.EntityCursor;
+import dev.throng.world.entity.EntityTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +21,13 @@ final class Coverage {
     private Coverage() {}
 
     /** Returns the {@code served} area, and boxes around the entities that stand well outside it. */
-    static List<Rectangle> compute(RectangleSet served, List<Entity> entities) {
+    static List<Rectangle> compute(RectangleSet served, EntityTable entities) {
         List<Rectangle> coverage = new ArrayList<>();
         served.toList().forEach(bounds -> coverage.add(bounds.expand(MARGIN)));
         List<Entity> distant = new ArrayList<>();
-        for (Entity entity : entities) {
+        for (EntityCursor entity = entities.createCursor(); entity.moveToNext(); ) {
             if (!served.contains(entity.x(), entity.y()) && !served.isWithin(entity.x(), entity.y(), MARGIN / 2)) {
-                distant.add(entity);
+                distant.add(entity.peekEntity());
             }
         }
         for (Rectangle box : computeBoxes(distant)) {

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the members of a group that stand together in one region, and therefore move as a unit. */
+/** Finds the members of a group that stand together in one region, and therefore move as a unit. Callers change only their rows and events. */
 final class GroupUnits {
     /** Wider than {@link Limits#GROUP_RADIUS}, so that a member at the limit is not handed back and forth. */
     private static final int RADIUS = Limits.GROUP_RADIUS + 500;
@@ -39,6 +39,12 @@ final class GroupUnits {
     }
 
     private Avatar findAnchorMember(Avatar avatar) {
+        long firstId = avatar.getFirstMemberId();
+        Avatar first = firstId < avatar.id() ? findMember(avatar, firstId) : null;
+        return first != null && isNear(avatar, first) ? first : searchRoster(avatar);
+    }
+
+    private Avatar searchRoster(Avatar avatar) {
         List<Avatar> anchors = new ArrayList<>(2);
         for (long memberId : avatar.getRoster().memberIds()) {
             Avatar member = memberId < avatar.id() ? findMember(avatar, memberId) : null;
@@ -64,8 +70,9 @@ final class GroupUnits {
     }
 
     private @Nullable Avatar findMember(Avatar avatar, long memberId) {
-        Avatar member = entities.findAvatar(memberId);
-        return member != null && member.groupId() == avatar.groupId() ? member : null;
+        return entities.findReadOnly(memberId) instanceof Avatar member && member.groupId() == avatar.groupId()
+                ? member
+                : null;
     }
 
     private static boolean isNear(Avatar first, Avatar second) {

@@ -151,11 +151,13 @@ final class LeafMeters {
         for (Entity entity : state.getEntities().getAll()) {
             if (entity instanceof Avatar avatar && !moves.isLeaving(avatar)) {
                 Entity anchor = moves.findAnchor(avatar);
-                Meter meter = findMeter(anchor.x(), anchor.y(), anchor.displaced ? 0 : MovePlanner.BORDER_MARGIN);
+                Meter meter = findMeter(anchor.x(), anchor.y(), anchor.isDisplaced() ? 0 : MovePlanner.BORDER_MARGIN);
                 if (meter != null) {
                     meter.avatars.add(avatar);
                     meter.addPoint(
-                            anchor.x(), anchor.y(), 1 + Math.max(0, avatar.actionRate - 1) / ACTIONS_PER_AVATAR_LOAD);
+                            anchor.x(),
+                            anchor.y(),
+                            1 + Math.max(0, avatar.getActionRate() - 1) / ACTIONS_PER_AVATAR_LOAD);
                 }
             }
         }

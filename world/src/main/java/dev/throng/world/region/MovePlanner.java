@@ -5,6 +5,7 @@ import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
+import dev.throng.world.entity.EntityCursor;
 import dev.throng.world.entity.GroundObject;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
@@ -64,9 +65,9 @@ final class MovePlanner {
         for (Entity entity : state.getEntities().getAll()) {
             int x = entity.x();
             int y = entity.y();
-            if (!entity.displaced && !bounds.contains(x, y)) {
-                entity.displaced = formerBounds.contains(x, y)
-                        || (formerBounds.isWithin(x, y, BORDER_MARGIN) && !bounds.isWithin(x, y, BORDER_MARGIN));
+            if (!entity.isDisplaced() && !bounds.contains(x, y)) {
+                entity.setDisplaced(formerBounds.contains(x, y)
+                        || (formerBounds.isWithin(x, y, BORDER_MARGIN) && !bounds.isWithin(x, y, BORDER_MARGIN)));
             }
         }
     }
@@ -93,30 +94,33 @@ final class MovePlanner {
         releaseCount = 0;
         leavingIds.clear();
 
-        for (Entity entity : state.getEntities().getAll()) {
-            Gathering gathering = gatherings.isEmpty() ? null : gatherings.get(entity.id());
-            if (entity instanceof Avatar avatar && avatar.pendingTeleport != null) {
+        for (EntityCursor row = state.getEntities().createCursor(); row.moveToNext(); ) {
+            Gathering gathering = gatherings.isEmpty() ? null : gatherings.get(row.id());
+            if (row.findAvatarWithTimers() instanceof Avatar avatar && avatar.pendingTeleport != null) {
                 planTeleport(avatar, avatar.pendingTeleport, served, commands);
-            } else if (gathering != null && findAnchor(entity).id() == entity.id()) {
-                planRelease(entity, gathering.regionId, Reservation.Kind.STRAGGLER, commands);
-            } else if (served.contains(entity.x(), entity.y())) {
-                entity.displaced = false;
-            } else if (releaseCount < MAX_RELEASES_PER_TICK
-                    && isDueToCross(entity, served)
-                    && findAnchor(entity).id() == entity.id()) {
-                int regionId = context.getDirectory().findRegionId(entity.x(), entity.y());
-                planRelease(
-                        entity,
-                        regionId,
-                        entity.displaced || served.isEmpty() ? Reservation.Kind.DISPLACED : Reservation.Kind.CROSSING,
-                        commands);
+            } else if (gathering != null && findAnchor(row.peekEntity()).id() == row.id()) {
+                planRelease(row.peekEntity(), gathering.regionId, Reservation.Kind.STRAGGLER, commands);
+            } else if (served.contains(row.x(), row.y())) {
+                row.setDisplaced(false);
+            } else if (releaseCount < MAX_RELEASES_PER_TICK) {
+                planCrossing(row.peekEntity(), served, commands);
             }
         }
         reservations.flush();
     }
 
+    private void planCrossing(Entity entity, RectangleSet served, List<Command> commands) {
+        if (isDueToCross(entity, served) && findAnchor(entity).id() == entity.id()) {
+            planRelease(
+                    entity,
+                    context.getDirectory().findRegionId(entity.x(), entity.y()),
+                    entity.isDisplaced() || served.isEmpty() ? Reservation.Kind.DISPLACED : Reservation.Kind.CROSSING,
+                    commands);
+        }
+    }
+
     private boolean isDueToCross(Entity entity, RectangleSet served) {
-        int margin = entity instanceof GroundObject || entity.displaced
+        int margin = entity instanceof GroundObject || entity.isDisplaced()
                 ? 0
                 : state.getNowMs() - entity.arrivalMs >= MIN_STAY_MS ? BORDER_MARGIN : DISTANT;
         return !served.isWithin(entity.x(), entity.y(), margin);
@@ -142,7 +146,8 @@ final class MovePlanner {
             commands.add(new Command.Release(entityIds, target, reservation.key()));
             releaseCount += entityIds.size();
             entityIds.forEach(id -> forwarder.addRelease(id, regionId));
-            entityIds.forEach(id -> Objects.requireNonNull(state.getEntities().find(id)).displaced = anchor.displaced);
+            entityIds.forEach(
+                    id -> Objects.requireNonNull(state.getEntities().find(id)).setDisplaced(anchor.isDisplaced()));
 
             if (gatherings.remove(anchor.id()) != null) {
                 context.getMetrics().increment("groupGatherings");

@@ -9,7 +9,9 @@ import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.Replica;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
+import dev.throng.world.entity.EntityCursor;
 import dev.throng.world.entity.EntityTable;
+import dev.throng.world.entity.Movements;
 import dev.throng.world.partition.LeafLoad;
 import dev.throng.world.shard.ChannelMessage;
 import dev.throng.world.shard.Command;
@@ -67,10 +69,10 @@ public final class RegionLeader implements ShardLeader {
         // The former leader may have released the leaves in which these stand.
         getEntities()
                 .forEach(entity ->
-                        entity.displaced = !getBounds().isWithin(entity.x(), entity.y(), MovePlanner.BORDER_MARGIN));
+                        entity.setDisplaced(!getBounds().isWithin(entity.x(), entity.y(), MovePlanner.BORDER_MARGIN)));
         if (precedingOutageNs >= MIN_CREDITED_OUTAGE_NS && countAvatars() > 0) {
-            queuedCommands.add(new Command.CreditOutage(
-                    (int) Math.min(TimeUnit.NANOSECONDS.toMillis(precedingOutageNs), Avatar.MAX_CREDITED_OUTAGE_MS)));
+            queuedCommands.add(new Command.CreditOutage((int)
+                    Math.min(TimeUnit.NANOSECONDS.toMillis(precedingOutageNs), Movements.MAX_CREDITED_OUTAGE_MS)));
         }
         state.setLeader(new Observer());
         nodeLoad.add(this);
@@ -162,9 +164,9 @@ public final class RegionLeader implements ShardLeader {
 
     @Override
     public Advertisement.Shard createAdvertisement(long term, long sequence) {
-        List<Entity> entities = state.getEntities().getAll();
+        EntityTable entities = state.getEntities();
         List<Advertisement.Performer> performers = new ArrayList<>();
-        for (Entity entity : entities) {
+        for (EntityCursor entity = entities.createCursor(); entity.moveToNext(); ) {
             if (entity.performer()) {
                 performers.add(new Advertisement.Performer(entity.id(), entity.x(), entity.y()));
             }
@@ -275,7 +277,7 @@ public final class RegionLeader implements ShardLeader {
                 attachments.onReleased(avatar);
                 count(WorldStatus.HANDOFFS);
                 // A handoff within the node changes no owning server.
-                if (entity.displaced
+                if (entity.isDisplaced()
                         && nodeLoad.findLeader(Objects.requireNonNull(entity.departure())
                                         .shardId())
                                 == null) {

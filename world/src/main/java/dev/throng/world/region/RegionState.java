@@ -16,9 +16,12 @@ import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Actions;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
+import dev.throng.world.entity.EntityCursor;
+import dev.throng.world.entity.EntityRow;
 import dev.throng.world.entity.EntityTable;
 import dev.throng.world.entity.GroundObject;
 import dev.throng.world.entity.Interactions;
+import dev.throng.world.entity.Movements;
 import dev.throng.world.shard.ChannelMessage;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
@@ -27,6 +30,7 @@ import dev.throng.world.shard.ShardState;
 import dev.throng.world.shard.SnapshotWriter;
 import dev.throng.world.shard.StateHash;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +94,7 @@ public final class RegionState implements ShardState {
 
     @Override
     public void finishEntry(Entry entry) {
-        entities.prefetchEntities();
+        entities.prefetchRows();
         entryFormatVersion = entry.formatVersion();
         nowMs += entry.elapsedMs();
         for (Command command : entry.commands()) {
@@ -105,10 +109,7 @@ public final class RegionState implements ShardState {
         advanceTimers(entry.elapsedMs());
         entry.commands().forEach(command -> applyCommand((Command.ForRegion) command));
         frameNumber++;
-        for (Entity entity : entities.getChanged()) {
-            entity.setOwnerNodeId(entry.ownerNodeId());
-        }
-        sendDepartedEntities();
+        entities.finishVersions(entry.ownerNodeId()).forEach(this::sendDepartedEntity);
         stream.publishFrame(frameNumber, entry.ownerNodeId(), entities.getChanged());
         entities.endTick();
     }
@@ -116,11 +117,7 @@ public final class RegionState implements ShardState {
     @Override
     public long computeHash() {
         var hasher = new StateHash();
-        long hash = hasher.hashEncoding(this::writeWithoutEntities);
-        for (Entity entity : entities.getAll()) {
-            hash = hash * 31 + hasher.hashEncoding(entity::write);
-        }
-        return hash;
+        return hasher.hashEncoding(this::writeWithoutEntities) * 31 + entities.computeHash(hasher::hashEncoding);
     }
 
     @Override
@@ -239,22 +236,25 @@ public final class RegionState implements ShardState {
     private void applyInputs(Entry.InputBatch batch) {
         ByteReader reader = inputReader;
         reader.wrap(batch.records(), 0, batch.records().length);
+        EntityCursor row = entities.createCursor();
         while (reader.hasRemaining()) {
             int offset = reader.position();
             long avatarId = reader.readVarint();
-            Avatar avatar = entities.findAvatar(avatarId);
+            boolean present = Ids.isAvatar(avatarId) && row.moveToEntity(avatarId);
             long sessionEpoch = reader.readVarint();
             long sequence = reader.readVarint();
             Input input = Input.read(reader);
             Action action = input.action();
             int hint = action == null ? 0 : (int) reader.readVarint();
-            if (avatar != null && sessionEpoch != avatar.getSessionEpoch()) {
-                observer.onInputFenced(batch.gatewayNodeId(), avatar);
-            } else if (avatar != null && sequence == avatar.lastInputSequence() + 1 && avatar.applyMovement(input)) {
+            if (present && sessionEpoch != row.getSessionEpoch()) {
+                observer.onInputFenced(batch.gatewayNodeId(), (Avatar) row.peekEntity());
+            } else if (present && sequence == row.lastInputSequence() + 1 && Movements.applyInput(row, input)) {
                 if (action != null) {
-                    actions.apply(avatar, action, hint, entryFormatVersion);
+                    actions.apply((Avatar) row.getEntity(), action, hint, entryFormatVersion);
+                    // A drop adds an entity, which invalidates the cursor.
+                    row = entities.createCursor();
                 }
-            } else if ((avatar == null || sequence > avatar.lastInputSequence()) && batch.gatewayNodeId() != 0) {
+            } else if ((!present || sequence > row.lastInputSequence()) && batch.gatewayNodeId() != 0) {
                 observer.onInputDeferred(avatarId, batch.records(), offset, reader.position() - offset);
             }
         }
@@ -262,11 +262,14 @@ public final class RegionState implements ShardState {
 
     private void advanceTimers(int elapsedMs) {
         hints.removeExpired(nowMs);
-        for (Entity entity : entities.getAll()) {
-            if (entity instanceof Avatar avatar && avatar.departure() == null) {
-                interactions.getTrades().advanceTime(avatar, elapsedMs);
-                teleports.advanceTime(avatar, elapsedMs);
-                if (avatar.advanceTime(elapsedMs)) {
+        for (EntityCursor row = entities.createCursor(); row.moveToNext(); ) {
+            if (row.isAvatar() && !row.hasDeparted()) {
+                if (row.findAvatarWithTimers() instanceof Avatar avatar) {
+                    interactions.getTrades().advanceTime(avatar, elapsedMs);
+                    teleports.advanceTime(avatar, elapsedMs);
+                }
+                if (Movements.advanceTime(row, elapsedMs)) {
+                    var avatar = (Avatar) row.getEntity();
                     avatar.expireSession();
                     releaseToHome(avatar);
                 }
@@ -286,8 +289,9 @@ public final class RegionState implements ShardState {
                         .forEach(traveller -> release(traveller, land.target(), land.reservationKey()));
             case Command.RefuseTeleport refuse ->
                 teleports.finish(entities.findAvatar(refuse.avatarId()), ActionStatus.REFUSED);
-            case Command.RenewSessions _ -> forEachAvatar(Avatar::renewSession);
-            case Command.CreditOutage credit -> forEachAvatar(avatar -> avatar.creditOutage(credit.outageMs()));
+            case Command.RenewSessions _ -> forEachAvatar(Movements::renewSession);
+            case Command.CreditOutage credit ->
+                forEachAvatar(avatar -> Movements.creditOutage(avatar, credit.outageMs()));
             case Command.TransferLeaves transfer -> {
                 RectangleSet formerBounds = territory.getBounds();
                 observer.onTransferApplied(transfer, territory.releaseLeaves(transfer), formerBounds);
@@ -301,10 +305,10 @@ public final class RegionState implements ShardState {
         }
     }
 
-    private void forEachAvatar(Consumer<Avatar> action) {
-        for (Entity entity : entities.getAll()) {
-            if (entity instanceof Avatar avatar) {
-                action.accept(avatar);
+    private void forEachAvatar(Consumer<EntityRow> action) {
+        for (EntityCursor row = entities.createCursor(); row.moveToNext(); ) {
+            if (row.isAvatar()) {
+                action.accept(row);
             }
         }
     }
@@ -325,22 +329,20 @@ public final class RegionState implements ShardState {
         release(avatar, new FrameReference(outbox.findHomeShardId(avatar.id()), 0), 0);
     }
 
-    /** Encodes the departed entities last, when nothing else in the entry can change them. */
-    private void sendDepartedEntities() {
-        for (Entity entity : entities.getChanged()) {
-            FrameReference target = entity.departure();
-            if (target != null && entity instanceof GroundObject object) {
-                trackObject(object, target.shardId());
-            }
-            if (target != null && target.shardId() != 0) {
-                outbox.send(
-                        target.shardId(),
-                        new ChannelMessage.Handoff(
-                                frameNumber, reservationKeys.remove(entity.id()), entity.encodeForHandoff()));
-                hints.add(entity.id(), target.shardId(), entity.ownershipEpoch() + 1, nowMs);
-                if (!ShardIds.isHome(target.shardId())) {
-                    observer.onReleased(entity);
-                }
+    /** Call it last, when nothing else in the entry can change {@code entity}. */
+    private void sendDepartedEntity(Entity entity) {
+        int targetShardId = Objects.requireNonNull(entity.departure()).shardId();
+        if (entity instanceof GroundObject object) {
+            trackObject(object, targetShardId);
+        }
+        if (targetShardId != 0) {
+            outbox.send(
+                    targetShardId,
+                    new ChannelMessage.Handoff(
+                            frameNumber, reservationKeys.remove(entity.id()), entity.encodeForHandoff()));
+            hints.add(entity.id(), targetShardId, entity.ownershipEpoch() + 1, nowMs);
+            if (!ShardIds.isHome(targetShardId)) {
+                observer.onReleased(entity);
             }
         }
     }

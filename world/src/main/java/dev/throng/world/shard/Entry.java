@@ -34,6 +34,7 @@ public record Entry(
     static final int MIN_FORMAT_VERSION = 2;
 
     private static final int HEADER_MARKER = 0;
+    private static final int ESTIMATED_OTHER_BYTES = 1 << 10;
 
     private static final RecordCodec<Changes> CHANGES_CODEC = RecordCodec.of(Changes.class);
 
@@ -73,7 +74,11 @@ public record Entry(
     }
 
     byte[] encode() {
-        var writer = new ByteWriter();
+        int estimatedBytes = ESTIMATED_OTHER_BYTES;
+        for (InputBatch batch : inputs) {
+            estimatedBytes += batch.records.length + Long.BYTES;
+        }
+        var writer = new ByteWriter(estimatedBytes);
         writer.writeByte(HEADER_MARKER);
         writer.writePacked(Long.reverseBytes(rulesId), Long.BYTES);
         writer.writeSigned(formatVersion);

@@ -14,26 +14,26 @@ class MovementCreditTest {
 
     @Test
     void creditCoversOnlyTheOutageAndSurvivesHandoff() {
-        avatar.creditOutage(70_000);
+        Movements.creditOutage(avatar, 70_000);
         Avatar installed = (Avatar) Entity.read(new ByteReader(avatar.encodeForHandoff()));
-        installed.advanceTime(14_000);
+        Movements.advanceTime(installed, 14_000);
 
         assertThat(countAllowedSteps(installed)).isEqualTo(Limits.MAX_INPUT_BURST + 70 * 21);
     }
 
     @Test
     void unusedCreditExpires() {
-        avatar.creditOutage(70_000);
-        avatar.advanceTime(14_000);
-        avatar.advanceTime(1_000);
+        Movements.creditOutage(avatar, 70_000);
+        Movements.advanceTime(avatar, 14_000);
+        Movements.advanceTime(avatar, 1_000);
 
         assertThat(countAllowedSteps(avatar)).isEqualTo(Limits.MAX_INPUT_BURST);
     }
 
     @Test
     void renewalOfSessionThatHasInputsGrantsNoCredit() {
-        avatar.advanceTime(Limits.TICK_MS);
-        avatar.renewSession();
+        Movements.advanceTime(avatar, Limits.TICK_MS);
+        Movements.renewSession(avatar);
 
         assertThat(countAllowedSteps(avatar)).isEqualTo(Limits.MAX_INPUT_BURST);
     }
@@ -43,8 +43,8 @@ class MovementCreditTest {
     void withholdingInputsBetweenRenewalsGainsNoDistance(int renewalCount) {
         countAllowedSteps(avatar);
         for (int count = 0; count < renewalCount; count++) {
-            avatar.advanceTime(5_000);
-            avatar.renewSession();
+            Movements.advanceTime(avatar, 5_000);
+            Movements.renewSession(avatar);
         }
 
         assertThat(countAllowedSteps(avatar)).isBetween(100 * renewalCount, 5 * 21 * renewalCount);
@@ -52,7 +52,7 @@ class MovementCreditTest {
 
     private static int countAllowedSteps(Avatar moving) {
         int stepCount = 0;
-        while (moving.applyMovement(new Input(Limits.MAX_STEP, 0, 0, 0, null))) {
+        while (Movements.applyInput(moving, new Input(Limits.MAX_STEP, 0, 0, 0, null))) {
             stepCount++;
         }
         return stepCount;

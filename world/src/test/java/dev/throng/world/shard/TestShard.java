@@ -18,8 +18,10 @@ import dev.throng.rules.GameRules;
 import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
+import dev.throng.world.entity.EntityCursor;
 import dev.throng.world.home.HomeState;
 import dev.throng.world.region.RegionState;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -172,10 +174,12 @@ final class TestShard {
             return (frameNumber, _, changedEntities) -> recordFrame(frameNumber, changedEntities);
         }
 
-        private void recordFrame(long frameNumber, List<? extends PublishedEntity> changedEntities) {
+        private void recordFrame(long frameNumber, Iterable<? extends PublishedEntity> changedRows) {
+            List<Entity> changedEntities = new ArrayList<>();
+            changedRows.forEach(row -> changedEntities.add(((EntityCursor) row).peekEntity()));
             encodedFrame.clear();
             encodedFrame.writeVarint(frameNumber);
-            changedEntities.forEach(entity -> ((Entity) entity).write(encodedFrame));
+            changedEntities.forEach(entity -> entity.write(encodedFrame));
             frame = changedEntities.stream()
                     .map(entity -> new Version(
                             entity.id(),

@@ -1,0 +1,107 @@
+package dev.throng.world.entity;
+
+import static dev.throng.world.entity.EntityRow.CREDIT_REMAINING_MS;
+import static dev.throng.world.entity.EntityRow.HEADING;
+import static dev.throng.world.entity.EntityRow.IDLE_MS;
+import static dev.throng.world.entity.EntityRow.LAST_INPUT_SEQUENCE;
+import static dev.throng.world.entity.EntityRow.MOVEMENT_BUDGET;
+
+import dev.throng.protocol.client.SessionLimits;
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.Input;
+import dev.throng.protocol.game.Limits;
+
+/** Applies an avatar's steps, and keeps the budget that limits its speed. It uses only the avatar's row. */
+public final class Movements {
+    /** A client's queue of inputs is full after this long. */
+    public static final int MAX_CREDITED_OUTAGE_MS = SessionLimits.MAX_UNACKNOWLEDGED_INPUTS * Limits.TICK_MS;
+
+    private static final int MAX_BUDGET = Limits.MAX_INPUT_BURST * Limits.MAX_STEP;
+    private static final int BUDGET_PER_SECOND = 21 * Limits.MAX_STEP;
+    private static final int MAX_CREDITED_BUDGET = SessionLimits.MAX_UNACKNOWLEDGED_INPUTS * Limits.MAX_STEP;
+
+    /** Covers a client's reconnection and the transfer of its backlog. */
+    private static final int CREDIT_LIFETIME_MS = 15_000;
+
+    /** A session is renewed every few seconds, and one that had inputs more recently than this is not cut off. */
+    private static final int MIN_CREDITED_IDLE_MS = 1_000;
+
+    private static final int MIN_INPUT_COST = 10;
+
+    private Movements() {}
+
+    /** Applies the movement of the next input, or returns false if the movement budget does not cover it yet. */
+    public static boolean applyInput(EntityRow avatar, Input input) {
+        int squaredLength = input.dx() * input.dx() + input.dy() * input.dy() + input.dz() * input.dz();
+        int cost = input.action() != null ? Limits.MAX_STEP : Math.max(MIN_INPUT_COST, (int) Math.sqrt(squaredLength));
+        int budget = avatar.getInt(MOVEMENT_BUDGET);
+        if (cost > budget) {
+            return false;
+        }
+        avatar.setInt(MOVEMENT_BUDGET, budget - cost);
+        avatar.setInt(IDLE_MS, 0);
+        avatar.setLong(LAST_INPUT_SEQUENCE, avatar.lastInputSequence() + 1);
+        avatar.setInt(HEADING, input.heading());
+        avatar.move(input.dx(), input.dy(), input.dz());
+        return true;
+    }
+
+    /** Lets {@code elapsedMs} pass, and returns whether the avatar has had no input for the logout timeout. */
+    public static boolean advanceTime(EntityRow avatar, int elapsedMs) {
+        int budget = avatar.getInt(MOVEMENT_BUDGET);
+        if (budget > MAX_BUDGET && avatar.getInt(CREDIT_REMAINING_MS) > elapsedMs) {
+            avatar.setInt(CREDIT_REMAINING_MS, avatar.getInt(CREDIT_REMAINING_MS) - elapsedMs);
+        } else {
+            avatar.setInt(MOVEMENT_BUDGET, Math.min(MAX_BUDGET, budget + elapsedMs * BUDGET_PER_SECOND / 1000));
+        }
+        float actionRate = avatar.getActionRate();
+        avatar.setActionRate(actionRate < 0.01f ? 0 : actionRate * (1 - elapsedMs / 5000f));
+        avatar.setInt(IDLE_MS, avatar.getInt(IDLE_MS) + elapsedMs);
+        return avatar.getInt(IDLE_MS) >= Limits.LOGOUT_TIMEOUT_MS;
+    }
+
+    /** Restarts the logout timeout, and treats the time without inputs as an outage. */
+    public static void renewSession(EntityRow avatar) {
+        int budget = avatar.getInt(MOVEMENT_BUDGET);
+        if (avatar.getInt(IDLE_MS) >= MIN_CREDITED_IDLE_MS && budget >= MAX_BUDGET) {
+            // Time counts once: an avatar earns nothing only while it exceeds the maximum, which the first credit makes
+            // it do.
+            creditOutage(avatar, budget > MAX_BUDGET ? avatar.getInt(IDLE_MS) : 1);
+        }
+        avatar.setInt(IDLE_MS, 0);
+    }
+
+    /** Adds the movement budget of {@code outageMs}, beyond the usual maximum. The excess expires. */
+    public static void creditOutage(EntityRow avatar, int outageMs) {
+        long budget = avatar.getInt(MOVEMENT_BUDGET) + (long) outageMs * BUDGET_PER_SECOND / 1000;
+        avatar.setInt(MOVEMENT_BUDGET, (int) Math.min(MAX_CREDITED_BUDGET, budget));
+        avatar.setInt(CREDIT_REMAINING_MS, CREDIT_LIFETIME_MS);
+    }
+
+    static void resetBudget(EntityRow avatar) {
+        avatar.setInt(MOVEMENT_BUDGET, MAX_BUDGET);
+        avatar.setInt(IDLE_MS, 0);
+    }
+
+    /** The remaining time of a credit counts, and is stored, only while the budget exceeds its maximum. */
+    static void writeFields(EntityRow avatar, ByteWriter writer) {
+        writer.writeByte(avatar.heading());
+        writer.writeVarint(avatar.lastInputSequence());
+        writer.writeVarint(avatar.getInt(MOVEMENT_BUDGET));
+        if (avatar.getInt(MOVEMENT_BUDGET) > MAX_BUDGET) {
+            writer.writeVarint(avatar.getInt(CREDIT_REMAINING_MS));
+        }
+        writer.writeVarint(avatar.getInt(IDLE_MS));
+    }
+
+    static void readFields(EntityRow avatar, ByteReader reader) {
+        avatar.setInt(HEADING, reader.readUnsignedByte());
+        avatar.setLong(LAST_INPUT_SEQUENCE, reader.readVarint());
+        avatar.setInt(MOVEMENT_BUDGET, (int) reader.readVarint());
+        if (avatar.getInt(MOVEMENT_BUDGET) > MAX_BUDGET) {
+            avatar.setInt(CREDIT_REMAINING_MS, (int) reader.readVarint());
+        }
+        avatar.setInt(IDLE_MS, (int) reader.readVarint());
+    }
+}
