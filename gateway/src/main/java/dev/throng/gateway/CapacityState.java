@@ -13,7 +13,7 @@ import static dev.throng.gateway.LatenessMonitor.SAMPLES_PER_SECOND;
  */
 record CapacityState(int usableCapacity, long lateCount, long stableCount, long punctualCount, int holdCount) {
     /** When all gateways become slow or recover together, their advertisements show it within this time. */
-    private static final int CONFIRMATION_COUNT = 4;
+    static final int CONFIRMATION_COUNT = 4;
 
     /** A reduction shows in the lateness after this time. */
     private static final int REDUCTION_INTERVAL_COUNT = 8;
@@ -50,7 +50,9 @@ record CapacityState(int usableCapacity, long lateCount, long stableCount, long 
                 int raised = (int) Math.min(sessionCapacity, Math.max(sessionCount, usableCapacity + increase));
                 yield new CapacityState(raised, 0, stableCount + 1, punctualCount + 1, holdCount);
             }
-            case MARGINAL -> new CapacityState(usableCapacity, 0, 0, punctualCount, holdCount);
+            case MARGINAL ->
+                new CapacityState(
+                        Math.clamp(sessionCount, usableCapacity, sessionCapacity), 0, 0, punctualCount, holdCount);
             case OVERLOADED, SLOW -> applyLateSample(comparison, sessionCount);
         };
     }

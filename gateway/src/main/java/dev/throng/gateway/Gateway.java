@@ -193,6 +193,7 @@ public final class Gateway implements Component {
         counters.set(Counter.DELAY_MS, lateness.delayMs());
         counters.set(Counter.BACKLOG_MS, lateness.backlogMs());
         counters.set(Counter.USABLE_CAPACITY, balancer.getUsableCapacity());
+        counters.set(Counter.SHEDDING_SUSPENDED, balancer.isSuspended() ? 1 : 0);
     }
 
     private void onNotice(int senderNodeId, WorldNotice notice) {

@@ -6,18 +6,22 @@ import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Advertisement.Lateness;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * How late a gateway is against the median of its peers. It is a pure function of their advertisements.
  *
  * @param excessCount the sessions that the gateway should and may shed now
  * @param targets the peers that can take sessions of a late gateway
+ * @param lateVerdictById the late gateways that have not been emptied, which can include this one
  */
-record PeerComparison(Verdict verdict, int excessCount, List<Target> targets) {
+record PeerComparison(Verdict verdict, int excessCount, List<Target> targets, Map<Integer, Verdict> lateVerdictById) {
     enum Verdict {
         PUNCTUAL,
-        /** Within the hysteresis: the gateway neither sheds nor is refilled. */
+        /** Within the hysteresis, or late but not allowed to shed: the gateway neither sheds nor is refilled. */
         MARGINAL,
         /** Late because of its sessions. */
         OVERLOADED,
@@ -43,20 +47,16 @@ record PeerComparison(Verdict verdict, int excessCount, List<Target> targets) {
 
     private static final double PUNCTUAL_TOLERANCE_FRACTION = 0.3;
 
-    /** One in this many gateways may shed at once, but at least {@link #MIN_SHEDDING_LIMIT}. */
-    private static final int GATEWAYS_PER_SHEDDING_GATEWAY = 5;
+    /** Only this many gateways shed at once, so that a brief cause moves few sessions and the effect shows before more follow. */
+    static final int MAX_SHEDDING_COUNT = 2;
 
-    private static final int MIN_SHEDDING_LIMIT = 2;
+    /** A gateway counts as emptied at this fraction of its peers' mean session count, since some clients cannot migrate. */
+    private static final double EMPTIED_FRACTION = 0.05;
 
     private static final double MAX_TARGET_WORK_MS = 0.8 * Limits.TICK_MS;
 
     /** With fewer sessions, fixed costs dominate the backlog. */
     private static final int MIN_EXTRAPOLATED_SESSION_COUNT = 100;
-
-    private static final Comparator<Advertisement.Gateway> BY_LATENESS = Comparator.comparingInt(
-                    (Advertisement.Gateway gateway) ->
-                            gateway.lateness().delayMs() + gateway.lateness().backlogMs())
-            .thenComparingInt(Advertisement.Gateway::getGatewayId);
 
     /** {@code peers} are the available gateways other than {@code own}. */
     static PeerComparison compareWithPeers(Advertisement.Gateway own, List<Advertisement.Gateway> peers) {
@@ -65,30 +65,28 @@ record PeerComparison(Verdict verdict, int excessCount, List<Target> targets) {
                 : Lateness.computeMedian(
                         peers.stream().map(Advertisement.Gateway::lateness).toList());
         Verdict verdict = classifyLateness(own.lateness(), median);
+        Map<Integer, Verdict> lateVerdictById = findLateGateways(own, peers, median);
         if (!verdict.isLate()) {
-            return new PeerComparison(verdict, 0, List.of());
+            return new PeerComparison(verdict, 0, List.of(), lateVerdictById);
         }
-        List<Advertisement.Gateway> competitors = peers.stream()
-                .filter(peer -> peer.sessionCount() > 0
-                        && classifyLateness(peer.lateness(), median).isLate())
+        // The order does not depend on the noisy lateness, so that all gateways agree on it.
+        List<Integer> sheddingOrder = lateVerdictById.keySet().stream()
+                .sorted(Comparator.comparing(gatewayId -> lateVerdictById.get(gatewayId) != Verdict.SLOW))
                 .toList();
+        if (sheddingOrder.indexOf(own.getGatewayId()) >= MAX_SHEDDING_COUNT) {
+            return new PeerComparison(Verdict.MARGINAL, 0, List.of(), lateVerdictById);
+        }
         List<Advertisement.Gateway> receivers = peers.stream()
                 .filter(peer -> !classifyLateness(peer.lateness(), median).isLate())
                 .toList();
-        int senderCount = competitors.size() + 1;
+        int senderCount = Math.clamp(lateVerdictById.size(), 1, MAX_SHEDDING_COUNT);
         List<Target> targets = listTargets(receivers, senderCount, Advertisement.Gateway::usableCapacity);
         if (verdict == Verdict.SLOW && sumHeadroom(targets) <= own.sessionCount()) {
             // A peer that was late until recently is better than a gateway that is slow now.
             targets = listTargets(receivers, senderCount, Advertisement.Gateway::sessionCapacity);
         }
-        long rank = competitors.stream()
-                .filter(peer -> BY_LATENESS.compare(peer, own) > 0)
-                .count();
-        if (rank >= Math.max(MIN_SHEDDING_LIMIT, (peers.size() + 1) / GATEWAYS_PER_SHEDDING_GATEWAY)) {
-            return new PeerComparison(verdict, 0, targets);
-        }
         int excessCount = verdict == Verdict.SLOW ? own.sessionCount() : estimateExcess(own, median);
-        return new PeerComparison(verdict, (int) Math.min(excessCount, sumHeadroom(targets)), targets);
+        return new PeerComparison(verdict, (int) Math.min(excessCount, sumHeadroom(targets)), targets, lateVerdictById);
     }
 
     /** Returns how many more sessions {@code gateway} can take before it reaches {@code capacity} or saturates. */
@@ -98,6 +96,21 @@ record PeerComparison(Verdict verdict, int excessCount, List<Target> targets) {
 
     static long sumHeadroom(List<Target> targets) {
         return targets.stream().mapToLong(Target::headroom).sum();
+    }
+
+    private static Map<Integer, Verdict> findLateGateways(
+            Advertisement.Gateway own, List<Advertisement.Gateway> peers, Lateness median) {
+        double meanSessionCount = peers.stream()
+                .mapToInt(Advertisement.Gateway::sessionCount)
+                .average()
+                .orElse(0);
+        Map<Integer, Verdict> verdictById = new TreeMap<>();
+        Stream.concat(peers.stream(), Stream.of(own))
+                .filter(gateway -> gateway.sessionCount() > meanSessionCount * EMPTIED_FRACTION)
+                .forEach(gateway ->
+                        verdictById.put(gateway.getGatewayId(), classifyLateness(gateway.lateness(), median)));
+        verdictById.values().removeIf(verdict -> !verdict.isLate());
+        return verdictById;
     }
 
     private static Verdict classifyLateness(Lateness lateness, Lateness median) {

@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 final class SessionBalancer {
     private final BalancePlanner planner;
     private final RandomGenerator random;
+    private final SheddingBudget budget = new SheddingBudget();
     private CapacityState capacity;
     private long sampleCount;
 
@@ -20,6 +21,11 @@ final class SessionBalancer {
 
     int getUsableCapacity() {
         return capacity.usableCapacity();
+    }
+
+    /** Returns whether the {@link SheddingBudget} has no permit left. */
+    boolean isSuspended() {
+        return budget.isSuspended();
     }
 
     /**
@@ -34,6 +40,11 @@ final class SessionBalancer {
                 gateways.stream()
                         .filter(gateway -> gateway.getGatewayId() != own.getGatewayId())
                         .toList());
+        budget.applySample(comparison.lateVerdictById());
+        if (comparison.verdict().isLate() && !budget.allowsShedding(comparison.verdict())) {
+            comparison =
+                    new PeerComparison(PeerComparison.Verdict.MARGINAL, 0, List.of(), comparison.lateVerdictById());
+        }
         capacity = capacity.applySample(comparison, own.sessionCount(), own.sessionCapacity());
         if (capacity.isConfirmedLate()) {
             sampleCount = 0;

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The control loop from the monitor to the pacer, around a model in which sessions cost CPU time, unlike in the simulator. */
@@ -21,13 +22,19 @@ class SessionBalancerTest {
     private static final int GOSSIP_INTERVAL_MS = 250;
     private static final int SESSION_COUNT = 1_660;
     private static final double WORK_MS_PER_SESSION = 25.0 / SESSION_COUNT;
+    private static final double RESUME_MS = 0.3;
     private static final ClusterDefinition CLUSTER = new ClusterDefinition(1, List.of(createDescriptor(1_000)));
 
-    private final SplittableRandom random = new SplittableRandom(1);
+    private SplittableRandom random = new SplittableRandom(1);
     private List<ModelGateway> gateways = List.of();
     private List<Advertisement.Gateway> advertisements = List.of();
     private long nowMs;
     private int redirectCount;
+
+    /** Whether a migration costs a resume, and then CPU time on both machines that the backlog does not show. */
+    private boolean costlyMigrations;
+
+    private boolean stallsWhenSaturated;
 
     private final class ModelGateway {
         final SharedState shared = new SharedState(CLUSTER, GatewayOptions.DEFAULTS, _ -> {
@@ -40,6 +47,13 @@ class SessionBalancerTest {
         double speed = 1;
         int roundTripMs = 1;
         boolean periodicallyStopped;
+
+        /** The work of other processes on the machine in each tick. */
+        double otherWorkMs;
+
+        int unmovedCount = SESSION_COUNT;
+        int arrivalCount;
+        boolean saturated;
 
         ModelGateway(int gatewayId) {
             advertiser = new GatewayAdvertiser(
@@ -56,25 +70,37 @@ class SessionBalancerTest {
             return getSessionCount() * WORK_MS_PER_SESSION / speed;
         }
 
+        double getHiddenWorkMs() {
+            int arrivedCount = getSessionCount() - unmovedCount;
+            int departedCount = SESSION_COUNT - unmovedCount;
+            double migrationMs = (arrivedCount + departedCount / 2.0) * WORK_MS_PER_SESSION
+                    + arrivalCount * RESUME_MS * LatenessMonitor.SAMPLES_PER_SECOND / 20;
+            return (otherWorkMs + (costlyMigrations ? migrationMs : 0)) / speed;
+        }
+
         void poll() {
             if (periodicallyStopped && nowMs % 100 < 60) {
                 return;
             }
-            monitor.recordRoundTrip(roundTripMs * MS);
+            monitor.recordRoundTrip((roundTripMs + (saturated && stallsWhenSaturated ? 60 : 0)) * MS);
             if (monitor.pollSample(nowMs * MS)) {
                 advertiser.setLateness(monitor.getLateness());
                 balancer.planRedirects(advertiser.describeCurrentState(), advertisements)
                         .ifPresent(plan -> pacer.setPlan(plan, getSessionCount()));
                 advertiser.setUsableCapacity(balancer.getUsableCapacity());
-                double backlogMs = getWorkMs() >= 50 ? 1_000 : getWorkMs() * random.nextDouble(0.85, 1.15);
+                saturated = getWorkMs() + getHiddenWorkMs() >= 50;
+                arrivalCount = 0;
+                double backlogMs = saturated ? 1_000 : getWorkMs() * random.nextDouble(0.85, 1.15);
                 monitor.recordBacklog((long) (backlogMs * MS));
             }
-            for (Redirect redirect; (redirect = pacer.takePlannedRedirect()) != null; redirectCount++) {
+            for (Redirect redirect;
+                    getSessionCount() > 0 && (redirect = pacer.takePlannedRedirect()) != null;
+                    redirectCount++) {
+                unmovedCount -= costlyMigrations && random.nextInt(getSessionCount()) < unmovedCount ? 1 : 0;
                 shared.sessionCount.decrementAndGet();
-                gateways.get(redirect.gateway().nodeId() - 1)
-                        .shared
-                        .sessionCount
-                        .incrementAndGet();
+                ModelGateway target = gateways.get(redirect.gateway().nodeId() - 1);
+                target.shared.sessionCount.incrementAndGet();
+                target.arrivalCount++;
             }
         }
     }
@@ -131,14 +157,16 @@ class SessionBalancerTest {
     }
 
     @Test
-    void oneGatewayInFiveShedsAtOnce() {
+    void twoGatewaysShedAtOnceUntilAllSlowOnesAreEmpty() {
         startGateways(40);
         gateways.subList(0, 15).forEach(gateway -> gateway.roundTripMs = 81 + 10 * gateways.indexOf(gateway) / 2);
         countRedirects(2);
 
         assertThat(gateways)
                 .filteredOn(gateway -> gateway.getSessionCount() < SESSION_COUNT)
-                .hasSizeBetween(7, 10);
+                .hasSize(2);
+        countRedirects(30);
+        assertThat(gateways.subList(0, 15)).allMatch(gateway -> gateway.getSessionCount() == 0);
     }
 
     @Test
@@ -165,6 +193,62 @@ class SessionBalancerTest {
             totalCount += countRedirects(35);
         }
         assertThat(totalCount).isBetween(SESSION_COUNT, 4 * SESSION_COUNT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 8, 3, false", "2, 8, 3, true", "3, 20, 30, false", "4, 20, 30, true", "5, 58, 30, true"})
+    void sheddingThatSaturatesItsTargetsStops(long seed, int lateCount, int lateSeconds, boolean stalling) {
+        startNearlySaturatedGateways(seed, stalling);
+        int totalCount = halveCpus(lateCount, lateSeconds) + countRedirects(10);
+
+        assertThat(gateways).filteredOn(gateway -> gateway.saturated).hasSizeLessThan(gateways.size() / 10 + 1);
+        assertThat(totalCount + countRedirects(300)).isLessThan(gateways.size() * SESSION_COUNT / 5);
+        assertThat(gateways).filteredOn(gateway -> gateway.saturated).hasSizeLessThan(gateways.size() / 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoSlowGatewaysAreEmptiedWhileSheddingIsSuspended(boolean slowNetwork) {
+        startNearlySaturatedGateways(1, false);
+        halveCpus(20, 30);
+        countRedirects(10);
+        List<ModelGateway> slowGateways = gateways.subList(56, 58);
+        assertThat(slowGateways).allMatch(gateway -> gateway.balancer.isSuspended());
+
+        for (ModelGateway slow : slowGateways) {
+            slow.periodicallyStopped = !slowNetwork;
+            slow.roundTripMs = slowNetwork ? 81 : 1;
+        }
+        countRedirects(4);
+
+        assertThat(slowGateways).allMatch(gateway -> gateway.getSessionCount() == 0);
+    }
+
+    @Test
+    void gatewaysThatSaturateOneAfterAnotherAreRelievedWhileThatHelps() {
+        startGateways(42);
+        for (ModelGateway late : gateways.subList(0, 6)) {
+            late.speed = 0.45;
+            countRedirects(10);
+            assertThat(gateways).noneMatch(gateway -> gateway.saturated);
+        }
+    }
+
+    /** Returns the redirects in that time. */
+    private int halveCpus(int gatewayCount, int seconds) {
+        gateways.subList(0, gatewayCount).forEach(gateway -> gateway.speed = 0.5);
+        int count = countRedirects(seconds);
+        gateways.forEach(gateway -> gateway.speed = 1);
+        return count;
+    }
+
+    /** Starts 58 gateways whose machines are 70 to 96% busy. */
+    private void startNearlySaturatedGateways(long seed, boolean stalling) {
+        random = new SplittableRandom(seed);
+        costlyMigrations = true;
+        stallsWhenSaturated = stalling;
+        startGateways(58);
+        gateways.forEach(gateway -> gateway.otherWorkMs = random.nextDouble(10, 23));
     }
 
     /** Returns the first gateway. */

@@ -45,6 +45,7 @@ public enum Counter {
     DELAY_MS,
     BACKLOG_MS,
     USABLE_CAPACITY,
+    SHEDDING_SUSPENDED,
     VIEWS,
     MIRROR_ENTITIES,
     MIRROR_HANDLES,

@@ -1,0 +1,80 @@
+package dev.throng.gateway;
+
+import static dev.throng.gateway.LatenessMonitor.SAMPLES_PER_SECOND;
+
+import dev.throng.gateway.PeerComparison.Verdict;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Bounds the cluster's shedding, and suspends it when it does not help. Shedding needs a permit from a token bucket. A permit ends
+ * when a further gateway becomes late; if that happens while others shed, the migrations count as its cause. Each gateway derives about
+ * the same state from the advertisements. All durations are counts of the {@link LatenessMonitor}'s samples.
+ */
+final class SheddingBudget {
+    private static final int SAMPLES_PER_PERMIT = 30 * SAMPLES_PER_SECOND;
+    private static final int MAX_CREDIT_SAMPLES = 6 * SAMPLES_PER_PERMIT;
+    private static final int SUSPENSION_SAMPLES = 120 * SAMPLES_PER_SECOND;
+
+    /** A migration shows in its target's lateness no sooner than the first of these times, and no later than the second. */
+    private static final int MIN_EFFECT_SAMPLES = SAMPLES_PER_SECOND;
+
+    private static final int MAX_EFFECT_SAMPLES = 5 * SAMPLES_PER_SECOND;
+
+    private final Map<Integer, Integer> lateCountById = new HashMap<>();
+    private final Map<Integer, Long> lastSlowIndexById = new HashMap<>();
+    private long sampleIndex;
+    private long permitStartIndex;
+    private long permitUseIndex;
+    private int creditSamples = MAX_CREDIT_SAMPLES;
+    private boolean permitted;
+
+    /** Call it once per sample with {@link PeerComparison#lateVerdictById}. */
+    void applySample(Map<Integer, Verdict> lateVerdictById) {
+        sampleIndex++;
+        creditSamples = Math.min(creditSamples + 1, MAX_CREDIT_SAMPLES);
+        lateCountById.keySet().retainAll(lateVerdictById.keySet());
+        lastSlowIndexById.values().removeIf(index -> sampleIndex - index > MAX_EFFECT_SAMPLES);
+        lateVerdictById.forEach(this::onLateGateway);
+    }
+
+    boolean allowsShedding(Verdict verdict) {
+        return !isSuspended() || isExempt(verdict);
+    }
+
+    boolean isSuspended() {
+        return !permitted && creditSamples < SAMPLES_PER_PERMIT;
+    }
+
+    private void onLateGateway(int gatewayId, Verdict verdict) {
+        int lateCount = lateCountById.merge(gatewayId, 1, Integer::sum);
+        if (lateCount < CapacityState.CONFIRMATION_COUNT) {
+            return;
+        }
+        if (verdict == Verdict.SLOW) {
+            lastSlowIndexById.put(gatewayId, sampleIndex);
+        }
+        if (isExempt(verdict)) {
+            return;
+        }
+        if (permitted
+                && lateCount == CapacityState.CONFIRMATION_COUNT
+                && sampleIndex - permitStartIndex > MIN_EFFECT_SAMPLES) {
+            permitted = false;
+            if (sampleIndex - permitUseIndex <= MAX_EFFECT_SAMPLES) {
+                creditSamples = SAMPLES_PER_PERMIT - SUSPENSION_SAMPLES;
+            }
+        }
+        if (!permitted && creditSamples >= SAMPLES_PER_PERMIT) {
+            creditSamples -= SAMPLES_PER_PERMIT;
+            permitStartIndex = sampleIndex;
+            permitted = true;
+        }
+        permitUseIndex = sampleIndex;
+    }
+
+    /** P5 covers any two slow gateways, so they need no permit unless further ones have just been slow. */
+    private boolean isExempt(Verdict verdict) {
+        return verdict == Verdict.SLOW && lastSlowIndexById.size() <= PeerComparison.MAX_SHEDDING_COUNT;
+    }
+}
