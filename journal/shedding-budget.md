@@ -1,0 +1,50 @@
+# The shedding budget
+
+## Problem
+
+A full-size run on 58 gateways made 146,000 redirects for 70,000 sessions ([stationary-gateway.md](stationary-gateway.md)). A fifth of the gateways could shed at once, and an emptied
+gateway freed its slot immediately. That limited the rate but not the total, and nothing observed whether the targets became late.
+
+## The model
+
+`SessionBalancerTest` runs the real monitor, balancer and pacer on 58 gateways of 1,660 sessions, 96,280 in all. Their machines are 70 to 96% busy, partly with work that the backlog does not show.
+A resume costs 0.3 ms. A migrated session costs its target twice as much as before and its source half as much, as over a software tunnel. These costs are assumptions.
+Optionally a saturated machine also stalls its cluster thread, so that it looks slow whatever its load.
+
+The figures cover 340 s, as ranges over three seeds each with and without those stalls. The causes are: 8 gateways at half their CPU for 3 s; 20 for 30 s; two with 80 ms of delay for 15 s; and
+one gateway in 30 at 70% of its CPU, drawn anew every 3 s for 180 s.
+
+| Cause | Redirects before | After | Saturated gateways at the end, before | After |
+| --- | --- | --- | --- | --- |
+| 8 for 3 s | 22,541 to 30,445 | 7,143 to 14,573 | 35 to 48 | 1 to 11 |
+| 20 for 30 s | 24,105 to 34,482 | 6,745 to 13,863 | 40 to 58 | 3 to 10 |
+| Two slow | 25,954 to 35,599 | 7,490 to 16,116 | 39 to 56 | 2 to 11 |
+| Random | 25,564 to 30,970 | 6,923 to 12,402 | 45 to 56 | 3 to 10 |
+
+Without the lasting cost the cluster never saturates for good, so the old mechanism kept redirecting:
+
+| Cause | Redirects before | After |
+| --- | --- | --- |
+| 8 for 3 s | 17,425 to 76,154 | 4,526 to 6,128 |
+| 20 for 30 s | 48,605 to 125,795 | 8,212 to 11,925 |
+| Two slow | 6,123 to 6,138 | The same |
+| Random | 172,388 to 432,467 | 5,535 to 49,761 |
+
+Halving all gateways' CPUs moves no session in either version. Two slow gateways are empty within 4 s, also during a suspension.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A budget of sessions for all shedding | Rejected without a run: P5 and P6 together demand that two slow gateways are emptied about every 15 s, which no useful budget allows. Hence the exemption |
+| Refund a gateway that is still slow when empty | Rejected without a run: a tunnel keeps an emptied machine busy too |
+| Two permits, and one more every 120 s | 11,000 to 23,000 redirects with stalls, and up to 33 saturated gateways. A gateway that had lost its permit was still emptied by balancing, toward its lowered usable capacity. With that fixed, up to 16 |
+| Cheap permits, and a suspension after a failure (chosen) | Up to 11. Six gateways that saturate one after another are all relieved, which two permits would not do |
+| Suspend refills too | Fewer saturated gateways with the lasting cost, for example 0 to 2 instead of 3 to 6. Without it, up to 4 stayed saturated 10 s after the cause had ended, against none. Dropped for P6 |
+
+## Costs
+
+- Fifteen slow gateways are emptied in pairs, at about 3 s a pair, where eight had shed at once.
+- An overloaded gateway stays overloaded during a suspension.
+- A gateway whose load stalls its cluster thread cannot be told from a slow one, and uses the exemption. That is the upper end of each range above.
+- Nothing returns a session to the gateway that it came from, so a lasting cost of migration stays.
