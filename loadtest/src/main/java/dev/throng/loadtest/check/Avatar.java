@@ -157,6 +157,17 @@ final class Avatar {
                         .count();
     }
 
+    /** Returns whether the client certainly knew an owner other than {@code nodeId} between {@code startUs} and {@code endUs}. */
+    boolean hadOtherOwner(int nodeId, long startUs, long endUs) {
+        return startUs <= endUs
+                && !slowReader
+                && sawAllVersions(startUs, endUs)
+                && Stream.concat(
+                                Stream.of(findRoute(startUs)),
+                                routes.stream().filter(route -> route.startUs > startUs && route.startUs <= endUs))
+                        .anyMatch(route -> route.ownerNodeId >= 0 && route.ownerNodeId != nodeId);
+    }
+
     /** Returns the owner that the client knew at {@code timeUs}, or -1. */
     int findOwnerNodeId(long timeUs) {
         return findRoute(timeUs).ownerNodeId;

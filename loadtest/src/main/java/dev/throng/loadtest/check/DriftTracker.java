@@ -25,8 +25,8 @@ final class DriftTracker {
     /** The distance by which the crowd and the borders of its owners can exceed its sampled bounds. */
     private static final int CROWD_MARGIN = 10_000;
 
-    /** A node's latest report, and until when its moves may come from leaves that it has lost near the crowd, and elsewhere. */
-    private record NodeReport(long timeUs, ServerSample sample, long nearLossEndUs, long distantLossEndUs) {}
+    /** A node's latest report, when it last lost a leaf near the crowd, and until when its moves may come from leaves that it has lost elsewhere. */
+    private record NodeReport(long timeUs, ServerSample sample, long nearLossUs, long distantLossEndUs) {}
 
     private final Run run;
     private final RunPlan.Oscillation oscillation;
@@ -59,17 +59,22 @@ final class DriftTracker {
         var report = new NodeReport(
                 timeUs,
                 sample,
-                nearCount > 0 ? timeUs + MINUTE_SECONDS * Run.SECOND_US : previous.nearLossEndUs,
+                nearCount > 0 ? timeUs : previous.nearLossUs,
                 lostLeaves.size() > nearCount ? timeUs + MAX_MOVE_DELAY_US : previous.distantLossEndUs);
         reports.put(sample.nodeId(), report);
         long moveCount = sample.repartitionMoveCount()
                 - (previous.sample.bootNonce() == sample.bootNonce() ? previous.sample.repartitionMoveCount() : 0);
-        if (moveCount == 0 || (timeUs <= report.distantLossEndUs && timeUs > report.nearLossEndUs)) {
+        boolean distantLoss = timeUs <= report.distantLossEndUs;
+        if (moveCount == 0 || (distantLoss && timeUs > report.nearLossUs + MINUTE_SECONDS * Run.SECOND_US)) {
             return;
         }
         // A report and a client's route are each up to a second late.
         var interval = new Interval(previous.timeUs - Run.SECOND_US, timeUs + Run.SECOND_US);
+        // A lost leaf displaces only the avatars that the node has owned ever since.
         long possibleCount = streamCrowd()
+                .filter(avatar -> !distantLoss
+                        || !avatar.hadOtherOwner(
+                                sample.nodeId(), report.nearLossUs + Run.SECOND_US, interval.startUs()))
                 .mapToLong(avatar -> avatar.countPossibleHandoffs(sample.nodeId(), interval))
                 .sum();
         moveCountBySecond.merge(Run.toSecond(timeUs), Math.min(moveCount, possibleCount), Long::sum);

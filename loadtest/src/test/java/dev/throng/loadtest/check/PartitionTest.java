@@ -60,13 +60,17 @@ class PartitionTest extends SyntheticRunTestBase {
     void exemptsOnlyMovesOfNodeThatHasJustLostDistantLeavesAlone(
             int nearLossSecond, int distantLossSecond, boolean violated) {
         repartitionAt(100, 2);
-        run.statusDoctorBySecond = run.statusDoctorBySecond.andThen((second, status) -> {
-            if (status.nodeId == 2) {
-                status.area = Stream.of(VENUE, new Rectangle(0, 0, 10_000, 10_000))
-                        .filter(leaf -> second < (leaf.equals(VENUE) ? nearLossSecond : distantLossSecond))
-                        .toList();
-            }
-        });
+        loseLeaves(nearLossSecond, distantLossSecond);
+        assertFinding(violated, Promise.P7, "repartitioning moved 5 avatars");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"70, 100, false", "40, 100, true", "99, 100, true", "70, 200, true"})
+    void exemptsOnlyAvatarsThatLeftTheNodeBetweenItsNearAndDistantLoss(
+            int absenceSecond, int distantLossSecond, boolean violated) {
+        repartitionAt(100, 2);
+        loseLeaves(50, distantLossSecond);
+        run.ownerByAvatarAndTick = (avatarId, tick) -> avatarId <= 2 || tick / 20 == absenceSecond ? 1 : 2;
         assertFinding(violated, Promise.P7, "repartitioning moved 5 avatars");
     }
 
@@ -176,6 +180,16 @@ class PartitionTest extends SyntheticRunTestBase {
         run.oscillations = List.of(new RunPlan.Oscillation("strangers", 0, 130_000, 10_000, 100));
         run.statusDoctorBySecond = (second, status) -> status.counters.put(
                 WorldStatus.REPARTITION_MOVES, second >= moveSecond && status.nodeId == nodeId ? 5L : 0);
+    }
+
+    private void loseLeaves(int nearLossSecond, int distantLossSecond) {
+        run.statusDoctorBySecond = run.statusDoctorBySecond.andThen((second, status) -> {
+            if (status.nodeId == 2) {
+                status.area = Stream.of(VENUE, new Rectangle(0, 0, 10_000, 10_000))
+                        .filter(leaf -> second < (leaf.equals(VENUE) ? nearLossSecond : distantLossSecond))
+                        .toList();
+            }
+        });
     }
 
     /** The only visitor leaves after 10 s; all five nodes serve the venue from 3 s until {@code releaseSecond}. */
