@@ -2,6 +2,7 @@ package dev.throng.simulation.crowd;
 
 import static dev.throng.simulation.crowd.Populations.DANCE;
 import static dev.throng.simulation.crowd.Populations.createScenario;
+import static dev.throng.simulation.crowd.Populations.oscillate;
 import static dev.throng.simulation.crowd.Populations.population;
 import static dev.throng.simulation.crowd.Populations.rectangle;
 import static dev.throng.simulation.crowd.Populations.step;
@@ -86,6 +87,20 @@ class SlowNodeTest {
         run.cluster.listRunningNodes().subList(0, slowCount).forEach(node -> faults.injectCpuSteal(node, 0.3, 50));
 
         assertThat(run.runUntil(70).getCounter("avoidances")).isEqualTo(expectedAvoidedCount);
+    }
+
+    @Test
+    void cpuStealMovesNoOscillatingCrowdUntilItStops() {
+        String crowd = population("crowd", 800, FIELD, 0, 5, oscillate(10, 6, 2, 30), step(140, "dance", ""));
+        var run = new CrowdRun(createScenario(1, 220, crowd), NODE_COUNT, CAPACITY);
+        run.crowd.minStep = 100;
+        run.runUntil(70);
+        WorldCluster.Node slowNode = findBusiestNode(run);
+        new CrowdFaults(run.cluster, 1).injectCpuSteal(slowNode, 0.4, 150);
+
+        assertThat(countMoves(run, 70, 140)).isLessThan(800 / 20);
+        run.runToEnd();
+        assertThat(countAvatars(slowNode)).isZero();
     }
 
     @Test

@@ -91,7 +91,7 @@ public final class Advertiser {
 
     public void onTick(Collection<Leadership> leaderships) {
         tickCount++;
-        context.getSlowness().onTick();
+        context.getSlowness().onTick(nodeLoad.isCrowdDrifting());
         context.getCapacityMeter().finishTick(Math.max(nodeLoad.getLoad(), nodeLoad.countAvatars()));
         if (tickCount - nodeAdvertisedTick >= NODE_INTERVAL_TICKS && isNodeDue()) {
             advertiseNode();

@@ -106,7 +106,8 @@ public final class SlownessDetector {
                         report.lateNodeIds().contains(context.getNodeId())));
     }
 
-    void onTick() {
+    /** Short stalls are no failure, so they start no evacuation while {@code crowdDrifting}, which P7 would count. */
+    void onTick(boolean crowdDrifting) {
         tickLateness.onTick(medianLateTickPercent);
         long nowNs = context.nanoTime();
         if (nowNs - evaluatedNs < INTERVAL_NS - Limits.TICK_NS / 2) {
@@ -130,7 +131,7 @@ public final class SlownessDetector {
             unchangedNs = nowNs;
         }
         boolean wasAvoided = avoided;
-        avoided = (slow || tickLateness.isOutlier()) && canBeAvoided();
+        avoided = (slow || (tickLateness.isOutlier() && (avoided || !crowdDrifting))) && canBeAvoided();
         if (avoided) {
             context.getCapacityMeter().limitToHalf();
             context.getMetrics().add("avoidances", wasAvoided ? 0 : 1);

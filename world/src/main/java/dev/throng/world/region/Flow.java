@@ -21,11 +21,23 @@ final class Flow {
     /** Limits the aspect ratio of the strips into which a marching crowd is cut. */
     private static final double MAX_SPEED_RATIO = 6;
 
+    /** Avatars move as one crowd if their net displacement is this fraction of the distance that they have walked. */
+    private static final double MIN_COHERENCE = 0.7;
+
+    /** Spans the time for which an oscillating crowd stands at a turning point. */
+    private static final long DRIFT_RETENTION_NS = TimeUnit.SECONDS.toNanos(60);
+
     private record Sample(Avatar avatar, int x, int y) {}
 
     private final List<Sample> samples = new ArrayList<>();
     private long sampledNs;
     private double speedRatio = 1;
+    private long driftEndNs = Long.MIN_VALUE;
+
+    /** Returns whether the avatars have recently moved in one direction. */
+    boolean isDrifting(long nowNs) {
+        return nowNs < driftEndNs;
+    }
 
     /** Returns the mean speed along x, relative to that along y. */
     double getSpeedRatio() {
@@ -38,14 +50,22 @@ final class Flow {
         }
         double distanceX = 0;
         double distanceY = 0;
+        double netX = 0;
+        double netY = 0;
         int count = 0;
         for (Sample sample : samples) {
             Avatar avatar = sample.avatar;
             if (avatar.departure() == null && avatar.isWithin(sample.x, sample.y, MAX_DISTANCE)) {
                 distanceX += Math.abs(avatar.x() - sample.x);
                 distanceY += Math.abs(avatar.y() - sample.y);
+                netX += avatar.x() - sample.x;
+                netY += avatar.y() - sample.y;
                 count++;
             }
+        }
+        if (Math.hypot(netX, netY)
+                > MIN_COHERENCE * Math.max(Math.hypot(distanceX, distanceY), SAMPLE_SIZE * BASE_SPEED)) {
+            driftEndNs = nowNs + DRIFT_RETENTION_NS;
         }
         double ratio = (distanceX / Math.max(1, count) + BASE_SPEED) / (distanceY / Math.max(1, count) + BASE_SPEED);
         speedRatio = Math.clamp(ratio, 1 / MAX_SPEED_RATIO, MAX_SPEED_RATIO);

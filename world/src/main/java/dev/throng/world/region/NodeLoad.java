@@ -93,6 +93,11 @@ public final class NodeLoad {
         return flow.getSpeedRatio();
     }
 
+    /** Returns whether the node's avatars have recently moved in one direction. */
+    public boolean isCrowdDrifting() {
+        return flow.isDrifting(context.nanoTime());
+    }
+
     /** Takes a sample of every leaf. */
     public List<LeafLoad> measureLeaves() {
         expectedTransfers.removeIf(expected -> context.nanoTime() - expected.expiryNs >= 0);
