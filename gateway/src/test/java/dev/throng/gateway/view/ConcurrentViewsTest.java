@@ -1,5 +1,6 @@
 package dev.throng.gateway.view;
 
+import dev.throng.gateway.view.fixture.FrameSink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.gateway.metrics.Counters;
@@ -8,7 +9,6 @@ import dev.throng.gateway.view.fixture.FakeEntity;
 import dev.throng.gateway.view.fixture.FakeWorld;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.RunningClock;
 import java.util.ArrayDeque;
@@ -31,14 +31,13 @@ class ConcurrentViewsTest {
     private volatile boolean finished;
 
     /** Polls one view without pause, and keeps its frames. */
-    private final class Reader implements ViewOwner, Runnable {
-        final FakeEntity avatar;
+    private final class Reader extends FrameSink implements Runnable {
         final ViewService views;
         final List<byte[]> frames = new ArrayList<>();
         final AtomicLong pollCount = new AtomicLong();
 
         Reader(FakeEntity avatar) {
-            this.avatar = avatar;
+            super(avatar);
             views = new ViewService(
                     world.getNode(1).mirror,
                     () -> {},
@@ -46,8 +45,6 @@ class ConcurrentViewsTest {
                     new RunningClock(world.network),
                     new Counters());
         }
-
-        ClientView view;
 
         @Override
         public void run() {
@@ -62,29 +59,8 @@ class ConcurrentViewsTest {
         }
 
         @Override
-        public long getStartNs() {
-            return 0;
-        }
-
-        @Override
-        public boolean isWritable() {
-            return true;
-        }
-
-        @Override
         public void sendFrame(byte[] bytes, int offset, int length) {
             frames.add(Arrays.copyOfRange(bytes, offset, offset + length));
-        }
-
-        @Override
-        public void onOwnVersion(long lastInputSequence, int regionId) {}
-
-        @Override
-        public void onRosterChange(Roster roster) {}
-
-        @Override
-        public void onResetRequired() {
-            throw new AssertionError("view of avatarId=%d was reset".formatted(avatar.id()));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.throng.gateway.view;
 
+import dev.throng.gateway.view.fixture.FrameSink;
 import dev.throng.gateway.view.fixture.FakeEntity;
 import dev.throng.gateway.view.fixture.FakeNode;
 import dev.throng.gateway.view.fixture.FakeWorld;
@@ -11,7 +12,6 @@ import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldNotice;
 import java.lang.management.ManagementFactory;
@@ -19,26 +19,20 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Measures one gateway thread that mirrors the whole field, without sockets: 60,000 avatars on 300 m by 300 m in 100 regions, all
- * changing on every tick, and views of avatars that are chosen at random. The optional arguments are a speed in centimetres per tick
- * at which everyone walks, where 0 means dancing in place, and the number of views. {@code docs/views.md} has the command.
+ * Measures one gateway thread that mirrors a whole field, without sockets. The field has 0.67 avatars per square metre, all changing on
+ * every tick, and the viewers are chosen at random. {@code docs/views.md} has the command and its arguments.
  */
 public final class ViewBenchmark {
-    private static final int REGION_SIZE = 3_000;
-    private static final int COLUMN_COUNT = 10;
-    private static final int REGION_COUNT = COLUMN_COUNT * COLUMN_COUNT;
-    private static final int AVATARS_PER_REGION = 600;
-    private static final int FIELD_SIZE = COLUMN_COUNT * REGION_SIZE;
+    private static final int SQUARE_CENTIMETRES_PER_AVATAR = 15_000;
+    private static final int LOGINS_PER_TICK = 1_000;
     private static final int ROUND_TICKS = 60;
     private static final int ROUND_COUNT = 5;
     private static final int GATEWAY_NODE_ID = 2;
     private static final int STANDBY_NODE_ID = 3;
 
-    private final class Client implements ViewOwner, ViewListener {
-        final FakeEntity avatar;
+    private final class Client extends FrameSink implements ViewListener {
         final ViewDecoder decoder;
         final int index = clients.size();
-        ClientView view;
         long byteCount;
         long frameCount;
         long updateCount;
@@ -47,7 +41,7 @@ public final class ViewBenchmark {
         long checksum;
 
         Client(FakeEntity avatar) {
-            this.avatar = avatar;
+            super(avatar);
             this.decoder = new ViewDecoder(avatar.id(), this);
         }
 
@@ -65,11 +59,6 @@ public final class ViewBenchmark {
         }
 
         @Override
-        public long getStartNs() {
-            return 0;
-        }
-
-        @Override
         public boolean isWritable() {
             return writable;
         }
@@ -80,17 +69,6 @@ public final class ViewBenchmark {
             frames.writeVarint(length);
             frames.writeRaw(bytes, offset, length);
         }
-
-        @Override
-        public void onOwnVersion(long lastInputSequence, int regionId) {}
-
-        @Override
-        public void onRosterChange(Roster roster) {}
-
-        @Override
-        public void onResetRequired() {
-            throw new IllegalStateException("view of avatarId=%d was reset".formatted(avatar.id()));
-        }
     }
 
     private final FakeWorld world = new FakeWorld(1, STANDBY_NODE_ID);
@@ -99,29 +77,29 @@ public final class ViewBenchmark {
     /** Keeps a tick's frames, so that decoding is timed apart from encoding. */
     private final ByteWriter frames = new ByteWriter(32 << 20);
 
+    private final int avatarCount;
+    private final int fieldSize;
     private int ticksPerFrame = 1;
     private boolean writable = true;
 
-    private ViewBenchmark(int speed, int viewCount) {
+    private ViewBenchmark(int speed, int avatarCount, int columnCount) {
+        this.avatarCount = avatarCount;
+        int regionSize = (int) Math.sqrt((double) avatarCount * SQUARE_CENTIMETRES_PER_AVATAR) / columnCount;
+        fieldSize = regionSize * columnCount;
         world.recordsVersions = false;
         world.behaviour = entity -> moveAvatar(entity, speed);
-        for (int index = 0; index < REGION_COUNT; index++) {
-            int minX = index % COLUMN_COUNT * REGION_SIZE;
-            int minY = index / COLUMN_COUNT * REGION_SIZE;
-            var bounds = new Rectangle(minX, minY, minX + REGION_SIZE, minY + REGION_SIZE);
+        for (int index = 0; index < columnCount * columnCount; index++) {
+            int minX = index % columnCount * regionSize;
+            int minY = index / columnCount * regionSize;
+            var bounds = new Rectangle(minX, minY, minX + regionSize, minY + regionSize);
             world.addRegion(bounds, 1, List.of(world.getNode(1)));
         }
-        world.addCrowd(REGION_COUNT * AVATARS_PER_REGION, new Rectangle(0, 0, FIELD_SIZE, FIELD_SIZE))
-                .subList(0, viewCount)
-                .forEach(avatar -> clients.add(new Client(avatar)));
     }
 
     public static void main(String[] arguments) {
         var benchmark = new ViewBenchmark(
-                arguments.length == 0 ? 0 : Integer.parseInt(arguments[0]),
-                arguments.length < 2 ? 2_400 : Integer.parseInt(arguments[1]));
-        benchmark.world.runFor(1_000);
-        benchmark.openViews(GATEWAY_NODE_ID);
+                parseArgument(arguments, 0, 0), parseArgument(arguments, 2, 60_000), parseArgument(arguments, 3, 10));
+        benchmark.fillField(parseArgument(arguments, 1, 2_400));
         benchmark.measureRound("warm-up", GATEWAY_NODE_ID, ROUND_TICKS);
         for (int round = 1; round <= ROUND_COUNT; round++) {
             benchmark.measureRound("steady " + round, GATEWAY_NODE_ID, ROUND_TICKS);
@@ -137,13 +115,28 @@ public final class ViewBenchmark {
         }
     }
 
+    private static int parseArgument(String[] arguments, int index, int defaultValue) {
+        return index < arguments.length ? Integer.parseInt(arguments[index]) : defaultValue;
+    }
+
+    /** The crowd arrives after the viewers, so neighbours have distant handles, as in a gateway that has been running. */
+    private void fillField(int viewCount) {
+        var field = new Rectangle(0, 0, fieldSize, fieldSize);
+        world.addCrowd(viewCount, field).forEach(avatar -> clients.add(new Client(avatar)));
+        world.runFor(1_000);
+        openViews(GATEWAY_NODE_ID);
+        for (int count = viewCount; count < avatarCount; count += LOGINS_PER_TICK) {
+            world.addCrowd(Math.min(LOGINS_PER_TICK, avatarCount - count), field);
+            world.runFor(Limits.TICK_MS);
+            decodeFrames(world.network.nanoTime());
+        }
+        resetTotals(world.getNode(GATEWAY_NODE_ID));
+    }
+
     private void resumeViews(int nodeId) {
         clients.forEach(client -> client.view.close());
         world.runFor(300);
-        FakeNode node = world.getNode(nodeId);
-        node.ingestNs = 0;
-        node.indexNs = 0;
-        node.pollNs = 0;
+        resetTotals(world.getNode(nodeId));
         openViews(nodeId);
         measureRound("first second after all resume", nodeId, 20);
     }
@@ -152,8 +145,8 @@ public final class ViewBenchmark {
     private void moveAvatar(FakeEntity avatar, int speed) {
         double angle = (double) avatar.id() + avatar.version() * speed / 1_000.0;
         world.moveAtRandom(avatar, 8);
-        avatar.x = Math.clamp(avatar.x + Math.round(speed * Math.cos(angle)), 0, FIELD_SIZE - 1);
-        avatar.y = Math.clamp(avatar.y + Math.round(speed * Math.sin(angle)), 0, FIELD_SIZE - 1);
+        avatar.x = Math.clamp(avatar.x + Math.round(speed * Math.cos(angle)), 0, fieldSize - 1);
+        avatar.y = Math.clamp(avatar.y + Math.round(speed * Math.sin(angle)), 0, fieldSize - 1);
         avatar.z = Math.clamp(avatar.z + world.random.nextLong(-8, 9), 0, 50);
         if (world.random.nextInt(80) == 0) {
             avatar.addEvent(
@@ -222,9 +215,13 @@ public final class ViewBenchmark {
                 node.ingestNs / updateCount,
                 (node.getCounter("streamBytes") - previousBytes) / updateCount,
                 maxTickNs / 1e6,
-                world.publishNs / ((double) REGION_COUNT * AVATARS_PER_REGION * tickCount),
+                world.publishNs / ((double) avatarCount * tickCount),
                 node.getCounter("mirrorEntities"),
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
+        resetTotals(node);
+    }
+
+    private void resetTotals(FakeNode node) {
         node.ingestNs = 0;
         node.indexNs = 0;
         node.pollNs = 0;
