@@ -6,7 +6,7 @@ import dev.throng.gateway.stream.PackedPosition;
 /** A reusable, consistent copy of an entity's latest mirrored version. */
 public final class EntitySnapshot {
     /** An earlier or the same version, from which this one differs only in the fields below. */
-    public EntityState base = EntityTable.NO_STATE;
+    public final EntityAttributes base = new EntityAttributes();
 
     public EntityStatus status = EntityStatus.UNKNOWN;
     public long version;
@@ -16,6 +16,9 @@ public final class EntitySnapshot {
     public long position;
 
     public int heading;
+
+    /** If it is false, this version has no event for any client. */
+    public boolean mayHaveEvents;
 
     /** The low bits of the number of a frame as of which this is the entity's version. */
     int frameBits;
@@ -28,12 +31,17 @@ public final class EntitySnapshot {
         return gap >= 0 && gap <= attributeAge;
     }
 
+    /** Returns whether this version came as a state without events, of which the snapshot is a complete copy. */
+    public boolean isCompleteState() {
+        return version == base.version && !mayHaveEvents;
+    }
+
     public boolean isInWorld() {
         return status == EntityStatus.LIVE || status == EntityStatus.IN_TRANSIT;
     }
 
     /** Returns the shard that has the entity after this version. */
     public int getNextShardId() {
-        return base.targetShardId() == EntityState.NO_TARGET ? base.regionId() : base.targetShardId();
+        return base.targetShardId == EntityState.NO_TARGET ? base.regionId : base.targetShardId;
     }
 }

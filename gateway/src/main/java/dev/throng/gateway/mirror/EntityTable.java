@@ -2,7 +2,6 @@ package dev.throng.gateway.mirror;
 
 import dev.throng.gateway.stream.EntityState;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -13,22 +12,20 @@ public final class EntityTable {
     /** The handle of an entity that is not mirrored. Its row is always {@link EntityStatus#UNKNOWN}. */
     public static final int NO_HANDLE = 0;
 
-    static final EntityState NO_STATE =
-            new EntityState(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, 0, EntityState.NO_TARGET, new byte[0]);
-
-    private static final class Storage {
-        final long[] rows;
-        final EntityState[] states;
-
-        Storage(long[] rows, EntityState[] states) {
-            this.rows = rows;
-            this.states = states;
+    private record Storage(long[] rows, long[] attributes, byte[][] customStates) {
+        Storage grow(int capacity) {
+            return new Storage(
+                    CacheLines.grow(rows, capacity),
+                    CacheLines.grow(attributes, capacity),
+                    Arrays.copyOf(customStates, capacity));
         }
     }
 
+    public final RecentEvents recentEvents = new RecentEvents();
+
     private final HandleMap handlesById = new HandleMap();
     private final AtomicInteger versionJumpCount = new AtomicInteger();
-    private volatile Storage storage = new Storage(EntityRows.growRows(new long[0], 1), new EntityState[] {NO_STATE});
+    private volatile Storage storage = new Storage(new long[0], new long[0], new byte[0][]).grow(1);
 
     /** Returns the {@link EntityRows} of all handles that exist now. Growth replaces the array, so use it for one loop only. */
     public long[] getRows() {
@@ -37,7 +34,7 @@ public final class EntityTable {
 
     /** Returns a number above every handle that exists now. */
     public int getCapacity() {
-        return storage.states.length;
+        return storage.customStates.length;
     }
 
     /** Returns how often a version has advanced so far that {@link EntityRows#getSampleGap} may have wrapped around. */
@@ -53,13 +50,13 @@ public final class EntityTable {
         Storage current;
         do {
             current = storage;
-        } while (!EntityRows.tryRead(current.rows, current.states, handle, snapshot));
+        } while (!EntityRows.tryRead(current.rows, current.attributes, current.customStates, handle, snapshot));
     }
 
     /** Reads the entity, looking it up only if {@code knownHandle} no longer leads to it, and returns its handle. */
     public int readEntity(long entityId, int knownHandle, EntitySnapshot snapshot) {
         readEntity(knownHandle, snapshot);
-        if (snapshot.status != EntityStatus.UNKNOWN && snapshot.base.id() == entityId) {
+        if (snapshot.status != EntityStatus.UNKNOWN && snapshot.base.id == entityId) {
             return knownHandle;
         }
         int handle = findHandle(entityId);
@@ -76,11 +73,10 @@ public final class EntityTable {
         scratch.position = checksum;
     }
 
-    /** Loads an entity's row and state into the cache, and returns a value without meaning. */
+    /** Loads an entity's row and attributes into the cache, and returns a value without meaning. */
     public long prefetchEntity(int handle) {
         Storage current = storage;
-        EntityState state = current.states[handle];
-        return EntityRows.prefetchRow(current.rows, handle) + state.id() + state.targetShardId();
+        return current.rows[CacheLines.getOffset(handle)] + current.attributes[CacheLines.getOffset(handle)];
     }
 
     /** Call it before an entity's version advances by {@code versionCount} at once. */
@@ -90,30 +86,30 @@ public final class EntityTable {
         }
     }
 
-    EntityState getState(int handle) {
-        return storage.states[handle];
-    }
-
     void addEntity(int handle, EntityState state, EntityStatus status, long frameNumber) {
-        Storage current = storage;
-        if (handle >= current.states.length) {
-            int capacity = handle + handle / 2 + 64;
-            storage = new Storage(EntityRows.growRows(current.rows, capacity), Arrays.copyOf(current.states, capacity));
+        if (handle >= getCapacity()) {
+            storage = storage.grow(handle + handle / 2 + 64);
         }
-        setState(handle, state, status, frameNumber);
+        setState(handle, state, status, frameNumber, 0, true);
         handlesById.setHandle(state.id(), handle);
     }
 
-    void setState(int handle, EntityState state, EntityStatus status, long frameNumber) {
+    /** {@link EntitySnapshot} describes the last two parameters. */
+    void setState(
+            int handle,
+            EntityState state,
+            EntityStatus status,
+            long frameNumber,
+            int attributeAge,
+            boolean mayHaveEvents) {
         Storage current = storage;
-        EntityState previous = Objects.requireNonNullElse(current.states[handle], NO_STATE);
         EntityRows.beginWrite(current.rows, handle);
-        current.states[handle] = state;
-        EntityRows.writeState(current.rows, handle, previous, state, status, frameNumber);
+        EntityAttributes.storeLine(current.attributes, current.customStates, handle, state);
+        EntityRows.writeState(current.rows, handle, state, status, frameNumber, attributeAge, mayHaveEvents);
     }
 
-    void removeEntity(int handle) {
+    void removeEntity(int handle, long entityId) {
         EntityRows.markUnknown(getRows(), handle);
-        handlesById.setHandle(getState(handle).id(), NO_HANDLE);
+        handlesById.setHandle(entityId, NO_HANDLE);
     }
 }

@@ -1,5 +1,6 @@
 package dev.throng.gateway.mirror;
 
+import dev.throng.gateway.stream.EntityState;
 import dev.throng.gateway.stream.RegionFrame;
 import dev.throng.gateway.stream.Step;
 import dev.throng.gateway.stream.StreamRequest;
@@ -31,6 +32,7 @@ public final class HistoryReader {
     private final Mirror mirror;
     private final DemandCollector demand;
     private final VersionRecord record = new VersionRecord();
+    private final EntityAttributes attributes = new EntityAttributes();
 
     // By age: index 0 is the latest version.
     private final RegionFrame[] frames = new RegionFrame[MAX_VERSION_COUNT];
@@ -49,21 +51,21 @@ public final class HistoryReader {
         if (versionCount > MAX_VERSION_COUNT) {
             return Result.EXPIRED;
         }
-        int regionId = latest.base.regionId();
+        int regionId = latest.base.regionId;
         FrameRing ring = mirror.findRing(regionId);
-        if (ring == null || ring.layoutId != latest.base.layoutId()) {
+        if (ring == null || ring.layoutId != latest.base.layoutId) {
             return awaitRegion(regionId);
         }
         long frameNumber = ring.getLatestFrameNumber();
         frameNumber -= (frameNumber - latest.frameBits) & EntityRows.FRAME_MASK;
-        int slot = latest.base.slot();
+        int slot = latest.base.slot;
         long inputSequence = latest.lastInputSequence;
         for (int age = 0; ; ) {
             RegionFrame frame = ring == null || frameNumber < 1 ? null : ring.findFrame(frameNumber);
             if (frame == null) {
                 return requestFrames(regionId, ring, frameNumber, versionCount - age);
             }
-            slot = slot < 0 ? frame.findDepartureSlot(latest.base.id()) : slot;
+            slot = slot < 0 ? frame.findDepartureSlot(latest.base.id) : slot;
             frameNumber--;
             int wordIndex = frame.findWordIndex(slot);
             if (wordIndex < 0) {
@@ -104,6 +106,12 @@ public final class HistoryReader {
         }
         record.read(frames[age], slots[age], words[age]);
         return record;
+    }
+
+    /** Returns the attributes of a record's state, which are valid until the next call. */
+    public EntityAttributes getAttributes(EntityState state) {
+        attributes.setState(state);
+        return attributes;
     }
 
     public int getStep(int age) {

@@ -120,7 +120,7 @@ final class MirrorWriter {
         for (int handle = 0; (handle = entityHandles.nextSetBit(handle + 1)) > 0; ) {
             long head = EntityRows.getHead(rows, handle);
             if (!EntityRows.isLive(head) && nowNs - leftTimesNs[handle] >= getRetirementDelayNs(handle, head)) {
-                table.removeEntity(handle);
+                table.removeEntity(handle, readAttributes(handle).id);
                 entityHandles.clear(handle);
                 retiredHandles.addInt(handle);
             }
@@ -130,14 +130,14 @@ final class MirrorWriter {
     }
 
     private boolean isIndexedInTransit(int handle, long nowNs) {
-        EntityState state = table.getState(handle);
+        EntityAttributes entity = readAttributes(handle);
         return nowNs - leftTimesNs[handle] < INDEXED_TRANSIT_NS
-                && (regions.contains(state.regionId()) || regions.contains(state.targetShardId()));
+                && (regions.contains(entity.regionId) || regions.contains(entity.targetShardId));
     }
 
     private long getRetirementDelayNs(int handle, long head) {
         boolean awaited = EntityRows.getStatus(head) == EntityStatus.IN_TRANSIT
-                && regions.contains(table.getState(handle).targetShardId());
+                && regions.contains(readAttributes(handle).targetShardId);
         return awaited ? MAX_TRANSIT_NS : RETIREMENT_DELAY_NS;
     }
 
@@ -148,7 +148,7 @@ final class MirrorWriter {
         // The rows are cold, and in this short loop their cache misses overlap.
         long checksum = 0;
         for (long mask = frame.getMask(block); mask != 0; mask &= mask - 1) {
-            checksum += EntityRows.prefetchRow(rows, handles[block * Long.SIZE + Long.numberOfTrailingZeros(mask)]);
+            checksum += EntityRows.getHead(rows, handles[block * Long.SIZE + Long.numberOfTrailingZeros(mask)]);
         }
         prefetchChecksum = checksum;
         int wordIndex = firstWordIndex;
@@ -159,7 +159,8 @@ final class MirrorWriter {
                 applyRecord(region, frame, slot, word);
                 rows = table.getRows();
             } else if (handles[slot] != EntityTable.NO_HANDLE) {
-                EntityRows.applyStep(rows, handles[slot], word, Step.getInputCount(word), frame.frameNumber, true);
+                EntityRows.applyStep(
+                        rows, handles[slot], word, Step.getInputCount(word), frame.frameNumber, RecentEvents.NO_NUMBER);
             }
         }
         return wordIndex;
@@ -169,9 +170,14 @@ final class MirrorWriter {
         record.read(frame, slot, word);
         int handle = region.handlesBySlot[slot];
         if (record.state != null) {
-            applyState(region, record.state, getStatus(record.state), frame.frameNumber, 0);
+            int eventCount = record.reader.readLength();
+            applyState(region, record.state, getStatus(record.state), frame.frameNumber, 0, eventCount > 0);
         } else if (handle != EntityTable.NO_HANDLE) {
-            EntityRows.applyStep(table.getRows(), handle, record.step, record.inputCount, frame.frameNumber, false);
+            byte[] events = record.copySharedEvents();
+            int eventsNumber =
+                    events == null ? RecentEvents.NO_NUMBER : table.recentEvents.addEntry(record.step, events);
+            EntityRows.applyStep(
+                    table.getRows(), handle, record.step, record.inputCount, frame.frameNumber, eventsNumber);
         }
     }
 
@@ -183,7 +189,7 @@ final class MirrorWriter {
         table.readEntity(table.findHandle(state.id()), known);
         boolean hint =
                 !known.isInWorld() && state.version() >= known.version && getStatus(state) == EntityStatus.IN_TRANSIT;
-        applyState(region, state, hint ? EntityStatus.UNKNOWN : getStatus(state), frameNumber, ageNs);
+        applyState(region, state, hint ? EntityStatus.UNKNOWN : getStatus(state), frameNumber, ageNs, true);
     }
 
     private static EntityStatus getStatus(EntityState state) {
@@ -193,7 +199,13 @@ final class MirrorWriter {
         return ShardIds.isHome(state.targetShardId()) ? EntityStatus.GONE : EntityStatus.IN_TRANSIT;
     }
 
-    private void applyState(RegionMirror region, EntityState state, EntityStatus status, long frameNumber, long ageNs) {
+    private void applyState(
+            RegionMirror region,
+            EntityState state,
+            EntityStatus status,
+            long frameNumber,
+            long ageNs,
+            boolean mayHaveEvents) {
         int handle = table.findHandle(state.id());
         if (handle != EntityTable.NO_HANDLE) {
             table.readEntity(handle, known);
@@ -202,7 +214,9 @@ final class MirrorWriter {
             }
             unbindSlot(handle, known.base);
             table.onVersionAdvance(state.version() - known.version);
-            table.setState(handle, state, status, frameNumber);
+            boolean keepsAttributes = state.version() == known.version + 1 && known.base.isUnchangedIn(state);
+            table.setState(
+                    handle, state, status, frameNumber, keepsAttributes ? known.attributeAge + 1 : 0, mayHaveEvents);
         } else {
             handle = allocator.allocateHandle();
             table.addEntity(handle, state, status, frameNumber);
@@ -219,10 +233,16 @@ final class MirrorWriter {
         }
     }
 
-    private void unbindSlot(int handle, EntityState state) {
-        RegionMirror region = regions.find(state.regionId());
-        if (region != null && isBound(region, handle, state)) {
-            region.handlesBySlot[state.slot()] = EntityTable.NO_HANDLE;
+    /** The result is valid until the next read. */
+    private EntityAttributes readAttributes(int handle) {
+        table.readEntity(handle, known);
+        return known.base;
+    }
+
+    private void unbindSlot(int handle, EntityAttributes entity) {
+        RegionMirror region = regions.find(entity.regionId);
+        if (region != null && isBound(region, handle, entity)) {
+            region.handlesBySlot[entity.slot] = EntityTable.NO_HANDLE;
         }
     }
 
@@ -231,7 +251,7 @@ final class MirrorWriter {
         long nowNs = runningClock.nanoTime();
         for (int handle : previousHandles) {
             if (EntityRows.isLive(EntityRows.getHead(rows, handle))
-                    && !isBound(region, handle, table.getState(handle))) {
+                    && !isBound(region, handle, readAttributes(handle))) {
                 EntityRows.markUnknown(rows, handle);
                 leftTimesNs[handle] = nowNs;
             }
@@ -244,7 +264,7 @@ final class MirrorWriter {
         long nowNs = runningClock.nanoTime();
         for (int handle = 0; (handle = entityHandles.nextSetBit(handle + 1)) > 0; ) {
             if (EntityRows.getStatus(EntityRows.getHead(rows, handle)) == EntityStatus.IN_TRANSIT
-                    && table.getState(handle).targetShardId() == regionId
+                    && readAttributes(handle).targetShardId == regionId
                     && Math.max(skippedFrameCount, (nowNs - leftTimesNs[handle]) / Limits.TICK_NS)
                             > KEYFRAME_DEPARTURE_FRAME_COUNT) {
                 EntityRows.markUnknown(rows, handle);
@@ -252,7 +272,7 @@ final class MirrorWriter {
         }
     }
 
-    private static boolean isBound(RegionMirror region, int handle, EntityState state) {
-        return state.slot() < region.handlesBySlot.length && region.handlesBySlot[state.slot()] == handle;
+    private static boolean isBound(RegionMirror region, int handle, EntityAttributes entity) {
+        return entity.slot < region.handlesBySlot.length && region.handlesBySlot[entity.slot] == handle;
     }
 }

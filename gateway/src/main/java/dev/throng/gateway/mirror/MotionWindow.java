@@ -1,7 +1,6 @@
 package dev.throng.gateway.mirror;
 
 import dev.throng.gateway.stream.Step;
-import dev.throng.protocol.client.Pose;
 import dev.throng.protocol.client.PoseCode;
 
 /**
@@ -25,12 +24,7 @@ final class MotionWindow {
     /** Bit {@code n} says that a sum starts after {@code n} steps. */
     private static final int START_MASK = 1 << START_INTERVAL | 1 << 2 * START_INTERVAL | 1 << MAX_STEP_COUNT;
 
-    // A signed change needs one bit more than its distance.
-    private static final byte[] HORIZONTAL_HEADERS =
-            PoseCode.SAMPLE.createHeaderTable(1 << HORIZONTAL_BITS, distance -> Pose.pack(2 * distance, 0, 0, 0));
-    private static final byte[] Z_AND_HEADING_HEADERS = PoseCode.SAMPLE.createHeaderTable(
-            2 << VERTICAL_BITS,
-            bits -> Pose.pack(0, 0, 2 * (bits % (1 << VERTICAL_BITS)), (bits >> VERTICAL_BITS) * 0xFF));
+    private static final HeaderTable HEADERS = HeaderTable.create(PoseCode.SAMPLE);
 
     private MotionWindow() {}
 
@@ -51,8 +45,10 @@ final class MotionWindow {
     /** Returns the header of a sample that covers any change within the window. */
     static int getSampleHeader(long window) {
         int sum = (int) (window >>> 2 * SUM_BITS);
-        return PoseCode.combineHeaders(
-                HORIZONTAL_HEADERS[sum & (HORIZONTAL_HEADERS.length - 1)],
-                Z_AND_HEADING_HEADERS[sum >> HORIZONTAL_BITS & (Z_AND_HEADING_HEADERS.length - 1)]);
+        int horizontal = sum & ((1 << HORIZONTAL_BITS) - 1);
+        int vertical = sum >> HORIZONTAL_BITS & ((1 << VERTICAL_BITS) - 1);
+        int turned = sum >> (SUM_BITS - 1) & 1;
+        // A signed change needs one bit more than its distance.
+        return HEADERS.findHeader(2 * horizontal, 2 * vertical, turned << (Byte.SIZE - 1));
     }
 }

@@ -17,18 +17,29 @@ public final class PointRows {
 
     private static final int DIGIT_COUNT = 3;
 
-    /** The row, x and handle of each point. */
-    private final long[] keys;
+    private static final int BLOCK_LENGTH = 8;
 
+    private final int[] handles;
+    private final int[] xs;
     private final int[] ys;
+
+    /** The row and column of the last point of each block. A search reads only these, which stay in the cache. */
+    private final int[] lastCells;
 
     /** Takes ownership of {@code unsortedKeys}, which {@link #createKey} made from {@code positionsByHandle}. */
     PointRows(long[] unsortedKeys, long[] positionsByHandle) {
-        keys = sortKeys(unsortedKeys);
+        long[] keys = sortKeys(unsortedKeys);
+        handles = new int[keys.length];
+        xs = new int[keys.length];
         ys = new int[keys.length];
         for (int index = 0; index < keys.length; index++) {
-            ys[index] = PackedPosition.getY(positionsByHandle[getHandle(keys[index])]);
+            handles[index] = getHandle(keys[index]);
+            long position = positionsByHandle[handles[index]];
+            xs[index] = PackedPosition.getX(position);
+            ys[index] = PackedPosition.getY(position);
         }
+        lastCells = new int[Math.ceilDiv(keys.length, BLOCK_LENGTH)];
+        Arrays.setAll(lastCells, block -> getCell(keys[getBlockEnd(block) - 1]));
     }
 
     static long createKey(int handle, long position) {
@@ -40,11 +51,11 @@ public final class PointRows {
     }
 
     public int size() {
-        return keys.length;
+        return handles.length;
     }
 
     int getX(int index) {
-        return (int) (keys[index] >> HANDLE_BITS) & ((1 << X_BITS) - 1);
+        return xs[index];
     }
 
     int getY(int index) {
@@ -58,31 +69,65 @@ public final class PointRows {
      */
     public int collectWithin(int x, int y, int radius, long[] distanceKeys) {
         long squaredRadius = (long) radius * radius;
-        int lastRow = (y + radius) >> ROW_HEIGHT_BITS;
+        int[] ranges = findRanges(x, y, radius);
         int count = 0;
-        int index = 0;
-        for (int row = Math.max(0, y - radius) >> ROW_HEIGHT_BITS; row <= lastRow && index < keys.length; ) {
-            long rowDistance = Math.max(0, Math.max((row << ROW_HEIGHT_BITS) - y, y - ((row + 1) << ROW_HEIGHT_BITS)));
-            int halfChord = (int) Math.sqrt((double) (squaredRadius - rowDistance * rowDistance));
-            int firstColumn = Math.max(0, x - halfChord) >> COLUMN_WIDTH_BITS;
-            int endColumn = ((x + halfChord) >> COLUMN_WIDTH_BITS) + 1;
-            long endKey = createBound(row, endColumn << COLUMN_WIDTH_BITS);
-            index = findFirst(index, createBound(row, firstColumn << COLUMN_WIDTH_BITS));
-            for (; index < keys.length && keys[index] < endKey; index++) {
-                long dx = (long) getX(index) - x;
-                long dy = (long) ys[index] - y;
+        for (int offset = 0; offset < ranges.length; offset += 2) {
+            for (int index = ranges[offset], endIndex = ranges[offset + 1]; index < endIndex; index++) {
+                long dx = xs[index] - x;
+                long dy = ys[index] - y;
                 long squaredDistance = dx * dx + dy * dy;
-                distanceKeys[count] = squaredDistance << HANDLE_BITS | getHandle(keys[index]);
+                distanceKeys[count] = squaredDistance << HANDLE_BITS | handles[index];
                 count += (int) ((squaredDistance - squaredRadius - 1) >>> 63);
             }
-            row = index < keys.length ? Math.max(row + 1, ys[index] >> ROW_HEIGHT_BITS) : row;
         }
         return count;
     }
 
-    /** {@code bound} is the start of a column, which partitions the keys and equals none, since no point has handle 0. */
-    private int findFirst(int fromIndex, long bound) {
-        return ~Arrays.binarySearch(keys, fromIndex, keys.length, bound);
+    /** Returns the start and end index of disjoint ranges that contain the circle's points, one for each row. */
+    private int[] findRanges(int x, int y, int radius) {
+        long squaredRadius = (long) radius * radius;
+        int firstRow = Math.max(0, y - radius) >> ROW_HEIGHT_BITS;
+        int lastRow = (y + radius) >> ROW_HEIGHT_BITS;
+        var ranges = new int[2 * (lastRow - firstRow + 1)];
+        int offset = 0;
+        int block = 0;
+        int endIndex = 0;
+        for (int row = firstRow; row <= lastRow && endIndex < size(); row++) {
+            long rowDistance = Math.max(0, Math.max((row << ROW_HEIGHT_BITS) - y, y - ((row + 1) << ROW_HEIGHT_BITS)));
+            int halfChord = (int) Math.sqrt((double) (squaredRadius - rowDistance * rowDistance));
+            block = findBlock(block, getCell(createBound(row, Math.max(0, x - halfChord))));
+            int startIndex = Math.max(endIndex, block * BLOCK_LENGTH);
+            int lastCell = getCell(createBound(row, x + halfChord));
+            while (block < lastCells.length && lastCells[block] <= lastCell) {
+                block++;
+            }
+            endIndex = getBlockEnd(block);
+            ranges[offset++] = startIndex;
+            ranges[offset++] = endIndex;
+        }
+        return ranges;
+    }
+
+    /** Returns the first block from {@code fromBlock} on that ends in or after {@code cell}, or the number of blocks. */
+    private int findBlock(int fromBlock, int cell) {
+        int low = fromBlock;
+        for (int high = lastCells.length; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (lastCells[middle] < cell) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private int getBlockEnd(int block) {
+        return Math.min(size(), (block + 1) * BLOCK_LENGTH);
+    }
+
+    private static int getCell(long key) {
+        return (int) (key >> (HANDLE_BITS + COLUMN_WIDTH_BITS));
     }
 
     private static long createBound(int row, int x) {

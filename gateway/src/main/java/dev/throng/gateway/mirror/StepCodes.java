@@ -6,11 +6,8 @@ import dev.throng.protocol.client.PoseCode;
 
 /** Converts a region's {@link Step} to a view's {@link PoseCode#STEP}. */
 public final class StepCodes {
-    private static final long Z_AND_HEADING = PoseCode.STEP_MASK & Pose.pack(0, 0, -1, -1);
     private static final long X_Y_AND_HEADING = PoseCode.STEP_MASK & Pose.pack(-1, -1, 0, -1);
-    private static final byte[] HORIZONTAL_HEADERS = PoseCode.STEP.createHeaderTable(1 << Byte.SIZE, range -> range);
-    private static final byte[] Z_AND_HEADING_HEADERS = PoseCode.STEP.createHeaderTable(
-            1 << Long.bitCount(Z_AND_HEADING), ranges -> Long.expand(ranges, Z_AND_HEADING));
+    private static final HeaderTable HEADERS = HeaderTable.create(PoseCode.STEP);
 
     private StepCodes() {}
 
@@ -18,9 +15,8 @@ public final class StepCodes {
     public static long encodePredicted(int step, int previousStep, int previousTurn) {
         long pose = toPose(step);
         long ranges = PoseCode.getStepRanges(pose, toPose(previousStep + Step.encode(0, 0, 0, previousTurn)));
-        int header = PoseCode.combineHeaders(
-                HORIZONTAL_HEADERS[(int) (ranges | ranges >> Short.SIZE) & 0xFF],
-                Z_AND_HEADING_HEADERS[(int) Long.compress(ranges, Z_AND_HEADING)]);
+        int header =
+                HEADERS.findHeader(Pose.getX(ranges) | Pose.getY(ranges), Pose.getZ(ranges), Pose.getHeading(ranges));
         return PoseCode.STEP.encodePose(pose, header);
     }
 

@@ -45,6 +45,11 @@ public final class Step {
         return (byte) step >> 2;
     }
 
+    /** Returns the value that the step adds to a {@link PackedPosition}. */
+    public static long getDisplacement(int step) {
+        return PackedPosition.pack(getDx(step), getDy(step), getDz(step));
+    }
+
     public static int getHeading(int step) {
         return step >>> 24;
     }

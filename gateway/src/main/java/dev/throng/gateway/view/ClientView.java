@@ -1,7 +1,6 @@
 package dev.throng.gateway.view;
 
 import dev.throng.gateway.metrics.Counter;
-import dev.throng.gateway.mirror.EntityRows;
 import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.mirror.EntityStatus;
 import dev.throng.gateway.mirror.EntityTable;
@@ -22,12 +21,6 @@ public final class ClientView {
     /** Frames come a tick apart, so a task that is due within half a tick runs in the current frame. */
     static final long HALF_TICK_MS = Limits.TICK_MS / 2;
 
-    /** How long a frame waits for the other regions of its tick. A later region gets a frame of its own. */
-    private static final long REGION_DEADLINE_MS = 15;
-
-    /** A region that has missed a whole tick is not waited for. */
-    private static final long MAX_AWAITED_AGE_MS = Limits.TICK_MS + HALF_TICK_MS;
-
     /** The promised second, less the wait for the regions around a new position. */
     private static final long SUMMARY_INTERVAL_MS = 800;
 
@@ -44,7 +37,7 @@ public final class ClientView {
     private final ViewOwner owner;
     private final long avatarId;
     private final long attachedVersion;
-    private final EntitySnapshot own = new EntitySnapshot();
+    private final EntitySnapshot own;
     private final Interests interests;
     private final ViewLists lists;
     private final FirstTierSender firstTier;
@@ -83,6 +76,7 @@ public final class ClientView {
         this.context = context;
         this.owner = owner;
         writer = context.writer;
+        own = context.ownSnapshot;
         AvatarState state = attached.state();
         avatarId = state.avatarId();
         attachedVersion = state.version();
@@ -98,21 +92,17 @@ public final class ClientView {
         interests = new Interests(context, state);
         lists = new ViewLists(context, interests);
         firstTier = new FirstTierSender(context, lists.first, interests, nowMs);
-        marks = new FirstTierMarks(writer, lists.first, this, nowMs);
+        schedulerIndex = context.scheduler.addView(this, nowMs);
+        marks = new FirstTierMarks(context, lists.first, schedulerIndex, nowMs);
         selection = new TierSelection(context, lists, interests);
-        secondTier = new SecondTierSchedule(nowMs);
+        secondTier = new SecondTierSchedule(context.secondTierPhase);
         for (ViewCursor.Entry entry : cursor) {
             boolean stranger = entry.entityId() != avatarId && !interests.isRelated(entry.entityId());
             int flags = FirstTierList.UNVERIFIED
                     | (entry.stale() ? FirstTierList.MARKED : 0)
                     | (stranger ? FirstTierList.CLAIMED_REGION : 0);
             int regionId = entry.entityId() == avatarId ? ownRegionId : entry.regionId();
-            lists.first.addEntry(
-                    entry.entityId(),
-                    EntityTable.NO_HANDLE,
-                    entry.version(),
-                    context.regions.getRegion(regionId),
-                    flags);
+            lists.first.addEntry(entry.entityId(), EntityTable.NO_HANDLE, entry.version(), regionId, flags);
         }
         marks.updateRegions();
         if (resumed && cursor.getFirst().version() > attachedVersion) {
@@ -121,7 +111,7 @@ public final class ClientView {
         }
         position = PackedPosition.pack(state.position().x(), state.position().y(), 0);
         startArea(nowMs);
-        schedulerIndex = context.scheduler.addView(this, nowMs);
+        context.observers.setOwnAvatar(schedulerIndex, ownHandle, ownRegionId);
         context.counters.increment(Counter.VIEWS);
     }
 
@@ -157,6 +147,7 @@ public final class ClientView {
             closed = true;
             lists.close();
             marks.close();
+            context.observers.stopTiming(schedulerIndex);
             context.scheduler.removeView(schedulerIndex);
             context.counters.add(Counter.VIEWS, -1);
         }
@@ -166,43 +157,44 @@ public final class ClientView {
         return epoch;
     }
 
-    /** The view is due once no region of its first tier is still expected to deliver the same tick. */
-    void onRegionAdvanced(ObservedRegion advanced, long nowMs) {
-        long dueMs = nowMs;
-        for (ObservedRegion region : marks.getRegions()) {
-            long ageMs = advanced.tickMs - region.tickMs;
-            if (ageMs > HALF_TICK_MS && ageMs < MAX_AWAITED_AGE_MS) {
-                dueMs = nowMs + REGION_DEADLINE_MS;
-            }
+    long getPosition() {
+        return position;
+    }
+
+    /** Times the next frame from the first such call, whose region is the own avatar's. Returns false before the first frame. */
+    boolean tryTimeFrame(ObservedRegion advanced, long waitMs) {
+        if (started) {
+            frameTimer = frameTimer == null ? new FrameTimer(context, advanced) : frameTimer;
+            frameTimer.onRegionAdvanced(advanced, waitMs);
         }
-        context.scheduler.advanceDueTime(schedulerIndex, dueMs);
-        timeFrame(advanced, dueMs - nowMs);
-        // After a departure the inputs must reach the target before its next tick, which cannot wait for the frame.
-        if (advanced.regionId == ownRegionId
-                && !EntityRows.isLive(EntityRows.getHead(context.table.getRows(), ownHandle))) {
-            readOwnAvatar();
-        }
+        return started;
     }
 
     /** Reads the objects that the next frame starts from, and returns a sum of the values. */
     long prefetchObjects() {
-        EntryList nextList = lists.getList(secondTier.getNextListIndex());
-        return own.version
-                + (interests.isChanged() ? 1 : 0)
+        return position
+                + nextDemandMs
+                + interests.getGroupId()
                 + (firstTier.isResetRequired() ? 1 : 0)
                 + marks.getRegions().length
-                + nextDemandMs
                 + selection.getArrivedMs()
-                + lists.first.handles.length
-                + lists.first.sentVersions.length
-                + nextList.handles.length
-                + nextList.sentVersions.length;
+                + lists.getList(secondTier.getNextListIndex()).size;
+    }
+
+    /** Reads the own row and the starts of the next frame's lists, and returns a sum of the values. */
+    long prefetchHeaders() {
+        return context.table.prefetchEntity(ownHandle)
+                + lists.first.entries.length
+                + lists.getList(secondTier.getNextListIndex()).entries.length;
+    }
+
+    boolean isWritable() {
+        return owner.isWritable();
     }
 
     /** Reads the lists that the next frame scans, and returns a sum of the values. */
     long prefetchLists(long nowMs) {
-        long checksum = context.table.prefetchEntity(ownHandle)
-                + lists.first.prefetchEntries()
+        long checksum = lists.first.prefetchEntries()
                 + lists.getList(secondTier.getNextListIndex()).prefetchEntries();
         if (selection.isPeriodOver(nowMs)) {
             for (int listIndex = 1; listIndex <= SecondTierSchedule.LIST_COUNT; listIndex++) {
@@ -241,6 +233,7 @@ public final class ClientView {
         if (frameTimer == null) {
             owner.sendFrame(writer.array(), 0, frameBytes);
         } else {
+            context.observers.stopTiming(schedulerIndex);
             frameTimer.sendFrame(owner);
             frameTimer = null;
         }
@@ -248,15 +241,6 @@ public final class ClientView {
             onFrameSent(nowMs);
         }
         return frameBytes;
-    }
-
-    private void timeFrame(ObservedRegion advanced, long waitMs) {
-        if (frameTimer == null && started && advanced.regionId == ownRegionId && context.frameSampler.sampleEvent()) {
-            frameTimer = new FrameTimer(context, advanced);
-        }
-        if (frameTimer != null) {
-            frameTimer.onRegionAdvanced(advanced, waitMs);
-        }
     }
 
     private void onUnwritable() {
@@ -271,7 +255,7 @@ public final class ClientView {
 
     private void onFrameSent(long nowMs) {
         if (firstTier.isTruncated()) {
-            context.scheduler.advanceDueTime(schedulerIndex, nowMs + 1);
+            context.scheduler.scheduleFrame(schedulerIndex, nowMs, 1);
         }
         if (firstTier.hasFlaggedEntry()) {
             context.scheduler.awaitRepair(schedulerIndex);
@@ -281,16 +265,17 @@ public final class ClientView {
         }
         if (own.status == EntityStatus.GONE
                 && own.version > reportedVersion
-                && lists.first.sentVersions[0] == (int) own.version) {
+                && lists.first.getSentVersion(0) == (int) own.version) {
             reportOwnVersion();
         }
     }
 
-    private void readOwnAvatar() {
+    void readOwnAvatar() {
         ownHandle = context.table.readEntity(avatarId, ownHandle, own);
-        if (own.isInWorld() && own.version > reportedVersion) {
+        if (own.isInWorld() && own.version > reportedVersion && !closed) {
             position = own.position;
             ownRegionId = own.getNextShardId();
+            context.observers.setOwnAvatar(schedulerIndex, ownHandle, ownRegionId);
             reportOwnVersion();
         }
     }
@@ -369,7 +354,7 @@ public final class ClientView {
         writer.writeByte(ViewFormat.VERSION);
         writer.writeByte(resumed ? 1 : 0);
         if (unsentOwnState != null) {
-            lists.enterOwnAvatar(unsentOwnState, ownHandle, own.base.performer());
+            lists.enterOwnAvatar(unsentOwnState, ownHandle, own.base.performer);
             unsentOwnState = null;
         }
     }

@@ -1,61 +1,83 @@
 package dev.throng.gateway.view;
 
 import dev.throng.gateway.mirror.Mirror;
+import dev.throng.gateway.mirror.PointRows;
 import java.util.Arrays;
+import java.util.Set;
+import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.IntHashSet;
 
 /** A client's first tier, with what the gateway needs to continue and to mark each entry. */
 final class FirstTierList extends EntryList {
     /** The client has the gateway's stale mark. */
-    static final int MARKED = 1;
+    static final int MARKED = 1 << PointRows.HANDLE_BITS;
 
     /** The entry comes from a cursor, and each version that it lacks must pass the {@link CursorVerifier}. */
-    static final int UNVERIFIED = 2;
+    static final int UNVERIFIED = MARKED << 1;
 
     /** In the current frame, the entry may lack versions. */
-    static final int BEHIND = 4;
+    static final int BEHIND = MARKED << 2;
 
     /** In the current frame, the entry has had its last version. */
-    static final int ENDED = 8;
+    static final int ENDED = MARKED << 3;
 
     /** This view sent the client's version as a step, so the client can predict the next one. */
-    static final int PREDICTED = 16;
+    static final int PREDICTED = MARKED << 4;
 
     /** Only a cursor says that this stranger is in the entry's region, so the entry must cause no subscription to it. */
-    static final int CLAIMED_REGION = 32;
+    static final int CLAIMED_REGION = MARKED << 5;
 
-    long[] entityIds = new long[handles.length];
-
-    /** The region from which each entry's next version comes. */
-    ObservedRegion[] regions = new ObservedRegion[handles.length];
+    long[] entityIds = new long[entries.length];
 
     /** For each entry, a time as of which it was current. {@link #applyCommonFreshMs} brings them up to date. */
-    long[] freshTimesMs = new long[handles.length];
+    long[] freshTimesMs = new long[entries.length];
 
-    /** Whether {@link #regions} has changed since {@link FirstTierMarks} last read it. */
+    /** Whether {@link #getRegionIds} has changed since {@link FirstTierMarks} last read it. */
     boolean regionsChanged;
 
-    private byte[] flags = new byte[handles.length];
+    private final Int2IntCounterMap entryCountsByRegionId = new Int2IntCounterMap(0);
+
+    /** The region from which each entry's next version comes. */
+    private int[] regionIds = new int[entries.length];
+
     private long commonFreshMs = Mirror.NEVER_MS;
 
-    void addEntry(long entityId, int handle, long version, ObservedRegion region, int entryFlags) {
+    void addEntry(long entityId, int handle, long version, int regionId, int entryFlags) {
         applyCommonFreshMs();
         int index = size;
         addEntry(handle, (int) version);
         entityIds[index] = entityId;
-        regions[index] = region;
+        regionIds[index] = regionId;
         freshTimesMs[index] = Mirror.NEVER_MS;
-        flags[index] = (byte) entryFlags;
-        regionsChanged = true;
+        entries[index] |= entryFlags;
+        regionsChanged |= entryCountsByRegionId.incrementAndGet(regionId) == 1;
     }
 
     @Override
     void removeEntry(int index) {
+        regionsChanged |= entryCountsByRegionId.decrementAndGet(regionIds[index]) == 0;
         super.removeEntry(index);
         entityIds[index] = entityIds[size];
-        regions[index] = regions[size];
+        regionIds[index] = regionIds[size];
         freshTimesMs[index] = freshTimesMs[size];
-        flags[index] = flags[size];
-        regionsChanged = true;
+    }
+
+    Set<Integer> getRegionIds() {
+        var distinctIds = new IntHashSet();
+        entryCountsByRegionId.forEach((regionId, _) -> distinctIds.add(regionId));
+        return distinctIds;
+    }
+
+    int getRegionId(int index) {
+        return regionIds[index];
+    }
+
+    void setRegionId(int index, int regionId) {
+        if (regionIds[index] != regionId) {
+            regionsChanged |= entryCountsByRegionId.decrementAndGet(regionIds[index]) == 0;
+            regionsChanged |= entryCountsByRegionId.incrementAndGet(regionId) == 1;
+            regionIds[index] = regionId;
+        }
     }
 
     boolean containsEntity(long entityId) {
@@ -68,11 +90,11 @@ final class FirstTierList extends EntryList {
     }
 
     boolean hasFlag(int index, int flag) {
-        return (flags[index] & flag) != 0;
+        return (entries[index] & flag) != 0;
     }
 
     void setFlag(int index, int flag, boolean value) {
-        flags[index] = (byte) (value ? flags[index] | flag : flags[index] & ~flag);
+        entries[index] = value ? entries[index] | flag : entries[index] & ~flag;
     }
 
     /** Notes that every entry was current at {@code freshMs}, without touching them. */
@@ -87,17 +109,16 @@ final class FirstTierList extends EntryList {
         }
     }
 
-    @Override
-    int prefetchEntries() {
-        return super.prefetchEntries() + flags[0] + flags[flags.length / 2] + flags[flags.length - 1];
+    /** Loads the entry's values outside {@link #entries} into the cache, and returns their sum. */
+    long prefetchEntry(int index) {
+        return entityIds[index] + regionIds[index];
     }
 
     @Override
     void grow(int capacity) {
         super.grow(capacity);
         entityIds = Arrays.copyOf(entityIds, capacity);
-        regions = Arrays.copyOf(regions, capacity);
+        regionIds = Arrays.copyOf(regionIds, capacity);
         freshTimesMs = Arrays.copyOf(freshTimesMs, capacity);
-        flags = Arrays.copyOf(flags, capacity);
     }
 }

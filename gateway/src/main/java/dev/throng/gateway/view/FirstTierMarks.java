@@ -3,9 +3,6 @@ package dev.throng.gateway.view;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.ByteWriter;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 
 /** Marks one view's stale first-tier entries, and keeps the view registered with the regions from which their versions come. */
 final class FirstTierMarks {
@@ -14,24 +11,24 @@ final class FirstTierMarks {
 
     private final ByteWriter writer;
     private final FirstTierList list;
-    private final ClientView view;
+    private final ObservedRegions regions;
+    private final int viewIndex;
     private final long graceEndMs;
-
-    /** The distinct elements of {@link FirstTierList#regions}. */
-    private ObservedRegion[] regions = {};
+    private RegionSet regionSet = new RegionSet();
 
     /** A cursor's entries may have marks. */
     private boolean hasMark = true;
 
-    FirstTierMarks(ByteWriter writer, FirstTierList list, ClientView view, long openedMs) {
-        this.writer = writer;
+    FirstTierMarks(ViewContext context, FirstTierList list, int viewIndex, long openedMs) {
+        writer = context.writer;
+        regions = context.regions;
         this.list = list;
-        this.view = view;
+        this.viewIndex = viewIndex;
         graceEndMs = openedMs + RESUME_GRACE_MS;
     }
 
     ObservedRegion[] getRegions() {
-        return regions;
+        return regionSet.regions;
     }
 
     /**
@@ -59,7 +56,7 @@ final class FirstTierMarks {
         if (!hasFlaggedEntry && !hasMark && nowMs >= graceEndMs) {
             // The usual case needs no per-entry state: the oldest region bounds every entry.
             long oldestFreshMs = nowMs;
-            for (ObservedRegion region : regions) {
+            for (ObservedRegion region : regionSet.regions) {
                 oldestFreshMs = Math.min(oldestFreshMs, region.freshMs);
             }
             if (nowMs - oldestFreshMs < ObservedRegion.STALENESS_TIMEOUT_MS) {
@@ -71,12 +68,14 @@ final class FirstTierMarks {
     }
 
     void close() {
-        setRegions(List.of());
+        regionSet.viewIndexes.fastUnorderedRemoveInt(viewIndex);
     }
 
     private long getFreshMs(int index) {
         long freshMs = list.freshTimesMs[index];
-        return list.hasFlag(index, FirstTierList.BEHIND) ? freshMs : Math.max(freshMs, list.regions[index].freshMs);
+        return list.hasFlag(index, FirstTierList.BEHIND)
+                ? freshMs
+                : Math.max(freshMs, regions.getRegion(list.getRegionId(index)).freshMs);
     }
 
     private int writeMarksByEntry(long nowMs) {
@@ -107,28 +106,8 @@ final class FirstTierMarks {
     /** Call it before the next sweep whenever an entry has a new region, since the sweep drops regions without an observer. */
     void updateRegions() {
         list.regionsChanged = false;
-        List<ObservedRegion> distinctRegions = new ArrayList<>();
-        for (int index = 0; index < list.size; index++) {
-            ObservedRegion region = list.regions[index];
-            if ((index == 0 || region != list.regions[index - 1]) && !distinctRegions.contains(region)) {
-                distinctRegions.add(region);
-            }
-        }
-        setRegions(distinctRegions);
-    }
-
-    private void setRegions(List<ObservedRegion> newRegions) {
-        List<ObservedRegion> oldRegions = Arrays.asList(regions);
-        for (ObservedRegion region : oldRegions) {
-            if (!newRegions.contains(region)) {
-                region.observers.remove(view);
-            }
-        }
-        for (ObservedRegion region : newRegions) {
-            if (!oldRegions.contains(region)) {
-                region.observers.add(view);
-            }
-        }
-        regions = newRegions.toArray(ObservedRegion[]::new);
+        regionSet.viewIndexes.fastUnorderedRemoveInt(viewIndex);
+        regionSet = regions.getRegionSet(list.getRegionIds());
+        regionSet.viewIndexes.addInt(viewIndex);
     }
 }

@@ -80,53 +80,58 @@ final class FirstTierSender {
         if (!tryWriteOwnStep(own)) {
             writeEntry(0, nowMs);
         }
-        for (int index = 0;
-                (index = context.entries.writeSteps(context.table.getRows(), list, index + 1)) < list.size; ) {
-            writeEntry(index, nowMs);
+        EntryWriter entries = context.entries;
+        entries.encodeSteps(context.table.getRows(), list);
+        context.table.prefetchEntities(entries.deferredHandles, 0, entries.deferredCount, entity);
+        for (int index; (index = entries.writeUntilDeferred()) >= 0; ) {
+            if (!context.recentSteps.tryWriteEntry(list, index, interests)) {
+                writeEntry(index, nowMs);
+            }
         }
         bits.alignToByte();
     }
 
     /** The own avatar's versions have an extra field. */
     private boolean tryWriteOwnStep(EntitySnapshot own) {
-        long head = EntityRows.getHead(context.table.getRows(), list.handles[0]);
-        int version = list.sentVersions[0] + 1;
+        long head = EntityRows.getHead(context.table.getRows(), list.getHandle(0));
+        int version = list.getSentVersion(0) + 1;
         if (!EntityRows.hasStep(head)
                 || EntityRows.getHeadGap(head, version) != 0
                 || version != (int) own.version
+                || own.mayHaveEvents
                 || !list.hasFlag(0, FirstTierList.PREDICTED)) {
             return false;
         }
-        list.sentVersions[0] = version;
+        list.addSentVersions(0, 1);
         context.entries.writeStep(EntityRows.getStepCode(head));
         bits.writeNumber(own.lastInputSequence);
         return true;
     }
 
     private void writeEntry(int index, long nowMs) {
-        int sentVersion = list.sentVersions[index];
-        int handle = context.table.readEntity(list.entityIds[index], list.handles[index], entity);
+        int sentVersion = list.getSentVersion(index);
+        int handle = context.table.readEntity(list.entityIds[index], list.getHandle(index), entity);
         if (entity.status == EntityStatus.UNKNOWN) {
             awaitEntity(index, nowMs);
         } else {
             setRegion(index, entity.getNextShardId());
             continueEntry(index, handle, nowMs);
         }
-        hasUnresolvedEntry |= list.handles[index] == EntityTable.NO_HANDLE;
-        if (list.sentVersions[index] == sentVersion) {
+        hasUnresolvedEntry |= list.getHandle(index) == EntityTable.NO_HANDLE;
+        if (list.getSentVersion(index) == sentVersion) {
             context.entries.writeHeader(ViewFormat.UNCHANGED);
         }
     }
 
     private void awaitEntity(int index, long nowMs) {
-        if (list.handles[index] != EntityTable.NO_HANDLE) {
-            list.handles[index] = EntityTable.NO_HANDLE;
+        if (list.getHandle(index) != EntityTable.NO_HANDLE) {
+            list.setHandle(index, EntityTable.NO_HANDLE);
             missedMs = nowMs;
         }
-        if (entity.base.id() == list.entityIds[index]) {
+        if (entity.base.id == list.entityIds[index]) {
             setRegion(index, entity.getNextShardId());
         }
-        ObservedRegion region = list.regions[index];
+        ObservedRegion region = context.regions.getRegion(list.getRegionId(index));
         if (!demandRegion(index)) {
             flagEntry(index, verifier.searchOwnAreas(nowMs) ? FirstTierList.ENDED : FirstTierList.BEHIND);
             return;
@@ -137,7 +142,17 @@ final class FirstTierSender {
 
     private void continueEntry(int index, int handle, long nowMs) {
         // A client that comes from another gateway can be ahead of this mirror.
-        int gap = (int) entity.version - list.sentVersions[index];
+        int gap = (int) entity.version - list.getSentVersion(index);
+        if (gap == 1
+                && index > 0
+                && handle == list.getHandle(index)
+                && entity.isCompleteState()
+                && entity.isInWorld()) {
+            VersionWriter.writeLatestState(context);
+            list.setFlag(index, FirstTierList.PREDICTED, false);
+            list.addSentVersions(index, 1);
+            return;
+        }
         if (truncated && gap > 1 && gap <= HistoryReader.MAX_VERSION_COUNT) {
             // Searching for versions that do not fit would make a catch-up quadratic in its length.
             flagEntry(index, FirstTierList.BEHIND);
@@ -148,12 +163,12 @@ final class FirstTierSender {
                 if (list.hasFlag(index, FirstTierList.UNVERIFIED)) {
                     resumeEntry(index, handle, gap, nowMs);
                 } else {
-                    list.handles[index] = handle;
+                    list.setHandle(index, handle);
                     writeVersions(index, gap, Math.max(0, gap));
                 }
             }
             case PENDING -> {
-                list.handles[index] = list.hasFlag(index, FirstTierList.UNVERIFIED) ? EntityTable.NO_HANDLE : handle;
+                list.setHandle(index, list.hasFlag(index, FirstTierList.UNVERIFIED) ? EntityTable.NO_HANDLE : handle);
                 setRegion(index, context.history.getAwaitedRegionId());
                 flagEntry(index, FirstTierList.BEHIND);
             }
@@ -167,7 +182,7 @@ final class FirstTierSender {
 
     /** A stranger's entry ends before its first version out of range, and has no handle until all versions have been checked. */
     private void resumeEntry(int index, int handle, int gap, long nowMs) {
-        boolean stranger = index > 0 && !interests.isRelated(entity.base.id());
+        boolean stranger = index > 0 && !interests.isRelated(entity.base.id);
         if (index == 0) {
             verifier.recordOwnPositions(gap, nowMs);
         } else if (stranger && !verifier.hasOwnPositions()) {
@@ -182,7 +197,7 @@ final class FirstTierSender {
         writeVersions(index, gap, allowedCount);
         if (!stranger || !list.hasFlag(index, FirstTierList.BEHIND)) {
             list.setFlag(index, FirstTierList.UNVERIFIED, false);
-            list.handles[index] = handle;
+            list.setHandle(index, handle);
         }
     }
 
@@ -198,7 +213,7 @@ final class FirstTierSender {
             boolean endsWithStep = VersionWriter.writeVersions(context, gap, count, interests, index == 0);
             list.setFlag(index, FirstTierList.PREDICTED, endsWithStep);
         }
-        list.sentVersions[index] += count;
+        list.addSentVersions(index, count);
         if (count < fittingCount) {
             flagEntry(index, FirstTierList.ENDED);
         } else if (count < gap) {
@@ -211,12 +226,9 @@ final class FirstTierSender {
 
     /** The region of an older version than the client's says nothing about its next one, and neither does a home shard. */
     private void setRegion(int index, int regionId) {
-        if (!ShardIds.isHome(regionId) && (int) entity.version - list.sentVersions[index] >= 0) {
+        if (!ShardIds.isHome(regionId) && (int) entity.version - list.getSentVersion(index) >= 0) {
             list.setFlag(index, FirstTierList.CLAIMED_REGION, false);
-            if (list.regions[index].regionId != regionId) {
-                list.regions[index] = context.regions.getRegion(regionId);
-                list.regionsChanged = true;
-            }
+            list.setRegionId(index, regionId);
         }
         if (entity.status != EntityStatus.LIVE) {
             demandRegion(index);
@@ -225,7 +237,7 @@ final class FirstTierSender {
 
     /** Returns false if the entry's region has no subscription, and only a cursor names it. */
     private boolean demandRegion(int index) {
-        int regionId = list.regions[index].regionId;
+        int regionId = list.getRegionId(index);
         if (list.hasFlag(index, FirstTierList.CLAIMED_REGION)) {
             return context.demand.renewRegion(regionId);
         }

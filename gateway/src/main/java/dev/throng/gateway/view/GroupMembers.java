@@ -74,11 +74,11 @@ final class GroupMembers {
             return;
         }
         long anchorPosition = member.position;
-        int anchorRegionId = member.base.regionId();
+        int anchorRegionId = member.base.regionId;
         int requestedRegionId = anchorRegionId;
         for (; index < ids.length; index++) {
             readMember(index);
-            int regionId = member.base.regionId();
+            int regionId = member.base.regionId;
             if (regionId != anchorRegionId
                     && regionId != requestedRegionId
                     && member.status == EntityStatus.LIVE

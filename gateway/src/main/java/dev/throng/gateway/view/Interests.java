@@ -1,8 +1,8 @@
 package dev.throng.gateway.view;
 
+import dev.throng.gateway.mirror.EntityAttributes;
 import dev.throng.gateway.mirror.EntityTable;
 import dev.throng.gateway.mirror.SpatialIndex;
-import dev.throng.gateway.stream.EntityState;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.game.AvatarState;
@@ -39,6 +39,10 @@ final class Interests {
     private final LongHashSet absentIds = new LongHashSet();
 
     private Roster roster;
+
+    /** A copy from {@link #roster}, which is not in the cache. */
+    private long groupId;
+
     private long viewerPosition;
     private boolean rosterChanged;
     private boolean changed = true;
@@ -48,12 +52,17 @@ final class Interests {
         avatarId = state.avatarId();
         attachedVersion = state.version();
         roster = state.roster();
+        groupId = roster.groupId();
         members = new GroupMembers(context, avatarId, roster);
         openTrades.addAll(state.openTrades());
     }
 
     Roster getRoster() {
         return roster;
+    }
+
+    long getGroupId() {
+        return groupId;
     }
 
     boolean takeRosterChanged() {
@@ -74,6 +83,7 @@ final class Interests {
         switch (event) {
             case EntityEvent.GroupChanged groupChanged -> {
                 roster = groupChanged.roster();
+                groupId = roster.groupId();
                 members.setRoster(roster);
                 rosterChanged = true;
                 changed = true;
@@ -108,13 +118,13 @@ final class Interests {
     }
 
     /** Returns whether the client may learn that the entity is at {@code position}. */
-    boolean isVisible(EntityState entity, long position) {
-        return isInRange(entity, position, viewerPosition) || isRelated(entity.id());
+    boolean isVisible(EntityAttributes entity, long position) {
+        return isInRange(entity, position, viewerPosition) || isRelated(entity.id);
     }
 
     /** Returns whether a stranger at {@code position} may be shown to a viewer at {@code ownPosition}. */
-    static boolean isInRange(EntityState entity, long position, long ownPosition) {
-        return PackedPosition.isWithin(ownPosition, position, entity.performer() ? PERFORMER_RANGE : PIN_RANGE);
+    static boolean isInRange(EntityAttributes entity, long position, long ownPosition) {
+        return PackedPosition.isWithin(ownPosition, position, entity.performer ? PERFORMER_RANGE : PIN_RANGE);
     }
 
     /** Returns the handles of the avatars that the first tier needs now, the own one among them. */

@@ -9,13 +9,14 @@ import org.agrona.collections.IntArrayList;
  * Ranks the entities around one viewer into bands, in time linear in their number. An entity enters a tier at a lower rank
  * than it leaves, so jitter changes no tier. The result is valid until the next call, and one instance serves all views.
  */
+@SuppressWarnings("EnumOrdinal") // A band is stored in a byte, so that those of all handles stay in the cache.
 final class NearestSelector {
     enum Band {
+        NONE,
         ENTER_FIRST,
         KEEP_FIRST,
         ENTER_SECOND,
-        KEEP_SECOND,
-        NONE
+        KEEP_SECOND
     }
 
     static final int MAX_RADIUS = 10_800;
@@ -32,12 +33,21 @@ final class NearestSelector {
     private static final int RANK_TOLERANCE = 7;
 
     private static final int BUCKET_BITS = 9;
-    private static final long NO_KEY = Long.MAX_VALUE;
+    private static final Band[] BANDS = Band.values();
+    private static final byte NO_BAND = (byte) Band.NONE.ordinal();
+    private static final byte ENTER_FIRST_BAND = (byte) Band.ENTER_FIRST.ordinal();
+
+    /** In {@link #bandsByBucket}, a bucket that contains a threshold. */
+    private static final byte MIXED_BANDS = -1;
+
+    /** The result of {@link #findMovingEntries}. */
+    int[] movingIndexes = new int[0];
 
     private final int[] histogram = new int[1 << BUCKET_BITS];
+    private final byte[] bandsByBucket = new byte[1 << BUCKET_BITS];
 
-    /** The distance key of each candidate that has not been taken, and otherwise {@link #NO_KEY}. */
-    private long[] keysByHandle = new long[0];
+    /** The band of each candidate that has not been taken, and otherwise {@link Band#NONE}. */
+    private byte[] bandsByHandle = new byte[0];
 
     private long[] keys = new long[0];
     private long[] otherKeys = new long[0];
@@ -68,8 +78,7 @@ final class NearestSelector {
             int capacity = handleCount + 1;
             keys = new long[capacity];
             otherKeys = new long[capacity];
-            keysByHandle = new long[capacity];
-            Arrays.fill(keysByHandle, NO_KEY);
+            bandsByHandle = new byte[capacity];
         }
         int radius = Math.min(MAX_RADIUS, previousRadius + previousRadius / 32 + 1);
         keyCount = index.avatars.collectWithin(x, y, radius, keys);
@@ -77,63 +86,56 @@ final class NearestSelector {
             radius = Math.min(MAX_RADIUS, radius + radius / 4 + 100);
             keyCount = index.avatars.collectWithin(x, y, radius, keys);
         }
-        distributeKeys(getMaxKey(radius));
+        countKeys(getMaxKey(radius));
         enterFirst = findThreshold(ENTER_FIRST_RANK, ENTER_RADIUS);
         keepFirst = findThreshold(KEEP_FIRST_RANK, MAX_RADIUS);
         // Where the radius is the limit, keepFirst exceeds the second tier's threshold.
         enterSecond = Math.max(keepFirst, findThreshold(ENTER_SECOND_RANK, ENTER_RADIUS));
         keepSecond = findThreshold(KEEP_SECOND_RANK, MAX_RADIUS);
+        assignBands();
         rankObjects(index, x, y);
         return getRadius(keepSecond);
     }
 
     /** Puts an entity in the first tier whatever its rank. The caller must take its band. */
     void requireFirstTier(int handle) {
-        keysByHandle[handle] = 0;
+        bandsByHandle[handle] = ENTER_FIRST_BAND;
     }
 
     /** Returns the entity's band, and {@link Band#NONE} from then on. */
     Band takeBand(int handle) {
-        long key = keysByHandle[handle];
-        keysByHandle[handle] = NO_KEY;
-        if (key <= keepFirst) {
-            return key <= enterFirst ? Band.ENTER_FIRST : Band.KEEP_FIRST;
-        }
-        return key <= enterSecond ? Band.ENTER_SECOND : key <= keepSecond ? Band.KEEP_SECOND : Band.NONE;
+        Band band = BANDS[bandsByHandle[handle]];
+        bandsByHandle[handle] = NO_BAND;
+        return band;
     }
 
-    /**
-     * Takes the bands of the entities that stay in the second tier, from {@code fromIndex} downward.
-     *
-     * @return the index in {@code handles} of the first one that does not, or -1
-     */
-    int skipSecondTier(int[] handles, int fromIndex) {
-        long[] handleKeys = keysByHandle;
-        long minKey = enterFirst + 1;
-        long maxKey = keepSecond;
-        int handleIndex = fromIndex;
-        for (; handleIndex >= 0; handleIndex--) {
-            int handle = handles[handleIndex];
-            long key = handleKeys[handle];
-            if (((key - minKey) | (maxKey - key)) < 0) {
-                break;
-            }
-            handleKeys[handle] = NO_KEY;
+    /** Takes the bands of the entities that stay in a second-tier list, stores the indexes of the others in order, and returns their count. */
+    int findMovingEntries(EntryList list) {
+        if (movingIndexes.length < list.size) {
+            movingIndexes = new int[2 * list.size];
         }
-        return handleIndex;
+        int[] indexes = movingIndexes;
+        int count = 0;
+        byte[] bands = bandsByHandle;
+        long[] entries = list.entries;
+        for (int index = 0, size = list.size; index < size; index++) {
+            int handle = EntryList.decodeHandle(entries[index]);
+            if (bands[handle] > ENTER_FIRST_BAND) {
+                bands[handle] = NO_BAND;
+            } else {
+                indexes[count++] = index;
+            }
+        }
+        return count;
     }
 
     /** Takes all remaining bands, and adds the handles that enter each tier to its list. */
     void drainEntering(IntArrayList firstTierHandles, IntArrayList secondTierHandles) {
-        long[] handleKeys = keysByHandle;
-        long[] candidates = keys;
-        long maxKey = enterSecond;
-        for (int keyIndex = 0, count = keyCount; keyIndex < count; keyIndex++) {
-            int handle = PointRows.getHandle(candidates[keyIndex]);
-            long key = handleKeys[handle];
-            handleKeys[handle] = NO_KEY;
-            if (key <= maxKey) {
-                (key <= enterFirst ? firstTierHandles : secondTierHandles).addInt(handle);
+        for (int keyIndex = 0, count = removeTakenKeys(); keyIndex < count; keyIndex++) {
+            int handle = PointRows.getHandle(keys[keyIndex]);
+            Band band = takeBand(handle);
+            if (band != Band.KEEP_SECOND) {
+                (band == Band.ENTER_FIRST ? firstTierHandles : secondTierHandles).addInt(handle);
             }
         }
         for (int objectIndex = 0; objectIndex < objectCount; objectIndex++) {
@@ -144,7 +146,7 @@ final class NearestSelector {
         }
     }
 
-    /** An object has no second tier, so its key is moved into one of the first tier's bands. */
+    /** An object has no second tier, so it gets one of the first tier's bands. */
     private void rankObjects(SpatialIndex index, int x, int y) {
         objectCount = index.objects.collectWithin(x, y, getRadius(keepFirst), otherKeys);
         if (objectCount > MAX_OBJECT_COUNT) {
@@ -154,23 +156,57 @@ final class NearestSelector {
         for (int objectIndex = 0; objectIndex < objectCount; objectIndex++) {
             long key = otherKeys[objectIndex];
             boolean enters = key >> PointRows.HANDLE_BITS <= enterFirst >> PointRows.HANDLE_BITS;
-            keysByHandle[PointRows.getHandle(key)] = enters ? enterFirst : keepFirst;
+            bandsByHandle[PointRows.getHandle(key)] = findBand(enters ? enterFirst : keepFirst);
         }
     }
 
-    /** Stores each key by its handle, and counts it in the histogram. */
-    private void distributeKeys(long maxKey) {
+    /** Moves the keys whose band has not been taken to the front, and returns their count. */
+    private int removeTakenKeys() {
+        byte[] bands = bandsByHandle;
+        long[] candidates = keys;
+        int remainingCount = 0;
+        for (int keyIndex = 0, count = keyCount; keyIndex < count; keyIndex++) {
+            long key = candidates[keyIndex];
+            candidates[remainingCount] = key;
+            remainingCount += -bands[PointRows.getHandle(key)] >>> 31;
+        }
+        return remainingCount;
+    }
+
+    private void assignBands() {
+        byte[] bucketBands = bandsByBucket;
+        Arrays.fill(bucketBands, NO_BAND);
+        for (long threshold : new long[] {keepSecond, enterSecond, keepFirst, enterFirst}) {
+            int lastBucket = (int) Math.min(threshold >> bucketShift, bucketBands.length - 1);
+            Arrays.fill(bucketBands, 0, lastBucket, findBand(threshold));
+            bucketBands[lastBucket] = MIXED_BANDS;
+        }
+        byte[] bands = bandsByHandle;
+        long[] candidates = keys;
+        for (int keyIndex = 0, count = keyCount, shift = bucketShift; keyIndex < count; keyIndex++) {
+            long key = candidates[keyIndex];
+            byte band = bucketBands[(int) (key >> shift)];
+            bands[PointRows.getHandle(key)] = band == MIXED_BANDS ? findBand(key) : band;
+        }
+    }
+
+    private byte findBand(long key) {
+        if (key <= keepFirst) {
+            return (byte) (key <= enterFirst ? Band.ENTER_FIRST : Band.KEEP_FIRST).ordinal();
+        }
+        return (byte)
+                (key <= enterSecond ? Band.ENTER_SECOND : key <= keepSecond ? Band.KEEP_SECOND : Band.NONE).ordinal();
+    }
+
+    private void countKeys(long maxKey) {
         bucket = 0;
         rankBeforeBucket = 0;
         bucketShift = Long.SIZE - Long.numberOfLeadingZeros(maxKey) - BUCKET_BITS;
         int[] counts = histogram;
-        long[] handleKeys = keysByHandle;
         long[] candidates = keys;
         Arrays.fill(counts, 0);
         for (int keyIndex = 0, count = keyCount, shift = bucketShift; keyIndex < count; keyIndex++) {
-            long key = candidates[keyIndex];
-            handleKeys[PointRows.getHandle(key)] = key;
-            counts[(int) (key >> shift)]++;
+            counts[(int) (candidates[keyIndex] >> shift)]++;
         }
     }
 

@@ -5,7 +5,7 @@ import dev.throng.gateway.mirror.RegionMirror;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One session thread's copy of a region's {@link RegionMirror.Progress}, and the views whose first tier depends on the region. */
+/** One session thread's copy of a region's {@link RegionMirror.Progress}, and the sets that contain the region. */
 final class ObservedRegion {
     /**
      * A first-tier entity is marked once its region has been silent for this long. The mark must leave before the client's timer
@@ -14,7 +14,7 @@ final class ObservedRegion {
     static final long STALENESS_TIMEOUT_MS = 135;
 
     final int regionId;
-    final List<ClientView> observers = new ArrayList<>();
+    final List<RegionSet> sets = new ArrayList<>();
     long frameNumber = RegionMirror.Progress.NONE.frameNumber();
     long tickMs = Mirror.NEVER_MS;
     long freshMs = Mirror.NEVER_MS;

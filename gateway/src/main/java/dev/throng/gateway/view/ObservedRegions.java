@@ -4,7 +4,10 @@ import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.mirror.RegionMirror;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Copies the regions' progress at the start of a poll, so that it never claims more than the rows that views read afterwards. */
@@ -12,14 +15,27 @@ final class ObservedRegions {
     private final Mirror mirror;
     private final Int2ObjectHashMap<ObservedRegion> regionsById = new Int2ObjectHashMap<>();
     private final List<ObservedRegion> advancedRegions = new ArrayList<>();
+    private final Map<Set<Integer>, RegionSet> setsByRegionIds = new HashMap<>();
+    private final RegionObservers observers;
     private long progressCount;
 
-    ObservedRegions(Mirror mirror) {
+    ObservedRegions(Mirror mirror, RegionObservers observers) {
         this.mirror = mirror;
+        this.observers = observers;
     }
 
     ObservedRegion getRegion(int regionId) {
         return regionsById.computeIfAbsent(regionId, ObservedRegion::new);
+    }
+
+    RegionSet getRegionSet(Set<Integer> regionIds) {
+        return setsByRegionIds.computeIfAbsent(Set.copyOf(regionIds), _ -> {
+            var set = new RegionSet(regionIds.stream().map(this::getRegion).toArray(ObservedRegion[]::new));
+            for (ObservedRegion region : set.regions) {
+                region.sets.add(set);
+            }
+            return set;
+        });
     }
 
     /** Returns whether the entity may enter a first tier without a stale mark. */
@@ -48,15 +64,15 @@ final class ObservedRegions {
             region.confirmedMs = progress.confirmedMs();
         }
         for (ObservedRegion region : advancedRegions) {
-            for (int index = 0; index < region.observers.size(); index++) {
-                region.observers.get(index).onRegionAdvanced(region, nowMs);
-            }
+            observers.onRegionAdvanced(region, nowMs);
         }
         advancedRegions.clear();
     }
 
     void removeUnobserved() {
-        regionsById.values().removeIf(region -> region.observers.isEmpty());
+        setsByRegionIds.values().removeIf(RegionSet::isUnused);
+        regionsById.values().forEach(region -> region.sets.removeIf(RegionSet::isUnused));
+        regionsById.values().removeIf(region -> region.sets.isEmpty());
         progressCount = -1;
     }
 }

@@ -2,7 +2,10 @@ package dev.throng.gateway.view;
 
 import dev.throng.protocol.game.Limits;
 
-/** Decides which second-tier lists a view's frame updates: normally one for each tick that has passed. */
+/**
+ * Decides which second-tier lists a view's frame updates: normally one for each tick that has passed. An entity is in the same list in
+ * every view, and a thread's views start in the same phase, so that a tick reads only an eighth of the mirror's samples.
+ */
 final class SecondTierSchedule {
     /** The format allows one more list. A cycle of 400 ms leaves slack for a stall within the promised 2 Hz. */
     static final int LIST_COUNT = 8;
@@ -12,13 +15,27 @@ final class SecondTierSchedule {
 
     private static final long MIGRATION_TIMEOUT_MS = 3_000;
 
-    private int nextListIndex = 1;
+    /** The phase of a thread's latest frame. */
+    static final class Phase {
+        private int nextListIndex = 1;
+        private long nextTickMs;
+    }
+
+    private final Phase threadPhase;
+    private int nextListIndex;
     private long nextTickMs;
     private long migrationEndMs;
     private boolean allDue;
 
-    SecondTierSchedule(long nowMs) {
-        nextTickMs = nowMs;
+    SecondTierSchedule(Phase threadPhase) {
+        this.threadPhase = threadPhase;
+        nextListIndex = threadPhase.nextListIndex;
+        nextTickMs = threadPhase.nextTickMs;
+    }
+
+    /** Consecutive handles are in different lists, and a list's rows use all sets of the cache. */
+    static int getListIndex(int handle) {
+        return 1 + (handle + handle / LIST_COUNT) % LIST_COUNT;
     }
 
     int getNextListIndex() {
@@ -42,6 +59,10 @@ final class SecondTierSchedule {
         for (int remaining = Math.min(dueCount, LIST_COUNT); remaining > 0; remaining--) {
             lists.writeSecondTierUpdate(nextListIndex);
             nextListIndex = nextListIndex % LIST_COUNT + 1;
+        }
+        if (nowMs >= migrationEndMs) {
+            threadPhase.nextListIndex = nextListIndex;
+            threadPhase.nextTickMs = nextTickMs;
         }
     }
 }

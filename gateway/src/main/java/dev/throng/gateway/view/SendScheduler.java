@@ -1,5 +1,6 @@
 package dev.throng.gateway.view;
 
+import dev.throng.gateway.mirror.Mirror;
 import dev.throng.protocol.game.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the frames that are due, a slice at a time and each view in turn. A frame carries everything that its client lacks, so a
- * late thread sends fewer frames and never builds a backlog.
+ * late thread sends fewer frames and never builds a backlog. The same order on every tick keeps each client's frames evenly spaced.
  */
 final class SendScheduler {
     /** Collects the answers of several regions into one frame. A resumed client's acknowledgements wait this long. */
@@ -38,20 +39,19 @@ final class SendScheduler {
     private final IntArrayList freeIndexes = new IntArrayList();
     private final List<ClientView> batch = new ArrayList<>();
     private final BitSet repairIndexes = new BitSet();
+    private final DueViews dueEstablished = new DueViews();
+    private final DueViews dueOpening = new DueViews();
     private @Nullable ClientView[] views = new ClientView[0];
+
+    /** By index, when a view joins the due ones. */
     private long[] dueTimesMs = new long[0];
+
     private long[] establishedTimesMs = new long[0];
     private int indexCount;
     private long windowEndMs;
     private int windowViewCount;
 
-    /** When the newest view becomes established. */
-    private long allEstablishedMs;
-
-    /** Where the next slice starts, so that an overloaded thread serves every view in turn. */
-    private int cursor;
-
-    private int openingCursor;
+    /** No element of {@link #dueTimesMs} is earlier. */
     private long nextDueMs = Long.MAX_VALUE;
 
     @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
@@ -59,39 +59,42 @@ final class SendScheduler {
 
     /** Adds a view that is due at once, and returns its index. */
     int addView(ClientView view, long nowMs) {
-        int index = freeIndexes.isEmpty() ? indexCount++ : freeIndexes.removeAt(freeIndexes.size() - 1);
-        if (index == views.length) {
-            int capacity = Math.max(16, index * 2);
-            views = Arrays.copyOf(views, capacity);
-            dueTimesMs = Arrays.copyOf(dueTimesMs, capacity);
-            establishedTimesMs = Arrays.copyOf(establishedTimesMs, capacity);
-        }
+        int index = freeIndexes.isEmpty() ? addIndex() : freeIndexes.removeAt(freeIndexes.size() - 1);
         if (nowMs >= windowEndMs) {
             windowEndMs = nowMs + OPENING_DURATION_MS;
             windowViewCount = 0;
         }
-        establishedTimesMs[index] = ++windowViewCount > MAX_PROMPT_VIEW_COUNT ? nowMs + OPENING_DURATION_MS : nowMs;
-        allEstablishedMs = Math.max(allEstablishedMs, establishedTimesMs[index]);
+        establishedTimesMs[index] =
+                ++windowViewCount > MAX_PROMPT_VIEW_COUNT ? nowMs + OPENING_DURATION_MS : Mirror.NEVER_MS;
         views[index] = view;
-        dueTimesMs[index] = 0;
-        nextDueMs = 0;
+        markDue(index, nowMs);
         return index;
     }
 
     void removeView(int index) {
         views[index] = null;
         repairIndexes.clear(index);
+        dueEstablished.removeIndex(index);
+        dueOpening.removeIndex(index);
         dueTimesMs[index] = Long.MAX_VALUE;
         freeIndexes.addInt(index);
+    }
+
+    ClientView getView(int index) {
+        return Objects.requireNonNull(views[index]);
     }
 
     Stream<ClientView> streamViews() {
         return Arrays.stream(views).filter(Objects::nonNull);
     }
 
-    void advanceDueTime(int index, long dueMs) {
-        dueTimesMs[index] = Math.min(dueTimesMs[index], dueMs);
-        nextDueMs = Math.min(nextDueMs, dueMs);
+    /** Makes the view due after {@code delayMs}, unless it is due earlier. */
+    void scheduleFrame(int index, long nowMs, long delayMs) {
+        if (delayMs == 0) {
+            markDue(index, nowMs);
+        } else {
+            setDueTime(index, Math.min(dueTimesMs[index], nowMs + delayMs));
+        }
     }
 
     /** Makes the view due after the mirror's next keyframe or fetch. */
@@ -100,64 +103,89 @@ final class SendScheduler {
     }
 
     void onRepair(long nowMs) {
-        repairIndexes.stream().forEach(index -> advanceDueTime(index, nowMs + REPAIR_DELAY_MS));
+        repairIndexes.stream().forEach(index -> scheduleFrame(index, nowMs, REPAIR_DELAY_MS));
         repairIndexes.clear();
     }
 
     /** Sends one slice of the frames that are due, and returns when to call again. */
     long poll(long nowMs) {
         if (nowMs >= nextDueMs) {
-            nextDueMs = Long.MAX_VALUE;
-            sendSlice(nowMs);
+            collectDueViews(nowMs);
         }
-        return nextDueMs;
+        sendSlice(nowMs);
+        return dueEstablished.isEmpty() && dueOpening.isEmpty() ? nextDueMs : nowMs;
+    }
+
+    private int addIndex() {
+        int index = indexCount++;
+        if (index == views.length) {
+            int capacity = Math.max(16, index * 2);
+            views = Arrays.copyOf(views, capacity);
+            dueTimesMs = Arrays.copyOf(dueTimesMs, capacity);
+            establishedTimesMs = Arrays.copyOf(establishedTimesMs, capacity);
+        }
+        return index;
+    }
+
+    private void setDueTime(int index, long dueMs) {
+        dueTimesMs[index] = dueMs;
+        nextDueMs = Math.min(nextDueMs, dueMs);
+    }
+
+    private void markDue(int index, long nowMs) {
+        if (establishedTimesMs[index] <= nowMs) {
+            dueOpening.removeIndex(index);
+            dueEstablished.addIndex(index);
+            dueTimesMs[index] = Long.MAX_VALUE;
+        } else {
+            dueOpening.addIndex(index);
+            setDueTime(index, establishedTimesMs[index]);
+        }
+    }
+
+    private void collectDueViews(long nowMs) {
+        nextDueMs = Long.MAX_VALUE;
+        for (int index = 0; index < indexCount; index++) {
+            if (dueTimesMs[index] <= nowMs) {
+                markDue(index, nowMs);
+            }
+            nextDueMs = Math.min(nextDueMs, dueTimesMs[index]);
+        }
     }
 
     private void sendSlice(long nowMs) {
         int frameCount = 0;
         int byteCount = 0;
-        for (int remaining = indexCount; remaining > 0; ) {
+        while (!dueEstablished.isEmpty()) {
             if (frameCount >= MAX_SLICE_FRAMES || byteCount >= MAX_SLICE_BYTES) {
-                nextDueMs = nowMs;
                 return;
             }
-            for (; remaining > 0 && batch.size() < BATCH_SIZE; remaining--) {
-                if (dueTimesMs[cursor] <= nowMs && establishedTimesMs[cursor] <= nowMs) {
-                    addToBatch(cursor, nowMs);
-                }
-                nextDueMs = Math.min(nextDueMs, dueTimesMs[cursor]);
-                cursor = cursor + 1 == indexCount ? 0 : cursor + 1;
-            }
+            fillBatch(dueEstablished, nowMs);
             frameCount += batch.size();
             byteCount += sendBatch(nowMs);
         }
-        // The same order on every tick keeps each client's frames evenly spaced.
-        cursor = 0;
-        if (nowMs < allEstablishedMs && nextDueMs <= nowMs) {
-            sendOpeningBatch(nowMs);
-        }
-    }
-
-    private void sendOpeningBatch(long nowMs) {
-        for (int remaining = indexCount; remaining > 0 && batch.size() < BATCH_SIZE; remaining--) {
-            if (dueTimesMs[openingCursor] <= nowMs) {
-                addToBatch(openingCursor, nowMs);
-            }
-            openingCursor = openingCursor + 1 == indexCount ? 0 : openingCursor + 1;
-        }
+        fillBatch(dueOpening, nowMs);
         sendBatch(nowMs);
     }
 
-    private void addToBatch(int index, long nowMs) {
-        repairIndexes.clear(index);
-        dueTimesMs[index] = nowMs + HEARTBEAT_INTERVAL_MS;
-        batch.add(Objects.requireNonNull(views[index]));
+    private void fillBatch(DueViews due, long nowMs) {
+        for (int index; batch.size() < BATCH_SIZE && (index = due.takeIndex()) >= 0; ) {
+            repairIndexes.clear(index);
+            setDueTime(index, nowMs + HEARTBEAT_INTERVAL_MS);
+            batch.add(getView(index));
+        }
     }
 
     /** A view's memory is cold on every tick. Reading several views' first lets those cache misses overlap. */
     private int sendBatch(long nowMs) {
         for (ClientView view : batch) {
             prefetchChecksum += view.prefetchObjects();
+        }
+        for (ClientView view : batch) {
+            prefetchChecksum += view.isWritable() ? 1 : 0;
+        }
+        for (ClientView view : batch) {
+            prefetchChecksum += view.prefetchHeaders();
         }
         for (ClientView view : batch) {
             prefetchChecksum += view.prefetchLists(nowMs);

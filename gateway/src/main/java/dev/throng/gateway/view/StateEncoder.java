@@ -1,7 +1,7 @@
 package dev.throng.gateway.view;
 
+import dev.throng.gateway.mirror.EntityAttributes;
 import dev.throng.gateway.mirror.EntitySnapshot;
-import dev.throng.gateway.stream.EntityState;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.BitWriter;
@@ -27,12 +27,12 @@ final class StateEncoder {
 
     /** Writes the snapshot of an {@code ENTER}. */
     void writeFirstSnapshot(EntitySnapshot entity) {
-        EntityState base = entity.base;
+        EntityAttributes base = entity.base;
         writeSnapshot(
                 entity,
                 entity.version,
-                base.groupId() != 0 || base.performer(),
-                base.itemId() != 0 || base.customState().length > 0);
+                base.groupId != 0 || base.performer,
+                base.itemId != 0 || base.customState.length > 0);
     }
 
     /** Writes a snapshot for a client that has the version whose low bits are {@code sentVersion}. */
@@ -42,7 +42,7 @@ final class StateEncoder {
         writeSnapshot(entity, gap, changed, changed);
     }
 
-    void writeState(EntityState base, long position, int heading, boolean hasGroupAndRole) {
+    void writeState(EntityAttributes base, long position, int heading, boolean hasGroupAndRole) {
         int dx = PackedPosition.getX(position) - PackedPosition.getX(previousPosition);
         int dy = PackedPosition.getY(position) - PackedPosition.getY(previousPosition);
         previousPosition = position;
@@ -55,8 +55,8 @@ final class StateEncoder {
         writeOwner(base);
         bits.writeFlag(hasGroupAndRole);
         if (hasGroupAndRole) {
-            bits.writeNumber(base.groupId());
-            bits.writeFlag(base.performer());
+            bits.writeNumber(base.groupId);
+            bits.writeFlag(base.performer);
         }
     }
 
@@ -66,13 +66,13 @@ final class StateEncoder {
         writeState(entity.base, entity.position, entity.heading, hasGroupAndRole);
         bits.writeFlag(hasContent);
         if (hasContent) {
-            bits.writeNumber(entity.base.itemId());
-            bits.alignToByte().writeBytes(entity.base.customState());
+            bits.writeNumber(entity.base.itemId);
+            bits.alignToByte().writeBytes(entity.base.customState);
         }
     }
 
-    private void writeOwner(EntityState base) {
-        long owner = (long) base.regionId() << Integer.SIZE | base.ownerNodeId();
+    private void writeOwner(EntityAttributes base) {
+        long owner = (long) base.regionId << Integer.SIZE | base.ownerNodeId;
         int width = BitWriter.getWidth(ownerCount);
         for (int index = 0; index < Math.min(ownerCount, MAX_REUSED_OWNER_COUNT); index++) {
             if (owners[index] == owner) {
@@ -84,7 +84,7 @@ final class StateEncoder {
             owners[ownerCount] = owner;
         }
         bits.writeBits(ownerCount++, width);
-        bits.writeNumber(base.regionId());
-        bits.writeNumber(base.ownerNodeId());
+        bits.writeNumber(base.regionId);
+        bits.writeNumber(base.ownerNodeId);
     }
 }

@@ -34,7 +34,9 @@ final class VersionWriter {
             VersionRecord record = history.findRecord(versionCount - 1 - count);
             if (record != null
                     && record.state != null
-                    && !interests.isVisible(record.state, PackedPosition.pack(record.state.x(), record.state.y(), 0))
+                    && !interests.isVisible(
+                            history.getAttributes(record.state),
+                            PackedPosition.pack(record.state.x(), record.state.y(), 0))
                     && !record.readEvents(EntityEvent.Teleported.class).isEmpty()) {
                 return count;
             }
@@ -52,10 +54,7 @@ final class VersionWriter {
         BitWriter bits = context.bits;
         HistoryReader history = context.history;
         EntitySnapshot latest = context.snapshot;
-        if (count > 1) {
-            context.entries.writeHeader(ViewFormat.RUN);
-            bits.writeNumber(count);
-        }
+        context.entries.writeVersionCount(count);
         // A prediction needs the previous turn, and so two consecutive steps.
         int stepCount = 0;
         int previousStep = 0;
@@ -77,7 +76,11 @@ final class VersionWriter {
             } else {
                 context.entries.writeHeader(ViewFormat.STATE);
                 long position = PackedPosition.pack(state.x(), state.y(), state.z());
-                context.states.writeState(state, position, state.heading(), own || !latest.hasSameAttributes(age + 1));
+                context.states.writeState(
+                        history.getAttributes(state),
+                        position,
+                        state.heading(),
+                        own || !latest.hasSameAttributes(age + 1));
                 stepCount = 0;
             }
             if (own) {
@@ -87,14 +90,24 @@ final class VersionWriter {
         return stepCount > 0;
     }
 
+    /** Writes the context's snapshot of another entity as a version without events, which a handoff usually is. */
+    static void writeLatestState(ViewContext context) {
+        EntitySnapshot latest = context.snapshot;
+        context.entries.writeHeader(ViewFormat.STATE);
+        context.states.writeState(latest.base, latest.position, latest.heading, !latest.hasSameAttributes(1));
+    }
+
+    /** Writes the events of another entity's version that the client may see. */
+    static void writeSharedEvents(ViewContext context, ByteReader events, Interests interests) {
+        writeEvents(context, events, 0, interests, false);
+    }
+
     private static void writeEvents(
             ViewContext context, ByteReader events, long version, Interests interests, boolean own) {
         for (int remaining = events.readLength(); remaining > 0; remaining--) {
             long audience = events.readSigned();
             int length = events.readLength();
-            if (own
-                    || audience == VersionRecord.AUDIENCE_ALL
-                    || audience == interests.getRoster().groupId()) {
+            if (own || audience == VersionRecord.AUDIENCE_ALL || audience == interests.getGroupId()) {
                 context.entries.writeHeader(ViewFormat.EVENT);
                 context.bits.alignToByte().writeRaw(events.array(), events.position(), length);
             }

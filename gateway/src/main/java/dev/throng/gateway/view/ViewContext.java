@@ -13,7 +13,7 @@ import dev.throng.protocol.telemetry.EventSampler;
 import dev.throng.protocol.telemetry.StageRecorder;
 import java.util.random.RandomGenerator;
 
-/** What the views of one session thread share. The writers and the snapshot are scratch memory. */
+/** What the views of one session thread share. The writers and the snapshots are scratch memory. */
 final class ViewContext {
     final Mirror mirror;
     final EntityTable table;
@@ -25,15 +25,19 @@ final class ViewContext {
     final RunningClock runningClock;
     final Counters counters;
     final StageRecorder stages;
+    final RegionObservers observers = new RegionObservers(this);
     final EventSampler frameSampler = new EventSampler();
     final NearestSelector selector = new NearestSelector();
+    final SecondTierSchedule.Phase secondTierPhase = new SecondTierSchedule.Phase();
     final EntryPacer pacer = new EntryPacer();
     final CrowdSummaries summaries = new CrowdSummaries();
     final ByteWriter writer = new ByteWriter();
     final BitWriter bits = new BitWriter(writer);
     final EntryWriter entries = new EntryWriter(bits);
+    final RecentStepWriter recentSteps = new RecentStepWriter(this);
     final StateEncoder states = new StateEncoder(bits);
     final EntitySnapshot snapshot = new EntitySnapshot();
+    final EntitySnapshot ownSnapshot = new EntitySnapshot();
 
     ViewContext(
             Mirror mirror,
@@ -50,6 +54,6 @@ final class ViewContext {
         table = mirror.table;
         history = new HistoryReader(mirror, demand);
         scheduler = new SendScheduler();
-        regions = new ObservedRegions(mirror);
+        regions = new ObservedRegions(mirror, observers);
     }
 }

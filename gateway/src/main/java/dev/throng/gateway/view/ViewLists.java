@@ -35,8 +35,6 @@ final class ViewLists {
 
     private boolean waitingMayBeListed;
     private int waitingCount;
-    private int secondTierCount;
-    private int enterListIndex;
     private boolean hasStaleCandidate;
 
     ViewLists(ViewContext context, Interests interests) {
@@ -63,23 +61,14 @@ final class ViewLists {
     void enterOwnAvatar(WorldNotice.Attached attached, int handle, boolean performer) {
         AvatarState state = attached.state();
         Position position = state.position();
-        entity.base = new EntityState(
-                attached.regionId(),
-                0,
-                0,
-                state.avatarId(),
-                state.version(),
-                attached.ownerNodeId(),
-                position.x(),
-                position.y(),
-                position.z(),
-                state.heading(),
-                state.lastInputSequence(),
-                state.roster().groupId(),
-                performer,
-                0,
-                EntityState.NO_TARGET,
-                state.customState());
+        entity.base.id = state.avatarId();
+        entity.base.groupId = state.roster().groupId();
+        entity.base.itemId = 0;
+        entity.base.regionId = attached.regionId();
+        entity.base.ownerNodeId = attached.ownerNodeId();
+        entity.base.targetShardId = EntityState.NO_TARGET;
+        entity.base.performer = performer;
+        entity.base.customState = state.customState();
         entity.version = state.version();
         entity.position = PackedPosition.pack(position.x(), position.y(), position.z());
         entity.heading = state.heading();
@@ -114,7 +103,7 @@ final class ViewLists {
             reviseSecondTier(listIndex, nowMs);
         }
         for (int index = firstTierSize - 1; index >= 0; index--) {
-            NearestSelector.Band band = selector.takeBand(first.handles[index]);
+            NearestSelector.Band band = selector.takeBand(first.getHandle(index));
             if (band != NearestSelector.Band.ENTER_FIRST && band != NearestSelector.Band.KEEP_FIRST) {
                 removeFromFirstTier(spatialIndex, index, band != NearestSelector.Band.NONE);
             }
@@ -161,13 +150,15 @@ final class ViewLists {
             return;
         }
         writeCommand(ViewFormat.UPDATE, listIndex);
-        for (int index = 0; index < list.size; index++) {
-            if (samplesValid) {
-                index = context.entries.writeSamples(context.table.getRows(), list, index);
-            }
-            if (index < list.size) {
-                writeSecondTierSnapshot(list, index);
-            }
+        EntryWriter entries = context.entries;
+        if (samplesValid) {
+            entries.encodeSamples(context.table.getRows(), list);
+        } else {
+            entries.deferAllEntries(list);
+        }
+        context.table.prefetchEntities(entries.deferredHandles, 0, entries.deferredCount, entity);
+        for (int index; (index = entries.writeUntilDeferred()) >= 0; ) {
+            writeSecondTierSnapshot(list, index);
         }
         bits.alignToByte();
     }
@@ -177,11 +168,12 @@ final class ViewLists {
     }
 
     private void writeSecondTierSnapshot(EntryList list, int index) {
-        context.table.readEntity(list.handles[index], entity);
-        if ((int) entity.version - list.sentVersions[index] > 0 && interests.isVisible(entity.base, entity.position)) {
+        context.table.readEntity(list.getHandle(index), entity);
+        int gap = (int) entity.version - list.getSentVersion(index);
+        if (gap > 0 && interests.isVisible(entity.base, entity.position)) {
             context.entries.writeGap(ViewFormat.SNAPSHOT);
-            context.states.writeNextSnapshot(entity, list.sentVersions[index]);
-            list.sentVersions[index] = (int) entity.version;
+            context.states.writeNextSnapshot(entity, list.getSentVersion(index));
+            list.addSentVersions(index, gap);
         } else {
             context.entries.writeGap(0);
         }
@@ -198,16 +190,17 @@ final class ViewLists {
 
     private void reviseSecondTier(int listIndex, long nowMs) {
         EntryList list = lists[listIndex];
-        for (int index = list.size; (index = context.selector.skipSecondTier(list.handles, index - 1)) >= 0; ) {
-            int handle = list.handles[index];
+        for (int remaining = context.selector.findMovingEntries(list); remaining > 0; remaining--) {
+            int index = context.selector.movingIndexes[remaining - 1];
+            int handle = list.getHandle(index);
             if (context.selector.takeBand(handle) == NearestSelector.Band.NONE || !readEntrant(handle, false)) {
                 leaveList(listIndex, index);
             } else if (context.regions.isFresh(entity, nowMs)) {
                 addFirstTierEntry(handle);
                 writeCommand(ViewFormat.PROMOTE, listIndex, index);
-                context.states.writeNextSnapshot(entity, list.sentVersions[index]);
+                context.states.writeNextSnapshot(entity, list.getSentVersion(index));
                 bits.alignToByte();
-                removeEntry(listIndex, index);
+                lists[listIndex].removeEntry(index);
             } else {
                 hasStaleCandidate = true;
             }
@@ -215,15 +208,15 @@ final class ViewLists {
     }
 
     private void removeFromFirstTier(SpatialIndex spatialIndex, int index, boolean demotes) {
-        int handle = first.handles[index];
+        int handle = first.getHandle(index);
         // An entry keeps its tier until the client has the versions that it is owed, and until its rank is known.
         if (first.hasFlag(index, FirstTierList.BEHIND)
                 || spatialIndex.findPosition(handle) == SpatialIndex.NO_POSITION) {
             return;
         }
         if (demotes) {
-            writeCommand(ViewFormat.DEMOTE, addSecondTierEntry(handle, first.sentVersions[index]), index);
-            removeEntry(FIRST, index);
+            writeCommand(ViewFormat.DEMOTE, addSecondTierEntry(handle, first.getSentVersion(index)), index);
+            first.removeEntry(index);
         } else {
             leaveList(FIRST, index);
         }
@@ -246,36 +239,28 @@ final class ViewLists {
         context.table.readEntity(handle, entity);
         return entity.isInWorld()
                 && interests.isVisible(entity.base, entity.position)
-                && !(mayBeListed && first.containsEntity(entity.base.id()));
+                && !(mayBeListed && first.containsEntity(entity.base.id));
     }
 
     private void addFirstTierEntry(int handle) {
-        first.addEntry(entity.base.id(), handle, entity.version, context.regions.getRegion(entity.getNextShardId()), 0);
+        first.addEntry(entity.base.id, handle, entity.version, entity.getNextShardId(), 0);
     }
 
-    /** Adds an entry to the next list that is not longer than the average, and returns that list's index. */
+    /** Returns the index of the entry's list. */
     private int addSecondTierEntry(int handle, int versionBits) {
-        do {
-            enterListIndex = enterListIndex == SecondTierSchedule.LIST_COUNT ? 1 : enterListIndex + 1;
-        } while (lists[enterListIndex].size * SecondTierSchedule.LIST_COUNT > secondTierCount);
-        secondTierCount++;
-        lists[enterListIndex].addEntry(handle, versionBits);
-        return enterListIndex;
+        int listIndex = SecondTierSchedule.getListIndex(handle);
+        lists[listIndex].addEntry(handle, versionBits);
+        return listIndex;
     }
 
     private void leaveList(int listIndex, int index) {
-        removeEntry(listIndex, index);
-        writeCommand(ViewFormat.LEAVE, listIndex, index);
-    }
-
-    private void removeEntry(int listIndex, int index) {
-        secondTierCount -= listIndex == FIRST ? 0 : 1;
         lists[listIndex].removeEntry(index);
+        writeCommand(ViewFormat.LEAVE, listIndex, index);
     }
 
     private void writeEnter(int listIndex) {
         writeCommand(ViewFormat.ENTER, listIndex);
-        bits.writeNumber(entity.base.id());
+        bits.writeNumber(entity.base.id);
         context.states.writeFirstSnapshot(entity);
         boolean own = listIndex == FIRST && first.size == 1;
         if (own) {

@@ -70,7 +70,7 @@ public final class ViewService {
     /** Returns the region that owns the latest mirrored version of the entity, or 0. */
     public int findRegionId(long entityId) {
         context.table.readEntity(context.table.findHandle(entityId), context.snapshot);
-        return context.snapshot.isInWorld() ? context.snapshot.base.regionId() : 0;
+        return context.snapshot.isInWorld() ? context.snapshot.base.regionId : 0;
     }
 
     /** Sends some of the frames that are due, and returns the gateway's clock time at which to call again. */

@@ -1,12 +1,12 @@
 package dev.throng.gateway.view;
 
-import dev.throng.gateway.view.fixture.FrameSink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.view.fixture.CheckedClient;
 import dev.throng.gateway.view.fixture.FakeEntity;
 import dev.throng.gateway.view.fixture.FakeWorld;
+import dev.throng.gateway.view.fixture.FrameSink;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Rectangle;

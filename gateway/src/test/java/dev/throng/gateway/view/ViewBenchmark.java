@@ -1,9 +1,9 @@
 package dev.throng.gateway.view;
 
-import dev.throng.gateway.view.fixture.FrameSink;
 import dev.throng.gateway.view.fixture.FakeEntity;
 import dev.throng.gateway.view.fixture.FakeNode;
 import dev.throng.gateway.view.fixture.FakeWorld;
+import dev.throng.gateway.view.fixture.FrameSink;
 import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.client.ViewDecoder;
 import dev.throng.protocol.client.ViewListener;

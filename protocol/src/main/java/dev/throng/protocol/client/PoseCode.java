@@ -5,19 +5,20 @@ import java.util.function.IntToLongFunction;
 /**
  * Encodes a {@link Pose} as a header and the low bits of each field. The header selects the widths, and the decoder takes the
  * nearest values to its reference that have those bits. One code therefore serves all clients whose reference is within its range.
- * The arithmetic works on the four fields at once, and has no branch.
+ * The arithmetic works on the four fields at once, and has no branch. It is a record because the JIT compiler then treats
+ * the tables of {@link #STEP} and {@link #SAMPLE} as constants.
  */
-public final class PoseCode {
+public record PoseCode(int firstHeader, long[] masksByHeader, byte[] lengthsByHeader) {
     public static final int HEADER_BITS = 6;
     public static final int WIDEST_HEADER = (1 << HEADER_BITS) - 1;
 
     /** A displacement and the heading after it. The reference is what the previous step predicts. */
-    public static final PoseCode STEP = new PoseCode(
+    public static final PoseCode STEP = createCode(
             new int[] {0, 2, 3, 4, 5, 6, 8}, new int[] {0, 0, 0, 0, 3, 6, 4, 6}, new int[] {0, 2, 5, 8, 2, 2, 8, 8});
 
     /** A position and a heading. The reference is the client's version of the entity. */
     public static final PoseCode SAMPLE =
-            new PoseCode(new int[] {0, 5, 7, 8, 9, 10, 11, 12}, new int[] {0, 0, 7, 7, 8, 8, 10, 10}, new int[] {
+            createCode(new int[] {0, 5, 7, 8, 9, 10, 11, 12}, new int[] {0, 0, 7, 7, 8, 8, 10, 10}, new int[] {
                 0, 8, 0, 8, 0, 8, 0, 8
             });
 
@@ -29,12 +30,10 @@ public final class PoseCode {
     /** Set in a minuend, these bits keep a field from borrowing from the next. */
     private static final long GUARD_BITS = 0x8000_8000_8000_8000L;
 
-    private final int firstHeader;
-    private final long[] masksByHeader = new long[HEADER_COUNT];
-    private final byte[] lengthsByHeader = new byte[HEADER_COUNT];
-
-    private PoseCode(int[] horizontalWidths, int[] zWidths, int[] headingWidths) {
-        firstHeader = HEADER_COUNT - horizontalWidths.length * zWidths.length;
+    private static PoseCode createCode(int[] horizontalWidths, int[] zWidths, int[] headingWidths) {
+        int firstHeader = HEADER_COUNT - horizontalWidths.length * zWidths.length;
+        var masksByHeader = new long[HEADER_COUNT];
+        var lengthsByHeader = new byte[HEADER_COUNT];
         for (int header = firstHeader; header < HEADER_COUNT; header++) {
             int column = header % zWidths.length;
             long mask = createMask(
@@ -42,6 +41,7 @@ public final class PoseCode {
             masksByHeader[header] = mask;
             lengthsByHeader[header] = (byte) (HEADER_BITS + Long.bitCount(mask));
         }
+        return new PoseCode(firstHeader, masksByHeader, lengthsByHeader);
     }
 
     public static int getHeader(long code) {

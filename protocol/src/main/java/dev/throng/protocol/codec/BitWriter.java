@@ -27,14 +27,14 @@ public final class BitWriter {
         pendingCount = mergedCount & 7;
     }
 
-    /** Writes the first {@code count} results of {@link #createField}, faster than {@link #writeBits} would. */
-    public void writeFields(long[] fields, int count) {
-        writer.reserve((count + 1) * Long.BYTES);
+    /** Writes a range of results of {@link #createField}, faster than {@link #writeBits} would. */
+    public void writeFields(long[] fields, int fromIndex, int toIndex) {
+        writer.reserve((toIndex - fromIndex + 1) * Long.BYTES);
         byte[] bytes = writer.array();
         int size = writer.size();
         long bits = pendingBits;
         int bitCount = pendingCount;
-        for (int index = 0; index < count; index++) {
+        for (int index = fromIndex; index < toIndex; index++) {
             bits |= fields[index] >>> Byte.SIZE << bitCount;
             bitCount += (byte) fields[index];
             ByteWriter.putLong(bytes, size, bits);

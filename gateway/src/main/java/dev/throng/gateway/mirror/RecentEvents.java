@@ -1,0 +1,35 @@
+package dev.throng.gateway.mirror;
+
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ring of the latest steps with events that other clients see. A head names one by its number, which saves each view the search
+ * through the retained frames. The mirror's thread writes, and any thread reads.
+ */
+public final class RecentEvents {
+    /** {@code events} has the end of a {@link dev.throng.gateway.stream.VersionRecord}, from the event count on. */
+    public record Entry(int number, int step, byte[] events) {}
+
+    static final int NO_NUMBER = 0;
+    static final int NUMBER_BITS = 30;
+
+    /** Ten ticks of 60,000 avatars who each act every four seconds. */
+    static final int CAPACITY = 8_192;
+
+    private final AtomicReferenceArray<Entry> entries = new AtomicReferenceArray<>(CAPACITY);
+    private int latestNumber = NO_NUMBER;
+
+    /** Returns null if the entry has been overwritten, or {@code number} names none. */
+    public @Nullable Entry findEntry(int number) {
+        Entry entry = entries.getAcquire(number % CAPACITY);
+        return entry != null && entry.number == number ? entry : null;
+    }
+
+    /** Returns the new entry's number. */
+    int addEntry(int step, byte[] events) {
+        latestNumber = latestNumber % ((1 << NUMBER_BITS) - 1) + 1;
+        entries.setRelease(latestNumber % CAPACITY, new Entry(latestNumber, step, events));
+        return latestNumber;
+    }
+}

@@ -1,0 +1,37 @@
+package dev.throng.gateway.view;
+
+import dev.throng.protocol.game.Limits;
+import org.agrona.collections.IntArrayList;
+
+/** The regions of a first tier. A thread's views with the same regions share one instance, which is therefore in the cache. */
+final class RegionSet {
+    /** How long a frame waits for the other regions of its tick. A later region gets a frame of its own. */
+    private static final long REGION_DEADLINE_MS = 15;
+
+    /** A region that has missed a whole tick is not waited for. */
+    private static final long MAX_AWAITED_AGE_MS = Limits.TICK_MS + ClientView.HALF_TICK_MS;
+
+    final ObservedRegion[] regions;
+
+    /** The views, by their index in the {@link SendScheduler}. */
+    final IntArrayList viewIndexes = new IntArrayList();
+
+    RegionSet(ObservedRegion... regions) {
+        this.regions = regions;
+    }
+
+    boolean isUnused() {
+        return viewIndexes.isEmpty();
+    }
+
+    /** Returns 0 if no region is still expected to deliver the tick that {@code advanced} has delivered. */
+    long getWaitMs(ObservedRegion advanced) {
+        for (ObservedRegion region : regions) {
+            long ageMs = advanced.tickMs - region.tickMs;
+            if (ageMs > ClientView.HALF_TICK_MS && ageMs < MAX_AWAITED_AGE_MS) {
+                return REGION_DEADLINE_MS;
+            }
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,22 @@
+package dev.throng.gateway.mirror;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class RecentEventsTest {
+    @Test
+    void findsNoOtherEntryUnderAnOverwrittenNumber() {
+        var ring = new RecentEvents();
+        int firstNumber = ring.addEntry(0, new byte[0]);
+        for (int step = 1; step <= RecentEvents.CAPACITY; step++) {
+            ring.addEntry(step, new byte[0]);
+        }
+
+        assertThat(ring.findEntry(firstNumber)).isNull();
+        assertThat(ring.findEntry(RecentEvents.NO_NUMBER)).isNull();
+        assertThat(ring.findEntry(firstNumber + 1))
+                .extracting(RecentEvents.Entry::step)
+                .isEqualTo(1);
+    }
+}
