@@ -97,7 +97,8 @@ final class ClusterCommand {
 
     @Command(
             name = "status",
-            description = "Prints one line per server and unavailable shard. Exits with status 1 unless all are ready.")
+            description =
+                    "Prints one line per server, home shard and unavailable shard. Exits with status 1 unless all are ready.")
     static final class Status implements Callable<Integer> {
         private static final String ROW_FORMAT = "%-5s %-15s %7s %8s %9s %8s %7s  %-23s %s%n";
 
@@ -159,6 +160,9 @@ final class ClusterCommand {
                     printRow(status);
                 }
             }
+            for (int nodeId : manifest.listServerIds()) {
+                Optional.ofNullable(statuses.get(nodeId)).map(NodeStatus::world).ifPresent(Status::printHomeShards);
+            }
             unavailableShards.forEach(Status::printUnavailableShard);
             List<Integer> unreadyNodeIds = manifest.listServerIds().stream()
                     .filter(nodeId -> Optional.ofNullable(statuses.get(nodeId))
@@ -166,6 +170,22 @@ final class ClusterCommand {
                             .isEmpty())
                     .toList();
             return unavailableShards.isEmpty() && removedNodeIds.containsAll(unreadyNodeIds) ? 0 : 1;
+        }
+
+        private static void printHomeShards(WorldStatus world) {
+            for (WorldStatus.ShardStatus shard : world.shards()) {
+                WorldStatus.HomeStorage storage = shard.storage();
+                if (storage != null && storage.modulus() != 0) {
+                    System.out.printf(
+                            "Home shard %d has 1/%d of the accounts%s: avatarCount=%d byteCount=%d leaderNodeId=%d%n",
+                            shard.shardId(),
+                            storage.modulus(),
+                            storage.splitting() ? " and is splitting" : "",
+                            storage.avatarCount(),
+                            storage.byteCount(),
+                            world.node().nodeId());
+                }
+            }
         }
 
         private static void printUnavailableShard(UnavailableShard shard) {

@@ -13,6 +13,7 @@ import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Trade;
+import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.Backup;
 import java.io.IOException;
@@ -22,8 +23,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens a world that the release 0.1.0 stored, in checkpoints and in the log after them, until its nodes were killed. */
 class UpgradeTest {
@@ -40,15 +42,24 @@ class UpgradeTest {
 
     private final Map<Long, TestPlayers.Player> players = new HashMap<>();
 
-    @Test
-    void opensWorldOfPreviousReleaseWhole() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void opensWorldOfPreviousReleaseWhole(boolean homeShardSplits) throws IOException {
         StoredWorld expected = new ObjectMapper()
                 .readValue(FIXTURE_DIRECTORY.resolve("expected.json").toFile(), StoredWorld.class);
         var options = ClusterOptions.forLoadTest(directory.resolve("world"), 5, 50, null);
         Backup.restore(FIXTURE_DIRECTORY.resolve("world.zip"), options.stateDirectory());
         AvatarState collector;
-        try (LocalCluster cluster = LocalCluster.start(options);
+        try (LocalCluster cluster =
+                        LocalCluster.start(options, homeShardSplits ? List.of("--home-split-bytes=1") : List.of());
                 var clients = new TestPlayers(cluster)) {
+            waitUntil(
+                    "the home shard's split",
+                    () -> !homeShardSplits
+                            || listShardIds(cluster).stream()
+                                            .filter(ShardIds::isHome)
+                                            .count()
+                                    > 2);
             waitUntil(
                     "the regions of the split",
                     () -> listShardIds(cluster)

@@ -11,6 +11,7 @@ import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
+import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.protocol.telemetry.StageRecorder;
 import java.util.ArrayList;
@@ -232,6 +233,14 @@ public final class Gateway implements Component {
             Advertisement.Shard previous = directory.findShard(shard.shardId());
             if (directory.update(shard)) {
                 context.mirror().onAdvertisement(shard);
+                if (ShardIds.isHome(shard.shardId())) {
+                    shared.homeMap = directory.getHomeMap();
+                    // A request that met a split was dropped, by the parent or by a child without a range.
+                    shard.addedTargetIds().stream()
+                            .filter(homeId -> previous == null
+                                    || !previous.addedTargetIds().contains(homeId))
+                            .forEach(shardIdsWithNewLeader::add);
+                }
                 if (previous == null || previous.term() != shard.term()) {
                     shared.shardIds.add(shard.shardId());
                     shardIdsWithNewLeader.add(shard.shardId());

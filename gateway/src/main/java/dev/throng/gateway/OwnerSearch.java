@@ -41,7 +41,6 @@ final class OwnerSearch {
     private final Identity identity;
     private final long sessionId;
     private final @Nullable Login login;
-    private final int homeId;
     private final long startNs;
     private int regionId;
     private long ownershipEpoch = -1;
@@ -58,7 +57,6 @@ final class OwnerSearch {
         this.sessionId = sessionId;
         this.login = login;
         startNs = context.nanoTime();
-        homeId = context.shared().cluster.findHomeShardId(identity.avatarId());
         regionId = isRegion(regionHint) && context.shared().shardIds.contains(regionHint) ? regionHint : 0;
     }
 
@@ -77,7 +75,7 @@ final class OwnerSearch {
         } else if (login != null) {
             long ageMs = TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - login.startNs);
             context.sendRequest(new GatewayRequest.Login(
-                    homeId, identity, sessionId, login.spawn, ageMs, login.preferSavedPosition));
+                    findHomeId(), identity, sessionId, login.spawn, ageMs, login.preferSavedPosition));
         } else {
             context.locateAvatar(identity.avatarId());
         }
@@ -85,7 +83,7 @@ final class OwnerSearch {
 
     /** Returns whether {@code located} names a better region, to which the caller should now send a request. */
     boolean onLocated(WorldNotice.Located located) {
-        boolean fromHome = located.senderShardId() == homeId;
+        boolean fromHome = located.senderShardId() == findHomeId();
         if (isRegion(located.regionId())) {
 
             if (located.ownershipEpoch() > ownershipEpoch) {
@@ -117,7 +115,7 @@ final class OwnerSearch {
     }
 
     void onLeaderChange(IntHashSet shardIds) {
-        if (shardIds.contains(regionId == 0 ? homeId : regionId)) {
+        if (shardIds.contains(regionId == 0 ? findHomeId() : regionId)) {
             sendRequest();
         }
     }
@@ -131,12 +129,16 @@ final class OwnerSearch {
         }
     }
 
+    private int findHomeId() {
+        return context.shared().homeMap.findShardId(identity.avatarId());
+    }
+
     private void onOffline() {
         if (login != null) {
             regionId = 0;
             ownershipEpoch = -1;
         } else {
-            context.sendRequest(new GatewayRequest.Attach(homeId, identity, sessionId, true, 0));
+            context.sendRequest(new GatewayRequest.Attach(findHomeId(), identity, sessionId, true, 0));
         }
     }
 

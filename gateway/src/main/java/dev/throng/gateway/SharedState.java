@@ -1,13 +1,13 @@
 package dev.throng.gateway;
 
 import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.HomeMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** What all threads of a gateway may use. */
 final class SharedState {
-    final ClusterDefinition cluster;
     final GatewayOptions options;
     final TokenVerifier verifier;
     final AvatarConnections avatars = new AvatarConnections();
@@ -17,8 +17,11 @@ final class SharedState {
     /** The shards that the cluster thread's directory knows. */
     final Set<Integer> shardIds = ConcurrentHashMap.newKeySet();
 
+    /** The cluster thread publishes its directory's map here. */
+    volatile HomeMap homeMap;
+
     SharedState(ClusterDefinition cluster, GatewayOptions options, TokenVerifier verifier) {
-        this.cluster = cluster;
+        this.homeMap = new HomeMap(cluster);
         this.options = options;
         this.verifier = verifier;
     }

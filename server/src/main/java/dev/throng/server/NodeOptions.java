@@ -4,6 +4,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.ShardHosts;
 import dev.throng.server.registry.NodeRegistry;
+import dev.throng.world.shard.WorldTiming;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -38,6 +39,12 @@ public final class NodeOptions extends ServerOptions {
     int failureTimeoutMs = ShardHosts.DEFAULT_FAILURE_TIMEOUT_MS;
 
     @Option(
+            names = "--home-split-bytes",
+            paramLabel = "BYTES",
+            description = "The size above which a home shard splits, up to one shard per node; the same on every node.")
+    int homeSplitBytes = WorldTiming.DEFAULT.homeSplitBytes();
+
+    @Option(
             names = "--rules",
             paramLabel = "JAR",
             description = "A jar that provides GameRules; the same on every node.")
@@ -65,7 +72,12 @@ public final class NodeOptions extends ServerOptions {
                 failureTimeoutMs,
                 ShardHosts.DEFAULT_FAILURE_TIMEOUT_MS,
                 ShardHosts.MAX_FAILURE_TIMEOUT_MS);
+        UsageException.requireRange("--home-split-bytes", homeSplitBytes, 1, Integer.MAX_VALUE);
         validateCapacity(capacity);
+    }
+
+    WorldTiming createWorldTiming() {
+        return WorldTiming.DEFAULT.withHomeSplits(homeSplitBytes, WorldTiming.DEFAULT.homeCheckIntervalTicks());
     }
 
     Path getDataDirectory() {

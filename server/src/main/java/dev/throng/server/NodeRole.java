@@ -16,7 +16,6 @@ import dev.throng.server.registry.NodeRegistry;
 import dev.throng.world.WorldNode;
 import dev.throng.world.cluster.DirectoryTopology;
 import dev.throng.world.shard.VersionedRules;
-import dev.throng.world.shard.WorldTiming;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,7 +77,7 @@ final class NodeRole implements ServerRole {
                                 storage, ReplicationLimits.DEFAULT, Duration.ofMillis(options.failureTimeoutMs)),
                         new StreamPublisher(environment),
                         rules,
-                        WorldTiming.DEFAULT),
+                        options.createWorldTiming()),
                 created -> new DirectoryTopology(created.getDirectory(), context.clock()));
         var decommission = new DecommissionControl(data, isZooKeeperMember());
         var components = new NodeComponents(context, transport, world, gateway, decommission);

@@ -5,6 +5,7 @@ import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.simulation.cluster.ClusterProfile;
 import dev.throng.simulation.fault.RandomFaults;
 import dev.throng.simulation.network.ClientLinks;
+import dev.throng.world.shard.WorldTiming;
 import java.util.List;
 
 /**
@@ -59,6 +60,11 @@ public record SimulationSpec(
                 timingChecked,
                 churnPopulationIndex,
                 clientLinks);
+    }
+
+    public SimulationSpec withWorldTiming(WorldTiming timing) {
+        return new SimulationSpec(
+                scenario, cluster.withWorldTiming(timing), faults, timingChecked, churnPopulationIndex, clientLinks);
     }
 
     public SimulationSpec withClientLinks(ClientLinks links) {

@@ -8,6 +8,7 @@ import dev.throng.loadtest.scenario.Fault;
 import dev.throng.loadtest.scenario.Population;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.loadtest.scenario.Step;
+import dev.throng.protocol.game.Limits;
 import dev.throng.replication.ReplicationLimits;
 import dev.throng.simulation.cluster.ClusterProfile;
 import dev.throng.simulation.fault.FaultType;
@@ -42,7 +43,7 @@ public final class SpecGenerator {
     /** The latency goal applies again this long after a server became slow. */
     private static final double SLOW_RECOVERY_SECONDS = 5;
 
-    /** The smallest cluster with two home shards. */
+    /** The smallest cluster with two initial home shards. */
     private static final int LARGE_NODE_COUNT = 16;
 
     private static final int SEEDS_PER_LARGE_CLUSTER = 8;
@@ -75,7 +76,15 @@ public final class SpecGenerator {
                 workload == Workload.RECOVERY ? generator.drawTimedSpec(gatewayCount) : generator.drawSpec(workload);
         return spec.withGatewayCount(
                         gatewayCount != null ? gatewayCount : generator.drawGatewayCount(spec.timingChecked()))
-                .withClientLinks(generator.drawClientLinks(spec.timingChecked()));
+                .withClientLinks(generator.drawClientLinks(spec.timingChecked()))
+                .withWorldTiming(generator.drawHomeSplits(spec));
+    }
+
+    /** Home shards split at the size of a few avatars, in the first seconds or spread over the whole run. */
+    private WorldTiming drawHomeSplits(SimulationSpec spec) {
+        double maxIntervalTicks = spec.scenario().durationSeconds() * 1_000 / Limits.TICK_MS / 3;
+        return spec.cluster().worldTiming().withHomeSplits(random.nextInt(1, 500), random.nextInt(1, (int)
+                maxIntervalTicks));
     }
 
     /** Half of the seeds use UDP. The deadlines do not allow for heavy loss or a blocked path. */
@@ -121,7 +130,7 @@ public final class SpecGenerator {
                 Latency.ofMicros(random.nextInt(200, 5_000), random.nextInt(100, 10_000)),
                 TimeUnit.MICROSECONDS.toNanos(random.nextInt(300, 10_000)),
                 ReplicationLimits.SMALL,
-                new WorldTiming(drawElement(DEMAND_TIME_SPEEDUPS)));
+                WorldTiming.DEFAULT.withDemandTimeSpeedup(drawElement(DEMAND_TIME_SPEEDUPS)));
         int seatCount = nodeCount * capacity;
         Scenario scenario = switch (workload) {
             case SURGE -> drawSurge(capacity);

@@ -47,6 +47,6 @@ final class ItemGrants {
 
     private void send(Grant grant) {
         context.sendToShard(new WorldMessage.GrantRequest(
-                context.getCluster().findHomeShardId(grant.itemId), grant.avatarId, grant.itemId));
+                context.getDirectory().getHomeMap().findShardId(grant.itemId), grant.avatarId, grant.itemId));
     }
 }

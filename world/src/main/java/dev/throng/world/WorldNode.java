@@ -315,7 +315,7 @@ public final class WorldNode implements Component {
         var outbox = new Outbox(replica.getShardId(), context.getCluster());
         var listener = new LeadershipListener();
         if (ShardIds.isHome(replica.getShardId())) {
-            var home = new HomeState(outbox, rules, context.getMetrics());
+            var home = new HomeState(context.getCluster(), outbox, rules, context.getMetrics());
             return new ShardReplica(
                     context, replica, outbox, home, rules, () -> new HomeLeader(context, home), listener);
         }

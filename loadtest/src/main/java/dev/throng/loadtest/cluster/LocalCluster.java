@@ -41,6 +41,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final long VIEWER_AVATAR_ID = 10_000_000;
 
     private final ClusterOptions options;
+    private final List<String> nodeArguments;
     private final Credentials credentials;
     private final AdminClient admin;
     private final Map<Integer, NodeProcess> processes = new ConcurrentHashMap<>();
@@ -48,8 +49,10 @@ public final class LocalCluster implements AutoCloseable {
     private volatile ClusterManifest manifest;
     private volatile boolean closed;
 
-    private LocalCluster(ClusterOptions options, ClusterManifest manifest, Credentials credentials) {
+    private LocalCluster(
+            ClusterOptions options, List<String> nodeArguments, ClusterManifest manifest, Credentials credentials) {
         this.options = options;
+        this.nodeArguments = nodeArguments;
         this.manifest = manifest;
         this.credentials = credentials;
         admin = new AdminClient(credentials);
@@ -57,6 +60,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts the nodes and returns when the world accepts logins. A failed start leaves no process. */
     public static LocalCluster start(ClusterOptions options) throws IOException {
+        return start(options, List.of());
+    }
+
+    /** As {@link #start(ClusterOptions)}, with further options of {@code throng node}. */
+    public static LocalCluster start(ClusterOptions options, List<String> nodeArguments) throws IOException {
         Path stateDirectory = Files.createDirectories(options.stateDirectory());
         LocalCluster cluster;
         try (FileChannel lockFile = FileChannel.open(
@@ -68,7 +76,7 @@ public final class LocalCluster implements AutoCloseable {
                 Credentials.generate(credentials.directory(), List.of());
             }
             manifest.write(stateDirectory);
-            cluster = new LocalCluster(options, manifest, credentials);
+            cluster = new LocalCluster(options, nodeArguments, manifest, credentials);
             cluster.startAll();
         }
         return cluster;
@@ -223,7 +231,11 @@ public final class LocalCluster implements AutoCloseable {
             throw new IOException("the cluster is closed");
         }
         NodeProcess node = getNode(nodeId);
-        node.start(ServerCommandLine.create(options, manifest, nodeId, node));
+        List<String> command = ServerCommandLine.create(options, manifest, nodeId, node);
+        if (!ClusterManifest.isGateway(nodeId)) {
+            command.addAll(nodeArguments);
+        }
+        node.start(command);
     }
 
     /** Kills the node and deletes its disk. */

@@ -142,6 +142,10 @@ public final class RecordCodec<T> {
                 remaining.addAll(List.of(subtype.getPermittedSubclasses()));
                 continue;
             }
+            if (tags.containsKey(subtype)) {
+                // The record implements two of the sealed interfaces.
+                continue;
+            }
             Tag tag = subtype.getAnnotation(Tag.class);
             if (tag == null || layouts[tag.value()] != null) {
                 throw new IllegalArgumentException("type=%s needs a unique @Tag".formatted(subtype.getName()));

@@ -89,7 +89,7 @@ public sealed interface Advertisement extends DirectoryUpdate {
      * @param avatarCount the avatars that the region owns
      * @param histories the history of each leaf, for merges and for the region's next leader
      * @param addedTargetIds the regions outside the initial layout that have had leaves from this one, so that a node misses them
-     *     if they have no leader
+     *     if they have no leader. A home shard lists its children, and itself once its parent has given it a range
      */
     @Tag(2)
     record Shard(

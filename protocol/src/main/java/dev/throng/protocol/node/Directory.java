@@ -33,9 +33,16 @@ public final class Directory {
 
     private final LeafIndex leafIndex = new LeafIndex(shards.values());
 
+    private HomeMap homeMap;
+
     public Directory(ClusterDefinition cluster, Clock clock) {
         this.cluster = cluster;
         this.clock = clock;
+        this.homeMap = new HomeMap(cluster);
+    }
+
+    public HomeMap getHomeMap() {
+        return homeMap;
     }
 
     public ClusterDefinition getCluster() {
@@ -69,6 +76,9 @@ public final class Directory {
                     return false;
                 }
                 shards.put(shard.shardId(), shard);
+                if (ShardIds.isHome(shard.shardId())) {
+                    homeMap = homeMap.withAddedShards(shard.addedTargetIds());
+                }
                 if (known == null || !known.leaves().equals(shard.leaves())) {
                     leafIndex.onLeavesChanged();
                 }

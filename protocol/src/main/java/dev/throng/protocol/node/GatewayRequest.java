@@ -64,7 +64,7 @@ public sealed interface GatewayRequest {
         public static void sendToHomes(Collection<Long> avatarIds, Transport transport, Directory directory) {
             if (!avatarIds.isEmpty()) {
                 avatarIds.stream()
-                        .collect(Collectors.groupingBy(directory.getCluster()::findHomeShardId))
+                        .collect(Collectors.groupingBy(directory.getHomeMap()::findShardId))
                         .forEach((homeId, ids) -> new Locate(homeId, ids).sendToLeader(transport, directory));
             }
         }

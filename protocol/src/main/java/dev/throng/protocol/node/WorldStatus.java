@@ -106,6 +106,7 @@ public record WorldStatus(
      * @param area the bounds of {@code leaves}
      * @param occupied rectangles around the region's entities
      * @param healthyNodeIds the voters that are caught up and count toward commit
+     * @param storage null for a region
      */
     public record ShardStatus(
             int shardId,
@@ -116,7 +117,30 @@ public record WorldStatus(
             int avatarCount,
             int objectCount,
             List<Integer> memberNodeIds,
-            List<Integer> healthyNodeIds) {}
+            List<Integer> healthyNodeIds,
+            @Nullable HomeStorage storage) {
+        /** Creates a status without {@code storage}. */
+        public ShardStatus(
+                int shardId,
+                boolean home,
+                List<LeafStatus> leaves,
+                List<Rectangle> area,
+                List<Rectangle> occupied,
+                int avatarCount,
+                int objectCount,
+                List<Integer> memberNodeIds,
+                List<Integer> healthyNodeIds) {
+            this(shardId, home, leaves, area, occupied, avatarCount, objectCount, memberNodeIds, healthyNodeIds, null);
+        }
+    }
+
+    /**
+     * What a home shard stores.
+     *
+     * @param modulus as in {@link HomeRange}; 0 until the shard's parent has given it a range
+     * @param avatarCount online and offline. During a split, both shards count the copied avatars
+     */
+    public record HomeStorage(int index, int modulus, int avatarCount, long byteCount, boolean splitting) {}
 
     /** A leaf of the split tree. {@code lastRegionId} served it before its present region, or is 0. */
     public record LeafStatus(Rectangle bounds, long epoch, int lastRegionId, int avatarCount) {}

@@ -104,9 +104,11 @@ public final class ChannelPump {
             int leaderNodeId = link.findLeaderNodeId(targetShardId);
             long skippedSequence = progress.sentSequence;
             if (progress.sentSequence <= progress.acknowledgedSequence
+                    || channel.resendDue
                     || leaderNodeId != progress.leaderNodeId
                     || nowNs - progress.resendNs >= 0) {
                 skippedSequence = progress.acknowledgedSequence;
+                channel.resendDue = false;
                 progress.leaderNodeId = leaderNodeId;
                 progress.resendNs = nowNs + RESEND_TIMEOUT_NS;
             }

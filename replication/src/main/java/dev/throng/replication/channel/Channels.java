@@ -3,10 +3,11 @@ package dev.throng.replication.channel;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The replicated half of one shard's channels to other shards: FIFO and exactly once. The outboxes and the high-water
@@ -23,27 +24,65 @@ public final class Channels {
         final ArrayDeque<byte[]> outbox = new ArrayDeque<>(2);
         long acknowledgedSequence;
         long receivedSequence;
+
+        /** Whether the target has rejected what was sent. Not replicated. */
+        boolean resendDue;
     }
+
+    /** Replaces a withdrawn message, so that later messages keep their sequence numbers. */
+    private static final byte[] TOMBSTONE = {};
 
     private final Map<Integer, Channel> channels = new TreeMap<>();
     private final Map<Integer, Channel> nonEmptyChannels = new TreeMap<>();
 
+    /** {@code payload} must not be empty. */
     public void send(int targetShardId, byte[] payload) {
         Channel channel = getChannel(targetShardId);
         channel.outbox.add(payload);
         nonEmptyChannels.put(targetShardId, channel);
     }
 
-    /** Passes each message that is next in its channel to {@code receiver}. */
-    public void deliver(Batch batch, Consumer<byte[]> receiver) {
+    /** Passes each message that is next in its channel to {@code receiver}. One for which that returns false remains the next. */
+    public void deliver(Batch batch, Predicate<byte[]> receiver) {
         Channel channel = getChannel(batch.sourceShardId);
         long sequence = batch.firstSequence;
         for (byte[] payload : batch.payloads) {
-            if (sequence++ == channel.receivedSequence + 1) {
+            if (sequence++ == channel.receivedSequence + 1 && (payload.length == 0 || receiver.test(payload))) {
                 channel.receivedSequence++;
-                receiver.accept(payload);
             }
         }
+    }
+
+    /**
+     * Removes the unacknowledged messages for {@code targetShardId} that match {@code rejected}, and returns them in order. Copies can
+     * still be in transit, so the target must not have accepted any of them, and must reject them for ever.
+     */
+    public List<byte[]> withdrawMessages(int targetShardId, Predicate<byte[]> rejected) {
+        Channel channel = getChannel(targetShardId);
+        List<byte[]> withdrawn = new ArrayList<>();
+        for (int remaining = channel.outbox.size(); remaining > 0; remaining--) {
+            byte[] payload = channel.outbox.remove();
+            if (payload.length > 0 && rejected.test(payload)) {
+                withdrawn.add(payload);
+                payload = TOMBSTONE;
+                channel.resendDue = true;
+            }
+            channel.outbox.add(payload);
+        }
+        return withdrawn;
+    }
+
+    /** Returns the acknowledgements that would empty the outboxes. */
+    public List<Acknowledgement> listPendingAcknowledgements() {
+        List<Acknowledgement> pending = new ArrayList<>();
+        nonEmptyChannels.forEach((targetShardId, channel) ->
+                pending.add(new Acknowledgement(targetShardId, channel.acknowledgedSequence + channel.outbox.size())));
+        return pending;
+    }
+
+    public boolean isAcknowledged(Acknowledgement acknowledgement) {
+        Channel channel = nonEmptyChannels.get(acknowledgement.targetShardId);
+        return channel == null || channel.acknowledgedSequence >= acknowledgement.sequence;
     }
 
     public void acknowledge(Acknowledgement acknowledgement) {
@@ -89,7 +128,7 @@ public final class Channels {
         }
     }
 
-    long getReceivedSequence(int sourceShardId) {
+    public long getReceivedSequence(int sourceShardId) {
         Channel channel = channels.get(sourceShardId);
         return channel == null ? 0 : channel.receivedSequence;
     }

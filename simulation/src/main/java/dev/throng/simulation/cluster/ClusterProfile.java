@@ -51,6 +51,19 @@ public record ClusterProfile(
                 worldTiming);
     }
 
+    public ClusterProfile withWorldTiming(WorldTiming newTiming) {
+        return new ClusterProfile(
+                nodeCount,
+                gatewayCount,
+                sessionCapacity,
+                nodeCapacity,
+                peerLatency,
+                clientLatency,
+                maxDiskLatencyNs,
+                replicationLimits,
+                newTiming);
+    }
+
     /** Returns machines in one data centre, with their clients beside them. */
     public static ClusterProfile createDataCentre(int nodeCount, int nodeCapacity) {
         return new ClusterProfile(

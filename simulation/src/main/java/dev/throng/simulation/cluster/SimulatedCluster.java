@@ -33,7 +33,7 @@ public final class SimulatedCluster {
     private final TokenTable tokens = new TokenTable();
     private final LogAgreement logAgreement = new LogAgreement();
     private final DurableCopies durableCopies = new DurableCopies();
-    private final SingleOwnership singleOwnership = new SingleOwnership();
+    private final SingleOwnership singleOwnership;
     private final List<SimulatedNode> servers = new ArrayList<>();
     private final Map<String, Long> stoppedProcessCounters = new TreeMap<>();
     private final Set<Integer> advertisedShardIds = new TreeSet<>();
@@ -43,6 +43,7 @@ public final class SimulatedCluster {
     public SimulatedCluster(EventLoop loop, ClusterProfile profile, SplittableRandom random) {
         this.loop = loop;
         this.profile = profile;
+        singleOwnership = new SingleOwnership(ClusterDefinition.computeMinHomeCount(profile.nodeCount()));
         this.random = random;
         peerNetwork = new PeerNetwork(loop, random.split(), profile.peerLatency());
         clientNetwork = new ClientNetwork(loop, random.split(), profile.clientLatency());

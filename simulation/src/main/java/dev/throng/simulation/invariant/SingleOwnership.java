@@ -1,6 +1,7 @@
 package dev.throng.simulation.invariant;
 
 import dev.throng.protocol.node.FrameReference;
+import dev.throng.protocol.node.HomeRange;
 import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.RegionStreams;
 import dev.throng.protocol.node.Service;
@@ -34,7 +35,12 @@ public final class SingleOwnership {
 
     private final Map<Integer, LongArrayList> frameHashes = new HashMap<>();
     private final Long2ObjectHashMap<EntityHistory> entities = new Long2ObjectHashMap<>();
+    private final int initialHomeCount;
     private long handoffCount;
+
+    public SingleOwnership(int initialHomeCount) {
+        this.initialHomeCount = initialHomeCount;
+    }
 
     /** Returns the number of completed handoffs from one region to another, without logins and logouts. */
     public long getHandoffCount() {
@@ -114,16 +120,27 @@ public final class SingleOwnership {
         history.sessionId = sessionId;
     }
 
-    private static boolean isSuccessor(EntityHistory history, int regionId, PublishedEntity entity) {
+    private boolean isSuccessor(EntityHistory history, int regionId, PublishedEntity entity) {
         if (entity.ownershipEpoch() < history.ownershipEpoch) {
             return false;
         }
         FrameReference arrival = entity.arrival();
-        if (arrival != null && arrival.shardId() == history.ownerShardId && ShardIds.isHome(arrival.shardId())) {
+        if (arrival != null && isSameOrDescendantHome(arrival.shardId(), history.ownerShardId, entity.id())) {
             // A home shard publishes no frames, and may change an offline avatar.
             return entity.version() > history.version;
         }
         return regionId == history.ownerShardId && entity.version() == history.version + 1;
+    }
+
+    /** A split can have moved the offline avatar, but only to a later shard whose range contains it. */
+    private boolean isSameOrDescendantHome(int shardId, int ancestorId, long avatarId) {
+        int index = ShardIds.getAddedHomeIndex(shardId);
+        var receivedRange =
+                new HomeRange(index, 2 * initialHomeCount * Integer.highestOneBit(index / initialHomeCount));
+        return ShardIds.isHome(shardId)
+                && ShardIds.isHome(ancestorId)
+                && (shardId == ancestorId
+                        || (index > ShardIds.getAddedHomeIndex(ancestorId) && receivedRange.contains(avatarId)));
     }
 
     private final class ObservedStreams implements RegionStreams {

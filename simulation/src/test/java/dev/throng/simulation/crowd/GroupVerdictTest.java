@@ -8,12 +8,14 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.protocol.node.HomeRange;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.simulation.runtime.EventLoop;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +24,12 @@ class GroupVerdictTest {
     private static final int CAPACITY = 20;
     private static final int TOO_LARGE = Limits.MAX_GROUP_SIZE;
     private static final int SMALL = 2;
+
+    /** The first split moves this group. */
+    private static final long PARTY_ID = LongStream.iterate(1, id -> id + 1)
+            .filter(new HomeRange(1, 2)::contains)
+            .findFirst()
+            .orElseThrow();
 
     private final EventLoop loop = new EventLoop();
     private final Set<Long> refusedAvatarIds = new HashSet<>();
@@ -46,6 +54,20 @@ class GroupVerdictTest {
         cluster.getNode(cluster.getNode(1).getWorld().getDirectory().findLeaderNodeId(homeId))
                 .kill();
         loop.runFor(TimeUnit.SECONDS.toNanos(10));
+
+        assertThat(tryLogIn(2, 21, SMALL, firstLoginNs)).isFalse();
+        assertThat(tryLogIn(1, 12, SMALL)).isTrue();
+        assertThat(tryLogIn(2, 22, SMALL)).isTrue();
+    }
+
+    @Test
+    void refusalReachesDelayedMemberAfterSplitButNotRetry() {
+        loop.runFor(TimeUnit.SECONDS.toNanos(4));
+        long firstLoginNs = loop.nanoTime();
+        assertThat(tryLogIn(1, 11, TOO_LARGE)).isFalse();
+        IntStream.range(5, 16).forEach(_ -> cluster.addNode());
+        loop.runFor(TimeUnit.SECONDS.toNanos(30));
+        assertThat(cluster.sumCounters()).containsEntry("homeSplits", 1L);
 
         assertThat(tryLogIn(2, 21, SMALL, firstLoginNs)).isFalse();
         assertThat(tryLogIn(1, 12, SMALL)).isTrue();
@@ -85,11 +107,15 @@ class GroupVerdictTest {
     }
 
     private void sendLogin(long avatarId, long sessionId, int partySize, long ageMs) {
-        var party =
-                new Roster(1, 1, LongStream.rangeClosed(1, partySize).boxed().toList());
+        var party = new Roster(
+                PARTY_ID, 1, LongStream.rangeClosed(1, partySize).boxed().toList());
         cluster.getNode(1)
                 .sendRequest(new GatewayRequest.Login(
-                        cluster.definition.getHomeShardId(0),
+                        cluster.getNode(1)
+                                .getWorld()
+                                .getDirectory()
+                                .getHomeMap()
+                                .findShardId(avatarId),
                         new Identity(avatarId, false, party),
                         sessionId,
                         new Position(1_000, 1_000, 0),

@@ -340,14 +340,14 @@ final class SyntheticCrowd {
             } else if (!member.ended && loginDue) {
                 var identity = new Identity(member.id, getPopulation(group).performer(), group.planned.createParty());
                 Position spawn = member.getPosition(group.path.getX(), group.path.getY());
-                cluster.findRunningNode(member.id)
-                        .sendRequest(new GatewayRequest.Login(
-                                cluster.definition.findHomeShardId(member.id),
-                                identity,
-                                member.id,
-                                spawn,
-                                TimeUnit.NANOSECONDS.toMillis(tick * Limits.TICK_NS - group.planned.joinNs()),
-                                false));
+                WorldCluster.Node node = cluster.findRunningNode(member.id);
+                node.sendRequest(new GatewayRequest.Login(
+                        node.getWorld().getDirectory().getHomeMap().findShardId(member.id),
+                        identity,
+                        member.id,
+                        spawn,
+                        TimeUnit.NANOSECONDS.toMillis(tick * Limits.TICK_NS - group.planned.joinNs()),
+                        false));
             }
         }
     }

@@ -200,7 +200,7 @@ final class WorldCluster {
                     ShardHosts.createFactory(storage, REPLICATION_LIMITS),
                     new TickObserver(),
                     new VersionedRules(VersionedRules.NO_RULES_ID, _ -> this::applyAction),
-                    WorldTiming.DEFAULT);
+                    timing);
             thread = new SimulatedThread("nodeId=" + nodeId, loop, clock, this, () -> Long.MAX_VALUE);
             running = true;
         }
@@ -279,6 +279,10 @@ final class WorldCluster {
     final EventLoop loop;
     final PeerNetwork network;
     final ClusterDefinition definition;
+
+    /** It applies to the nodes that start later. */
+    WorldTiming timing = WorldTiming.DEFAULT;
+
     private final SplittableRandom random;
     private final int nodeCapacity;
     private final RegionStreams streams;

@@ -14,7 +14,7 @@ class SingleOwnershipTest {
     private static final int SOURCE_ID = ShardIds.of(1, 1);
     private static final int TARGET_ID = ShardIds.of(2, 1);
 
-    private final SingleOwnership ownership = new SingleOwnership();
+    private final SingleOwnership ownership = new SingleOwnership(1);
 
     private record Entity(
             long id,

@@ -3,6 +3,7 @@ package dev.throng.world.cluster;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.NodeState;
+import dev.throng.world.home.HomeLeader;
 import dev.throng.world.partition.LeafLoad;
 import dev.throng.world.region.NodeLoad;
 import dev.throng.world.region.RegionLeader;
@@ -80,10 +81,11 @@ public final class Advertiser {
                 context.getSlowness().isAvoided());
     }
 
-    /** Advertises at once the regions whose part of the split tree has changed. */
+    /** Advertises at once the regions whose part of the split tree has changed, and the home shards whose range has. */
     public void advertiseTreeChanges(Collection<Leadership> leaderships) {
         for (Leadership leadership : leaderships) {
-            if (leadership.getLeader() instanceof RegionLeader region && region.takeLeavesChanged()) {
+            if ((leadership.getLeader() instanceof RegionLeader region && region.takeLeavesChanged())
+                    || (leadership.getLeader() instanceof HomeLeader home && home.takeRangeChanged())) {
                 gossip.advertiseShard(leadership.createAdvertisement());
             }
         }

@@ -52,7 +52,8 @@ public final class ShardAvailability {
             }
         }
         ClusterDefinition cluster = directory.getCluster();
-        // Every region that can own a leaf is initial, or named by the region that sent it one.
+        // Every region that can own a leaf is initial, or named by the region that sent it one. Likewise for home
+        // shards.
         Stream.of(
                         cluster.listInitialRegionIds().stream(),
                         IntStream.range(0, cluster.getHomeCount()).mapToObj(cluster::getHomeShardId),

@@ -1,38 +1,52 @@
 package dev.throng.world.home;
 
-import dev.throng.protocol.codec.ByteWriter;
-import java.util.Arrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.function.LongPredicate;
 
 /**
- * The concatenated encodings of a few values of a {@link HashedTable}. A change replaces the array of encodings, so
- * snapshots can share it.
+ * A few encoded values of a {@link HashedTable} in one immutable array, which snapshots share. Integers are big-endian.
+ *
+ * <pre>value count, 4 bytes | for each value its key, 8 bytes, and its end among the encodings, 4 bytes | the encodings</pre>
  */
 final class Bucket {
     static final int NO_INDEX = -1;
+    static final int SLOT_BYTES = Long.BYTES + Integer.BYTES;
+    static final Bucket EMPTY = new Bucket(new byte[Integer.BYTES]);
 
-    private long[] keys = {};
-    private int[] endOffsets = {};
-    private byte[] bytes = {};
-    private int size;
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    /** Fills a new bucket without a copy per value. */
-    static final class Builder {
-        private final Bucket bucket = new Bucket();
-        private final ByteWriter encodings = new ByteWriter();
+    private final byte[] bytes;
 
-        void addValue(long key, byte[] source, int offset, int length) {
-            encodings.writeRaw(source, offset, length);
-            bucket.addKey(key, encodings.size());
+    /** Fills an array of the exact size. */
+    private static final class Builder {
+        private final byte[] bytes;
+        private final int encodingsOffset;
+        private int index;
+        private int endOffset;
+
+        Builder(int valueCount, int encodingBytes) {
+            encodingsOffset = getSlotOffset(valueCount);
+            bytes = new byte[encodingsOffset + encodingBytes];
+            INT.set(bytes, 0, valueCount);
         }
 
-        Bucket build() {
-            bucket.bytes = encodings.toByteArray();
-            return bucket;
+        void addValue(long key, byte[] source, int offset, int length) {
+            System.arraycopy(source, offset, bytes, encodingsOffset + endOffset, length);
+            endOffset += length;
+            LONG.set(bytes, getSlotOffset(index), key);
+            INT.set(bytes, getSlotOffset(index++) + Long.BYTES, endOffset);
         }
     }
 
+    Bucket(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
     int size() {
-        return size;
+        return (int) INT.get(bytes, 0);
     }
 
     byte[] getBytes() {
@@ -40,57 +54,56 @@ final class Bucket {
     }
 
     long getKey(int index) {
-        return keys[index];
+        return (long) LONG.get(bytes, getSlotOffset(index));
     }
 
     int getOffset(int index) {
-        return index == 0 ? 0 : endOffsets[index - 1];
+        return getSlotOffset(size()) + (index == 0 ? 0 : (int) INT.get(bytes, getSlotOffset(index - 1) + Long.BYTES));
     }
 
     int getLength(int index) {
-        return endOffsets[index] - getOffset(index);
+        return getOffset(index + 1) - getOffset(index);
     }
 
     int findIndex(long key) {
-        for (int index = 0; index < size; index++) {
-            if (keys[index] == key) {
+        for (int index = 0; index < size(); index++) {
+            if (getKey(index) == key) {
                 return index;
             }
         }
         return NO_INDEX;
     }
 
-    /** Adds a value, or replaces the one at {@code index} unless that is {@link #NO_INDEX}. */
-    void putValue(int index, long key, ByteWriter encoding) {
-        replaceEncoding(index == NO_INDEX ? addKey(key, bytes.length) : index, encoding.array(), encoding.size());
+    /** Returns a copy in which the first {@code length} bytes of {@code encoding} are the value of {@code key}. */
+    Bucket withValue(long key, byte[] encoding, int length) {
+        Builder builder = copyValues(otherKey -> otherKey != key, 1, length);
+        builder.addValue(key, encoding, 0, length);
+        return new Bucket(builder.bytes);
     }
 
-    void removeValue(int index) {
-        replaceEncoding(index, bytes, 0);
-        size--;
-        System.arraycopy(keys, index + 1, keys, index, size - index);
-        System.arraycopy(endOffsets, index + 1, endOffsets, index, size - index);
+    Bucket filterKeys(LongPredicate retained) {
+        return new Bucket(copyValues(retained, 0, 0).bytes);
     }
 
-    private int addKey(long key, int endOffset) {
-        if (size == keys.length) {
-            keys = Arrays.copyOf(keys, size + size / 2 + 8);
-            endOffsets = Arrays.copyOf(endOffsets, keys.length);
+    private Builder copyValues(LongPredicate retained, int spareValueCount, int spareBytes) {
+        int valueCount = spareValueCount;
+        int encodingBytes = spareBytes;
+        for (int index = 0; index < size(); index++) {
+            if (retained.test(getKey(index))) {
+                valueCount++;
+                encodingBytes += getLength(index);
+            }
         }
-        keys[size] = key;
-        endOffsets[size] = endOffset;
-        return size++;
+        var builder = new Builder(valueCount, encodingBytes);
+        for (int index = 0; index < size(); index++) {
+            if (retained.test(getKey(index))) {
+                builder.addValue(getKey(index), bytes, getOffset(index), getLength(index));
+            }
+        }
+        return builder;
     }
 
-    private void replaceEncoding(int index, byte[] source, int length) {
-        int offset = getOffset(index);
-        int addedByteCount = length - getLength(index);
-        byte[] replaced = Arrays.copyOf(bytes, bytes.length + addedByteCount);
-        System.arraycopy(source, 0, replaced, offset, length);
-        System.arraycopy(bytes, endOffsets[index], replaced, offset + length, bytes.length - endOffsets[index]);
-        bytes = replaced;
-        for (int laterIndex = index; laterIndex < size; laterIndex++) {
-            endOffsets[laterIndex] += addedByteCount;
-        }
+    private static int getSlotOffset(int index) {
+        return Integer.BYTES + index * SLOT_BYTES;
     }
 }

@@ -57,6 +57,7 @@ final class GroupAdmissions {
     private record Age(long startNs, int regionId) {}
 
     private final NodeContext context;
+    private final HomeState state;
     private final Groups groups;
     private final GroupVerdicts verdicts;
     private final ReservationClient reservations;
@@ -69,23 +70,29 @@ final class GroupAdmissions {
 
     GroupAdmissions(
             NodeContext context,
-            Groups groups,
-            GroupVerdicts verdicts,
+            HomeState state,
             ReservationClient reservations,
             SessionQuota quota,
             Consumer<Command> proposer) {
         this.context = context;
-        this.groups = groups;
-        this.verdicts = verdicts;
+        this.state = state;
+        this.groups = state.getGroups();
+        this.verdicts = state.getVerdicts();
         this.reservations = reservations;
         this.quota = quota;
         this.proposer = proposer;
-        verdicts.listGroupIds().forEach(groupId -> agesByGroupId.put(groupId, new Age(context.nanoTime(), 0)));
+        onRangeChanged();
+    }
+
+    void onRangeChanged() {
+        decisions.keySet().removeIf(groupId -> !state.ownsId(groupId));
+        verdicts.listGroupIds().forEach(groupId -> agesByGroupId.putIfAbsent(groupId, new Age(context.nanoTime(), 0)));
+        agesByGroupId.keySet().removeIf(groupId -> !state.ownsId(groupId));
     }
 
     void onRequest(AdmissionRequest request) {
         long groupId = request.group().groupId();
-        if (tryAnswer(request)) {
+        if (!state.ownsId(groupId) || tryAnswer(request)) {
             return;
         }
         boolean covered = isCoveredByRefusal(request);

@@ -1,8 +1,6 @@
 package dev.throng.world.home;
 
-import dev.throng.protocol.codec.ByteReader;
 import dev.throng.world.shard.Command;
-import dev.throng.world.shard.SnapshotWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +39,8 @@ final class GroupVerdicts {
         return verdicts.listKeys();
     }
 
-    long getHash() {
-        return verdicts.getHash();
+    HashedTable<?> getTable() {
+        return verdicts;
     }
 
     void admit(long groupId) {
@@ -63,13 +61,5 @@ final class GroupVerdicts {
 
     void forget(long groupId) {
         verdicts.remove(groupId);
-    }
-
-    void write(SnapshotWriter writer) {
-        verdicts.write(writer);
-    }
-
-    void read(ByteReader reader) {
-        verdicts.read(reader);
     }
 }

@@ -1,13 +1,11 @@
 package dev.throng.world.home;
 
-import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import dev.throng.world.entity.EntityMessage;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.entity.MessageSender;
-import dev.throng.world.shard.SnapshotWriter;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -43,8 +41,12 @@ final class Groups {
         return groups.size();
     }
 
-    long getHash() {
-        return groups.getHash() * 31 + parties.getHash();
+    HashedTable<?> getGroupTable() {
+        return groups;
+    }
+
+    HashedTable<?> getPartyTable() {
+        return parties;
     }
 
     void createParty(Roster party) {
@@ -94,20 +96,6 @@ final class Groups {
                     }
                 }
             }
-        }
-    }
-
-    void write(SnapshotWriter writer) {
-        groups.write(writer);
-        parties.write(writer);
-    }
-
-    void read(ByteReader reader, int formatVersion) {
-        groups.read(reader);
-        if (formatVersion == 2) {
-            parties.clear();
-        } else {
-            parties.read(reader);
         }
     }
 

@@ -3,34 +3,46 @@ package dev.throng.world.home;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.RecordCodec;
-import dev.throng.world.shard.SnapshotWriter;
+import dev.throng.world.shard.Snapshots;
 import dev.throng.world.shard.StateHash;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A table of replicated values that keeps the hash of its contents current. It stores their encodings in copy-on-write
- * {@link Bucket}s, so a snapshot encodes nothing, and each lookup returns a new copy. It grows by linear hashing, one
+ * {@link Bucket}s, so a snapshot is taken and restored without encoding or decoding, and each lookup returns a new copy. It grows by linear hashing, one
  * bucket at a time.
  */
 final class HashedTable<V> {
+    /** One of {@code count} disjoint parts of all keys, where {@code count} is a power of two. */
+    record Slice(int index, int count) {
+        boolean contains(long key) {
+            return Hashing.hash(key, count - 1) == index;
+        }
+    }
+
     private static final int MEAN_BUCKET_SIZE = 48;
 
-    private final List<Bucket> buckets = new ArrayList<>(List.of(new Bucket()));
+    private final List<Bucket> buckets = new ArrayList<>(List.of(Bucket.EMPTY));
     private final ByteWriter encoding = new ByteWriter();
     private final StateHash hasher = new StateHash();
     private final ToLongFunction<V> keyExtractor;
     private final BiConsumer<ByteWriter, V> encoder;
     private final Function<ByteReader, V> decoder;
     private int size;
+    private long byteCount;
     private long hash;
+    private LongConsumer changeListener = _ -> {};
 
     HashedTable(ToLongFunction<V> keyExtractor, BiConsumer<ByteWriter, V> encoder, Function<ByteReader, V> decoder) {
         this.keyExtractor = keyExtractor;
@@ -49,70 +61,130 @@ final class HashedTable<V> {
         return decodeValue(bucket, bucket.findIndex(key));
     }
 
+    /** Sets the listener for each key that is put or removed singly. */
+    void setChangeListener(LongConsumer listener) {
+        changeListener = listener;
+    }
+
     void put(V value) {
-        long key = keyExtractor.applyAsLong(value);
-        Bucket bucket = findBucket(key);
-        int index = bucket.findIndex(key);
-        hash += encodeAndHash(value) - hashStoredValue(bucket, index);
-        bucket.putValue(index, key, encoding);
-        if (index == Bucket.NO_INDEX && ++size > MEAN_BUCKET_SIZE * buckets.size()) {
-            splitNextBucket();
-        }
+        encoding.clear();
+        encoder.accept(encoding, value);
+        setEncoding(keyExtractor.applyAsLong(value), encoding.array(), encoding.size());
     }
 
     @Nullable
     V remove(long key) {
-        Bucket bucket = findBucket(key);
-        int index = bucket.findIndex(key);
-        V removed = decodeValue(bucket, index);
+        V removed = get(key);
         if (removed != null) {
-            hash -= hashStoredValue(bucket, index);
-            bucket.removeValue(index);
-            size--;
+            setEncoding(key, encoding.array(), 0);
         }
         return removed;
+    }
+
+    /** Returns the encoded value of {@code key}, which is empty if there is none. */
+    byte[] getEncoding(long key) {
+        Bucket bucket = findBucket(key);
+        int index = bucket.findIndex(key);
+        return index == Bucket.NO_INDEX
+                ? new byte[0]
+                : Arrays.copyOfRange(bucket.getBytes(), bucket.getOffset(index), bucket.getOffset(index + 1));
+    }
+
+    /** Stores the first {@code length} bytes of {@code source} as the value of {@code key}, or removes it if {@code length} is 0. */
+    void setEncoding(long key, byte[] source, int length) {
+        int bucketIndex = findBucketIndex(key, buckets.size());
+        Bucket bucket = buckets.get(bucketIndex);
+        Bucket changed =
+                length == 0 ? bucket.filterKeys(otherKey -> otherKey != key) : bucket.withValue(key, source, length);
+        buckets.set(bucketIndex, changed);
+        updateTotals(bucket, bucket.findIndex(key), -1);
+        updateTotals(changed, changed.findIndex(key), 1);
+        ensureCapacity(size);
+        changeListener.accept(key);
+    }
+
+    /** Values that arrive slice by slice need this first, since a slice's keys share the buckets of a small table. */
+    void ensureCapacity(int valueCount) {
+        while (valueCount > MEAN_BUCKET_SIZE * buckets.size()) {
+            splitNextBucket();
+        }
     }
 
     int size() {
         return size;
     }
 
+    long getByteCount() {
+        return byteCount;
+    }
+
     List<Long> listKeys() {
-        return buckets.stream()
-                .flatMap(bucket -> IntStream.range(0, bucket.size()).mapToObj(bucket::getKey))
+        return listKeys(new Slice(0, 1));
+    }
+
+    /** Returns the keys of {@code slice} in ascending order. */
+    List<Long> listKeys(Slice slice) {
+        return streamBucketIndexes(slice)
+                .mapToObj(buckets::get)
+                .flatMapToLong(bucket -> IntStream.range(0, bucket.size()).mapToLong(bucket::getKey))
+                .filter(slice::contains)
                 .sorted()
+                .boxed()
                 .toList();
+    }
+
+    void removeKeys(Slice slice, LongPredicate filter) {
+        LongPredicate removed = filter.and(slice::contains);
+        streamBucketIndexes(slice).forEach(bucketIndex -> {
+            Bucket bucket = buckets.get(bucketIndex);
+            for (int index = 0; index < bucket.size(); index++) {
+                if (removed.test(bucket.getKey(index))) {
+                    updateTotals(bucket, index, -1);
+                }
+            }
+            buckets.set(bucketIndex, bucket.filterKeys(removed.negate()));
+        });
     }
 
     long getHash() {
         return hash;
     }
 
-    void write(SnapshotWriter writer) {
-        writer.getBuffer().writeVarint(size);
-        buckets.forEach(bucket -> writer.appendImmutable(bucket.getBytes()));
+    /** Writes the lengths of the buckets, and adds the buckets themselves to {@code chunks}. */
+    void write(ByteWriter writer, List<byte[]> chunks) {
+        writer.writeVarint(buckets.size());
+        for (Bucket bucket : buckets) {
+            writer.writeVarint(bucket.getBytes().length);
+            Snapshots.appendChunks(bucket.getBytes(), chunks);
+        }
     }
 
-    void read(ByteReader reader) {
-        size = reader.readLength();
-        hash = 0;
-        List<Bucket.Builder> builders = Stream.generate(Bucket.Builder::new)
-                .limit(size / MEAN_BUCKET_SIZE + 1)
-                .toList();
-        for (int remaining = size; remaining > 0; remaining--) {
-            V value = decoder.apply(reader);
-            long key = keyExtractor.applyAsLong(value);
-            hash += encodeAndHash(value);
-            builders.get(findBucketIndex(key, builders.size())).addValue(key, encoding.array(), 0, encoding.size());
-        }
+    void read(ByteReader reader, Iterator<byte[]> chunks) {
+        clear();
         buckets.clear();
-        builders.forEach(builder -> buckets.add(builder.build()));
+        for (int remaining = reader.readLength(); remaining > 0; remaining--) {
+            var bucket = new Bucket(Snapshots.takeChunks(reader.readBounded(Integer.MAX_VALUE), chunks));
+            buckets.add(bucket);
+            for (int index = 0; index < bucket.size(); index++) {
+                updateTotals(bucket, index, 1);
+            }
+        }
+    }
+
+    /** Adds the values of a snapshot of format 2, which has their count and their encodings. */
+    void readFormat2(ByteReader reader) {
+        int valueCount = reader.readLength();
+        ensureCapacity(valueCount);
+        for (int index = 0; index < valueCount; index++) {
+            put(decoder.apply(reader));
+        }
     }
 
     void clear() {
         buckets.clear();
-        buckets.add(new Bucket());
+        buckets.add(Bucket.EMPTY);
         size = 0;
+        byteCount = 0;
         hash = 0;
     }
 
@@ -127,18 +199,18 @@ final class HashedTable<V> {
         return buckets.get(findBucketIndex(key, buckets.size()));
     }
 
+    private IntStream streamBucketIndexes(Slice slice) {
+        int stride = Math.min(slice.count, Integer.highestOneBit(buckets.size()));
+        return IntStream.iterate(slice.index % stride, index -> index < buckets.size(), index -> index + stride);
+    }
+
     private void splitNextBucket() {
-        int sourceIndex = buckets.size() - Integer.highestOneBit(buckets.size());
+        int addedIndex = buckets.size();
+        int sourceIndex = addedIndex - Integer.highestOneBit(addedIndex);
         Bucket source = buckets.get(sourceIndex);
-        var kept = new Bucket.Builder();
-        var moved = new Bucket.Builder();
-        for (int index = 0; index < source.size(); index++) {
-            long key = source.getKey(index);
-            Bucket.Builder target = findBucketIndex(key, buckets.size() + 1) == sourceIndex ? kept : moved;
-            target.addValue(key, source.getBytes(), source.getOffset(index), source.getLength(index));
-        }
-        buckets.set(sourceIndex, kept.build());
-        buckets.add(moved.build());
+        LongPredicate moved = key -> findBucketIndex(key, addedIndex + 1) == addedIndex;
+        buckets.set(sourceIndex, source.filterKeys(moved.negate()));
+        buckets.add(source.filterKeys(moved));
     }
 
     private @Nullable V decodeValue(Bucket bucket, int index) {
@@ -147,16 +219,14 @@ final class HashedTable<V> {
                 : decoder.apply(new ByteReader(bucket.getBytes(), bucket.getOffset(index), bucket.getLength(index)));
     }
 
-    /** Leaves the encoding of {@code value} in {@link #encoding}. */
-    private long encodeAndHash(V value) {
-        encoding.clear();
-        encoder.accept(encoding, value);
-        return hasher.hashBytes(encoding.array(), 0, encoding.size());
-    }
-
-    private long hashStoredValue(Bucket bucket, int index) {
-        return index == Bucket.NO_INDEX
-                ? 0
-                : hasher.hashBytes(bucket.getBytes(), bucket.getOffset(index), bucket.getLength(index));
+    /** Adds the value at {@code index}, if there is one, to the totals with {@code sign} 1, or subtracts it with -1. */
+    private void updateTotals(Bucket bucket, int index, int sign) {
+        if (index != Bucket.NO_INDEX) {
+            int length = bucket.getLength(index);
+            size += sign;
+            byteCount += (long) sign * (Bucket.SLOT_BYTES + length);
+            hash += sign
+                    * (bucket.getKey(index) + hasher.hashBytes(bucket.getBytes(), bucket.getOffset(index), length));
+        }
     }
 }

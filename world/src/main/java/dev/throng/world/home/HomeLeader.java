@@ -1,9 +1,8 @@
 package dev.throng.world.home;
 
 import dev.throng.protocol.node.Advertisement;
-import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.GatewayRequest;
-import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.HomeRange;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.protocol.node.WorldStatus;
@@ -19,8 +18,9 @@ import dev.throng.world.shard.WorldMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
-/** The leader of a home shard: it decides logins, grants items, and on the first home shard defines new regions. */
+/** The leader of a home shard: it decides logins, grants items, drives splits, and on the first home shard defines new regions. */
 public final class HomeLeader implements ShardLeader {
     private static final int MAX_PENDING_REPLIES = 16_384;
     private final NodeContext context;
@@ -31,16 +31,30 @@ public final class HomeLeader implements ShardLeader {
     private final List<Command> pendingCommands = new ArrayList<>();
     private final List<Runnable> pendingReplies = new ArrayList<>();
     private final List<Runnable> proposedReplies = new ArrayList<>();
+    private final ShardCreator creator;
+    private final HomeSplitPlanner splitPlanner;
+    private Optional<Command.ForSplit> splitStep = Optional.empty();
+    private HomeRange range;
+    private boolean rangeChanged;
     private boolean answersArrived;
 
     public HomeLeader(NodeContext context, HomeState state) {
         this.context = context;
         this.state = state;
         this.reservations = new ReservationClient(context, state.getShardId());
-        var quota = new SessionQuota(context.getDirectory());
+        var quota = new SessionQuota(context.getDirectory(), state);
         this.logins = new Logins(context, state, reservations, quota, pendingCommands::add);
-        this.admissions = new GroupAdmissions(
-                context, state.getGroups(), state.getVerdicts(), reservations, quota, pendingCommands::add);
+        this.admissions = new GroupAdmissions(context, state, reservations, quota, pendingCommands::add);
+        this.creator = new ShardCreator(context);
+        this.splitPlanner = new HomeSplitPlanner(context, state.getSplit());
+        this.range = state.getRange();
+    }
+
+    /** Returns whether the shard's range has changed since the last call. */
+    public boolean takeRangeChanged() {
+        boolean changed = rangeChanged;
+        rangeChanged = false;
+        return changed;
     }
 
     @Override
@@ -82,19 +96,29 @@ public final class HomeLeader implements ShardLeader {
 
     @Override
     public boolean hasPendingWork() {
-        return !pendingCommands.isEmpty() || !pendingReplies.isEmpty();
+        return !pendingCommands.isEmpty() || !pendingReplies.isEmpty() || splitStep.isPresent();
     }
 
     @Override
     public void collect(List<Command> commands, List<Entry.InputBatch> inputs) {
         commands.addAll(pendingCommands);
         pendingCommands.clear();
+        // The step comes last, so that the fence does not divide the commands of one decision.
+        splitStep.ifPresent(commands::add);
+        splitStep = Optional.empty();
         proposedReplies.addAll(pendingReplies);
         pendingReplies.clear();
     }
 
     @Override
     public void onCommitted() {
+        if (!range.equals(state.getRange())) {
+            onRangeChanged();
+        }
+        for (WorldMessage.ChannelRedirect redirect : state.takeRedirects()) {
+            context.getMetrics().increment("homeRedirects");
+            context.sendToShard(redirect);
+        }
         proposedReplies.forEach(Runnable::run);
         proposedReplies.clear();
         advanceLogins();
@@ -104,13 +128,28 @@ public final class HomeLeader implements ShardLeader {
     public void onTick() {
         reservations.removeExpired();
         admissions.forgetOldVerdicts();
+        splitStep = splitPlanner.planStep();
         advanceLogins();
     }
 
     @Override
     public Advertisement.Shard createAdvertisement(long term, long sequence) {
+        List<Integer> addedHomeIds = new ArrayList<>(state.getSplit().listChildIds());
+        if (!range.isEmpty() && ShardIds.getAddedHomeIndex(state.getShardId()) != 0) {
+            addedHomeIds.add(state.getShardId());
+        }
         return new Advertisement.Shard(
-                state.getShardId(), term, sequence, context.getNodeId(), List.of(), List.of(), List.of(), 0);
+                state.getShardId(),
+                term,
+                sequence,
+                context.getNodeId(),
+                List.of(),
+                List.of(),
+                List.of(),
+                0,
+                List.of(),
+                addedHomeIds,
+                Advertisement.Replication.UNKNOWN);
     }
 
     @Override
@@ -124,7 +163,33 @@ public final class HomeLeader implements ShardLeader {
                 0,
                 0,
                 replica.getMemberNodeIds(),
-                replica.getHealthyNodeIds());
+                replica.getHealthyNodeIds(),
+                new WorldStatus.HomeStorage(
+                        range.index(),
+                        range.modulus(),
+                        state.countAvatars(),
+                        state.getSplit().countStoredBytes(),
+                        !range.isEmpty() && !state.getSplit().isIdle()));
+    }
+
+    /** For the moved identifiers this is like a change of leader: their requests are repeated at the child. */
+    private void onRangeChanged() {
+        if (!range.isEmpty()) {
+            context.getMetrics().increment("homeSplits");
+        }
+        range = state.getRange();
+        rangeChanged = true;
+        logins.onRangeChanged();
+        admissions.onRangeChanged();
+    }
+
+    /** Runs {@code reply} after the next commit, if the shard then owns {@code id}. */
+    private void replyAfterCommit(long id, Runnable reply) {
+        pendingReplies.add(() -> {
+            if (state.ownsId(id)) {
+                reply.run();
+            }
+        });
     }
 
     private void advanceLogins() {
@@ -136,7 +201,7 @@ public final class HomeLeader implements ShardLeader {
     /** Answers after the next commit, since a deposed leader may not know of the avatar's login. */
     private void confirmOffline(int gatewayNodeId, GatewayRequest.Attach attach) {
         if (pendingReplies.size() < MAX_PENDING_REPLIES) {
-            pendingReplies.add(() -> {
+            replyAfterCommit(attach.avatarId(), () -> {
                 if (state.findLocation(attach.avatarId()) == null) {
                     context.sendToGateway(
                             gatewayNodeId, new WorldNotice.Offline(attach.avatarId(), attach.sessionId()));
@@ -159,43 +224,29 @@ public final class HomeLeader implements ShardLeader {
 
     private void onGrantRequest(int senderNodeId, WorldMessage.GrantRequest request) {
         pendingCommands.add(new Command.GrantItem(request.avatarId(), request.itemId()));
-        pendingReplies.add(() -> context.sendToNode(
-                senderNodeId, new WorldMessage.GrantReply(request.itemId(), state.findGrantee(request.itemId()))));
+        replyAfterCommit(
+                request.itemId(),
+                () -> context.sendToNode(
+                        senderNodeId,
+                        new WorldMessage.GrantReply(request.itemId(), state.findGrantee(request.itemId()))));
     }
 
     /** Commits a definition before any replica is created, so an identifier never has two memberships. */
     private void onRegionRequest(int nodeId, int knownShardId) {
         ShardDefinition newest = state.findNewestDefinition(nodeId);
-        if (newest != null && newest.shardId() > knownShardId && canBeCreated(newest)) {
+        if (newest != null && newest.shardId() > knownShardId && creator.canCreate(newest)) {
             sendNewestDefinition(nodeId);
             return;
         }
         int shardId = newest == null ? ShardIds.of(nodeId, ShardIds.FIRST_ADDED_SLOT) : newest.shardId() + 1;
-        List<NodeDescriptor> nodes = context.getDirectory().listAvailableNodes().stream()
-                .map(Advertisement.Node::descriptor)
-                .toList();
-        List<ShardDefinition.Member> members = new ReplicaPlacement(nodes).chooseMembers(nodeId);
+        List<ShardDefinition.Member> members = creator.createPlacement().chooseMembers(nodeId);
         if (ShardIds.getOriginNodeId(shardId) == nodeId && members.size() == ReplicaPlacement.REPLICA_COUNT) {
             pendingCommands.add(new Command.DefineShard(new ShardDefinition(shardId, members)));
             pendingReplies.add(() -> sendNewestDefinition(nodeId));
         }
     }
 
-    private boolean canBeCreated(ShardDefinition definition) {
-        Directory directory = context.getDirectory();
-        return definition.members().stream().allMatch(member -> {
-            Advertisement.Node node = directory.findNode(member.nodeId());
-            return node != null
-                    && node.descriptor().bootNonce() == member.bootNonce()
-                    && directory.isLive(member.nodeId());
-        });
-    }
-
     private void sendNewestDefinition(int nodeId) {
-        ShardDefinition definition = Objects.requireNonNull(state.findNewestDefinition(nodeId));
-        definition
-                .members()
-                .reversed()
-                .forEach(member -> context.sendToNode(member.nodeId(), new WorldMessage.CreateShard(definition)));
+        creator.createReplicas(Objects.requireNonNull(state.findNewestDefinition(nodeId)));
     }
 }

@@ -5,6 +5,8 @@ import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.HomeRange;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.rules.GameRules;
@@ -20,11 +22,15 @@ import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.Outbox;
 import dev.throng.world.shard.ShardState;
-import dev.throng.world.shard.SnapshotWriter;
+import dev.throng.world.shard.StateHash;
+import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldMetrics;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,14 +69,47 @@ public final class HomeState implements ShardState {
             HashedTable.of(ShardDefinition.class, definition -> ShardIds.getOriginNodeId(definition.shardId()));
 
     /** In the order of the snapshot. */
-    private final List<HashedTable<?>> tables = List.of(offlineAvatars, locations, grants, definitionByNodeId);
+    private final List<HashedTable<?>> tables;
 
-    public HomeState(Outbox outbox, GameRules rules, WorldMetrics metrics) {
+    private final HomeSplit split;
+
+    /** The shards whose messages were rejected since {@link #takeRedirects}. Not replicated. */
+    private final Set<Integer> rejectedSourceIds = new TreeSet<>();
+
+    public HomeState(ClusterDefinition cluster, Outbox outbox, GameRules rules, WorldMetrics metrics) {
         this.outbox = outbox;
         this.rules = rules;
         this.metrics = metrics;
         this.interactions = new Interactions(outbox);
         this.groups = new Groups(outbox);
+        List<HashedTable<?>> partitionedTables = List.of(
+                offlineAvatars, locations, grants, groups.getGroupTable(), groups.getPartyTable(), verdicts.getTable());
+        this.split = new HomeSplit(cluster, outbox, partitionedTables);
+        this.tables = new ArrayList<>(partitionedTables);
+        tables.addAll(List.of(definitionByNodeId, split.getChangedRowTable()));
+    }
+
+    /** Returns the answers for the shards whose messages this one has rejected. */
+    public List<WorldMessage.ChannelRedirect> takeRedirects() {
+        List<WorldMessage.ChannelRedirect> redirects = rejectedSourceIds.stream()
+                .map(sourceId -> new WorldMessage.ChannelRedirect(sourceId, split.createRedirect(sourceId)))
+                .toList();
+        rejectedSourceIds.clear();
+        return redirects;
+    }
+
+    public HomeRange getRange() {
+        return split.getRange();
+    }
+
+    @Override
+    public boolean admitMessage(int sourceShardId, ChannelMessage message) {
+        boolean admitted = !(message instanceof ChannelMessage.Addressed addressed) || ownsId(addressed.getSubjectId());
+        // A child's range is on its way, and the source repeats the message.
+        if (!admitted && !getRange().isEmpty()) {
+            rejectedSourceIds.add(sourceShardId);
+        }
+        return admitted;
     }
 
     @Override
@@ -87,6 +126,7 @@ public final class HomeState implements ShardState {
             }
             case ChannelMessage.ToEntity routed -> route(routed);
             case ChannelMessage.ToGroup toGroup -> groups.apply(toGroup.message());
+            case ChannelMessage.ForChildHome fromParent -> split.applyMessage(fromParent);
             case ChannelMessage.ObjectRemoved _,
                     ChannelMessage.InstallLeaves _,
                     ChannelMessage.Format2Assign _,
@@ -100,6 +140,9 @@ public final class HomeState implements ShardState {
     public void finishEntry(Entry entry) {
         Memberships memberships = interactions.getMemberships();
         for (Command command : entry.commands()) {
+            if (isFenced(command)) {
+                continue;
+            }
             switch ((Command.ForHome) command) {
                 case Command.LogIn login ->
                     logIn(
@@ -124,13 +167,16 @@ public final class HomeState implements ShardState {
                 case Command.ForgetVerdict forget -> verdicts.forget(forget.groupId());
                 case Command.GrantItem grant -> grantItem(grant);
                 case Command.DefineShard define -> defineShard(define.definition());
+                case Command.Redirect redirect -> split.applyRedirect(redirect);
+                case Command.ForSplit step -> split.applyCommand(step);
             }
         }
+        split.finishEntry();
     }
 
     @Override
     public long computeHash() {
-        long hash = groups.getHash() * 31 + verdicts.getHash();
+        long hash = new StateHash().hashEncoding(split::write);
         for (HashedTable<?> table : tables) {
             hash = hash * 31 + table.getHash();
         }
@@ -143,18 +189,37 @@ public final class HomeState implements ShardState {
     }
 
     @Override
-    public List<byte[]> write(SnapshotWriter writer) {
-        tables.forEach(table -> table.write(writer));
-        groups.write(writer);
-        verdicts.write(writer);
-        return List.of();
+    public List<byte[]> write(ByteWriter writer) {
+        List<byte[]> chunks = new ArrayList<>();
+        split.write(writer);
+        tables.forEach(table -> table.write(writer, chunks));
+        return chunks;
     }
 
     @Override
     public void read(ByteReader reader, int formatVersion, List<byte[]> chunks) {
-        tables.forEach(table -> table.read(reader));
-        groups.read(reader, formatVersion);
-        verdicts.read(reader);
+        if (formatVersion == 2) {
+            tables.forEach(HashedTable::clear);
+            List.of(offlineAvatars, locations, grants, definitionByNodeId, groups.getGroupTable(), verdicts.getTable())
+                    .forEach(table -> table.readFormat2(reader));
+        } else {
+            split.read(reader);
+            Iterator<byte[]> remainingChunks = chunks.iterator();
+            tables.forEach(table -> table.read(reader, remainingChunks));
+        }
+    }
+
+    /** The tables can hold outdated rows of other identifiers, which nothing may read. */
+    boolean ownsId(long id) {
+        return getRange().contains(id);
+    }
+
+    HomeSplit getSplit() {
+        return split;
+    }
+
+    int countAvatars() {
+        return offlineAvatars.size() + locations.size();
     }
 
     int getShardId() {
@@ -217,6 +282,19 @@ public final class HomeState implements ShardState {
     @Nullable
     ShardDefinition findNewestDefinition(int nodeId) {
         return definitionByNodeId.get(nodeId);
+    }
+
+    /** Returns whether the leader planned {@code command} for an identifier that a split has moved since. */
+    private boolean isFenced(Command command) {
+        return switch (command) {
+            case Command.LogIn login -> !ownsId(login.identity().avatarId());
+            case Command.UpdateParty update -> !ownsId(update.claim().groupId());
+            case Command.AdmitGroup admit -> !ownsId(admit.roster().groupId());
+            case Command.RefuseGroup refuse -> !ownsId(refuse.groupId());
+            case Command.ForgetVerdict forget -> !ownsId(forget.groupId());
+            case Command.GrantItem grant -> !ownsId(grant.itemId());
+            default -> false;
+        };
     }
 
     private void defineShard(ShardDefinition definition) {

@@ -75,6 +75,9 @@ final class Logins {
 
     void onRequest(int gatewayNodeId, GatewayRequest.Login request) {
         long avatarId = request.identity().avatarId();
+        if (!state.ownsId(avatarId)) {
+            return;
+        }
         if (state.findLocation(avatarId) != null) {
             sendLocation(gatewayNodeId, avatarId);
             return;
@@ -128,7 +131,14 @@ final class Logins {
         }
     }
 
+    void onRangeChanged() {
+        logins.keySet().removeIf(avatarId -> !state.ownsId(avatarId));
+    }
+
     void sendLocation(int gatewayNodeId, long avatarId) {
+        if (!state.ownsId(avatarId)) {
+            return;
+        }
         HomeState.Location location = state.findLocation(avatarId);
         context.sendToGateway(
                 gatewayNodeId,
@@ -157,7 +167,7 @@ final class Logins {
         } else if (context.nanoTime() - login.admissionRequestNs >= ADMISSION_REPEAT_NS) {
             login.admissionRequestNs = context.nanoTime();
             context.sendToShard(new WorldMessage.AdmissionRequest(
-                    context.getCluster().findHomeShardId(login.roster.groupId()),
+                    context.getDirectory().getHomeMap().findShardId(login.roster.groupId()),
                     state.getShardId(),
                     login.getAvatarId(),
                     login.request.sessionId(),

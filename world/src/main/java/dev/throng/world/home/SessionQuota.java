@@ -25,12 +25,14 @@ final class SessionQuota {
     private record Reservation(long timeNs, int sessionCount) {}
 
     private final Directory directory;
+    private final HomeState state;
     private final ArrayDeque<Reservation> reservations = new ArrayDeque<>();
     private long reservedCount;
     private long freeCount;
     private long refreshDueNs = Long.MIN_VALUE;
 
-    SessionQuota(Directory directory) {
+    SessionQuota(Directory directory, HomeState state) {
+        this.state = state;
         this.directory = directory;
     }
 
@@ -42,8 +44,7 @@ final class SessionQuota {
             return Result.REFUSED;
         }
         if (reservedCount > 0
-                && reservedCount + sessionCount
-                        > freeCount / directory.getCluster().getHomeCount()) {
+                && reservedCount + sessionCount > freeCount / state.getRange().modulus()) {
             return Result.UNDECIDED;
         }
         reservations.add(new Reservation(nowNs, sessionCount));

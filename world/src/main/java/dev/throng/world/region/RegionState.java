@@ -27,7 +27,6 @@ import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.Outbox;
 import dev.throng.world.shard.ShardState;
-import dev.throng.world.shard.SnapshotWriter;
 import dev.throng.world.shard.StateHash;
 import java.util.List;
 import java.util.Objects;
@@ -87,7 +86,7 @@ public final class RegionState implements ShardState {
             case ChannelMessage.Format2Assign assign -> format2Area.onAssign(sourceShardId, assign.bounds());
             case ChannelMessage.Format2Recall recall -> format2Area.onRecall(sourceShardId, recall.bounds());
             case ChannelMessage.Format2Return returned -> format2Area.onReturn(sourceShardId, returned.bounds());
-            case ChannelMessage.Installed _, ChannelMessage.ToGroup _ ->
+            case ChannelMessage.Installed _, ChannelMessage.ToGroup _, ChannelMessage.ForChildHome _ ->
                 throw new IllegalStateException("regionId=%d received message=%s".formatted(regionId, message));
         }
     }
@@ -126,9 +125,9 @@ public final class RegionState implements ShardState {
     }
 
     @Override
-    public List<byte[]> write(SnapshotWriter writer) {
-        writeWithoutEntities(writer.getBuffer());
-        entities.write(writer.getBuffer());
+    public List<byte[]> write(ByteWriter writer) {
+        writeWithoutEntities(writer);
+        entities.write(writer);
         return stream.exportFrames();
     }
 
@@ -300,6 +299,7 @@ public final class RegionState implements ShardState {
                 territory.coalesceLeaves(coalesce.subtree());
                 observer.onLeavesCoalesced();
             }
+            case Command.Redirect redirect -> outbox.applyRedirect(redirect);
             case Command.Format2Split split -> format2Area.applySplit(split);
             case Command.Format2Merge merge -> format2Area.applyMerge(merge.child());
         }

@@ -1,7 +1,9 @@
 package dev.throng.world.shard;
 
+import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.node.HomeRange;
 import dev.throng.protocol.node.LeafHistory;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.world.entity.EntityMessage;
@@ -13,13 +15,32 @@ import java.util.List;
 public sealed interface ChannelMessage {
     RecordCodec<ChannelMessage> CODEC = RecordCodec.of(ChannelMessage.class);
 
+    /** A message about one entity or group. Among the home shards, only the owner of that identifier accepts it. */
+    sealed interface Addressed extends ChannelMessage {
+        long getSubjectId();
+    }
+
+    /** A message from a home shard that splits to its child. */
+    sealed interface ForChildHome extends ChannelMessage {}
+
     /** An entity that the source released in {@code frameNumber}, against the reservation {@code reservationKey}. */
     @Tag(1)
-    record Handoff(long frameNumber, long reservationKey, byte[] entity) implements ChannelMessage {}
+    record Handoff(long frameNumber, long reservationKey, byte[] entity) implements Addressed {
+        @Override
+        public long getSubjectId() {
+            // An entity's encoding starts with its identifier.
+            return new ByteReader(entity).readVarint();
+        }
+    }
 
     /** Tells an avatar's home shard that the source has installed it. */
     @Tag(2)
-    record Installed(long avatarId, long ownershipEpoch) implements ChannelMessage {}
+    record Installed(long avatarId, long ownershipEpoch) implements Addressed {
+        @Override
+        public long getSubjectId() {
+            return avatarId;
+        }
+    }
 
     /**
      * A message on its way to an entity.
@@ -28,14 +49,24 @@ public sealed interface ChannelMessage {
      * @param replyHint the region that sent the message, or 0
      */
     @Tag(3)
-    record ToEntity(long entityId, long followedEpoch, int replyHint, EntityMessage message) implements ChannelMessage {
+    record ToEntity(long entityId, long followedEpoch, int replyHint, EntityMessage message) implements Addressed {
+        @Override
+        public long getSubjectId() {
+            return entityId;
+        }
+
         public ToEntity follow(long ownershipEpoch) {
             return new ToEntity(entityId, ownershipEpoch, replyHint, message);
         }
     }
 
     @Tag(4)
-    record ToGroup(GroupMessage message) implements ChannelMessage {}
+    record ToGroup(GroupMessage message) implements Addressed {
+        @Override
+        public long getSubjectId() {
+            return message.groupId();
+        }
+    }
 
     /** This and the next two are the area protocol of format 2, which only a replay sends. */
     @Tag(5)
@@ -56,4 +87,19 @@ public sealed interface ChannelMessage {
     record InstallLeaves(long transferId, List<MovedLeaf> leaves) implements ChannelMessage {}
 
     record MovedLeaf(TreeLeaf leaf, LeafHistory history) {}
+
+    /** Rows for one of the child's tables, which will have about {@code expectedRowCount}. */
+    @Tag(10)
+    record CopyRows(int tableIndex, int expectedRowCount, List<Row> rows) implements ForChildHome {}
+
+    /** An empty {@code encoding} deletes the row. */
+    record Row(long key, byte[] encoding) {}
+
+    /** The shards that have yet to acknowledge what the parent sent before the fence. It replaces the previous list. */
+    @Tag(11)
+    record SuspendTargets(List<Integer> targetShardIds) implements ForChildHome {}
+
+    /** The child has every row of {@code range}, and now owns it. {@code addedHomeIds} is the parent's map. */
+    @Tag(12)
+    record AssignRange(HomeRange range, List<Integer> addedHomeIds) implements ForChildHome {}
 }

@@ -7,6 +7,7 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.replication.ShardDefinition;
+import dev.throng.replication.channel.Channels;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.region.Format2Area;
 import java.util.List;
@@ -91,4 +92,26 @@ public sealed interface Command {
     /** Applies the token of a login that awaits its admission. */
     @Tag(15)
     record UpdateParty(GroupMessage.Claim claim) implements ForHome {}
+
+    /**
+     * A home shard's answer to a message for a range that it has given away. It has applied the messages up to
+     * {@code received}, and will apply no later one that belongs to its {@code childIds}.
+     */
+    @Tag(28)
+    record Redirect(Channels.Acknowledgement received, List<Integer> childIds) implements ForRegion, ForHome {}
+
+    /** A step of a home shard's split. */
+    sealed interface ForSplit extends ForHome {}
+
+    /** Records a candidate for the next child before any replica is created, so an identifier never has two memberships. */
+    @Tag(29)
+    record DefineChild(ShardDefinition definition) implements ForSplit {}
+
+    /** Starts to copy rows to a candidate that is in service. */
+    @Tag(30)
+    record StartSplit(int childId) implements ForSplit {}
+
+    /** Copies or deletes the next slice of rows. */
+    @Tag(31)
+    record AdvanceSplit() implements ForSplit {}
 }

@@ -10,6 +10,8 @@ import dev.throng.replication.channel.Channels;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +43,7 @@ public final class Leadership {
     private final Replica replica;
     private final long term;
     private final long rulesId;
-    private final Channels channels;
+    private final Outbox outbox;
     private final ShardState state;
     private final ShardLeader leader;
     private final ChannelPump pump;
@@ -49,6 +51,7 @@ public final class Leadership {
     private final long startNs;
     private final TickTimer timer;
     private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
+    private final Map<Integer, Command.Redirect> redirectsByHomeId = new TreeMap<>();
 
     /** An entry that the replica declined during a leadership transfer, to propose again if the transfer fails. */
     private byte @Nullable [] declinedEntry;
@@ -69,7 +72,7 @@ public final class Leadership {
             Replica replica,
             long term,
             long rulesId,
-            Channels channels,
+            Outbox outbox,
             ShardState state,
             ShardLeader leader,
             long lastApplyNs) {
@@ -77,10 +80,10 @@ public final class Leadership {
         this.replica = replica;
         this.term = term;
         this.rulesId = rulesId;
-        this.channels = channels;
+        this.outbox = outbox;
         this.state = state;
         this.leader = leader;
-        this.pump = new ChannelPump(replica.getShardId(), channels, new DirectoryLink(context));
+        this.pump = new ChannelPump(replica.getShardId(), outbox.getChannels(), new DirectoryLink(context));
         this.home = ShardIds.isHome(replica.getShardId());
         this.startNs = context.nanoTime();
         this.dueNs = startNs;
@@ -105,7 +108,7 @@ public final class Leadership {
     }
 
     public int countOutboxMessages() {
-        return channels.countOutboxMessages();
+        return outbox.countMessages();
     }
 
     public Advertisement.Shard createAdvertisement() {
@@ -121,6 +124,8 @@ public final class Leadership {
             case WorldMessage.ChannelBatch batch -> pump.onBatch(batch.batch());
             case WorldMessage.ChannelAcknowledgement acknowledgement ->
                 pump.onAcknowledgement(acknowledgement.acknowledgement(), context.nanoTime());
+            case WorldMessage.ChannelRedirect(int _, Command.Redirect redirect) ->
+                redirectsByHomeId.put(redirect.received().targetShardId(), redirect);
             default -> leader.onMessage(senderNodeId, message);
         }
     }
@@ -158,7 +163,7 @@ public final class Leadership {
     public void prepareStateHash() {
         if (proposals.isEmpty() && unhashedEntryCount >= HASH_INTERVAL_ENTRIES) {
             unhashedEntryCount = 0;
-            stateHash = StateHash.hashShard(Entry.FORMAT_VERSION, channels, state);
+            stateHash = StateHash.hashShard(Entry.FORMAT_VERSION, outbox, state);
         }
     }
 
@@ -191,7 +196,7 @@ public final class Leadership {
     }
 
     private boolean hasPendingWork() {
-        return leader.hasPendingWork() || pump.hasPendingWork();
+        return leader.hasPendingWork() || pump.hasPendingWork() || !redirectsByHomeId.isEmpty();
     }
 
     void onCommitted(long applyStartNs) {
@@ -221,6 +226,8 @@ public final class Leadership {
         List<Entry.InputBatch> inputs = new ArrayList<>();
         boolean planned = !plannedEntryInFlight;
         if (planned) {
+            commands.addAll(redirectsByHomeId.values());
+            redirectsByHomeId.clear();
             leader.collect(commands, inputs);
         } else {
             leader.collectInputs(inputs);

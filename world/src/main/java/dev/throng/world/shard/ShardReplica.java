@@ -32,7 +32,7 @@ public final class ShardReplica implements StateMachine {
 
     private final NodeContext context;
     private final Replica replica;
-    private final Channels channels;
+    private final Outbox outbox;
     private final ShardState state;
     private final VersionedRules rules;
     private final Supplier<ShardLeader> leaderFactory;
@@ -53,7 +53,7 @@ public final class ShardReplica implements StateMachine {
             Listener listener) {
         this.context = context;
         this.replica = replica;
-        this.channels = outbox.getChannels();
+        this.outbox = outbox;
         this.state = state;
         this.rules = rules;
         this.leaderFactory = leaderFactory;
@@ -69,13 +69,14 @@ public final class ShardReplica implements StateMachine {
         // A leader applies only its own entries, whose hashes it has computed from this state.
         if (leadership == null
                 && entry.stateHash() != 0
-                && entry.stateHash() != StateHash.hashShard(entry.formatVersion(), channels, state)) {
+                && entry.stateHash() != StateHash.hashShard(entry.formatVersion(), outbox, state)) {
             reportDivergence(entry);
         }
+        Channels channels = outbox.getChannels();
         entry.acknowledgements().forEach(channels::acknowledge);
         for (Channels.Batch batch : entry.batches()) {
             channels.deliver(
-                    batch, payload -> state.applyMessage(batch.sourceShardId(), ChannelMessage.CODEC.decode(payload)));
+                    batch, payload -> tryApplyMessage(batch.sourceShardId(), ChannelMessage.CODEC.decode(payload)));
         }
         state.finishEntry(entry);
         inService = true;
@@ -88,14 +89,14 @@ public final class ShardReplica implements StateMachine {
 
     @Override
     public List<byte[]> takeSnapshot() {
-        return inService ? Snapshots.write(channels, state) : List.of();
+        return inService ? Snapshots.write(outbox, state) : List.of();
     }
 
     @Override
     public void restoreSnapshot(List<byte[]> chunks) {
         inService = !chunks.isEmpty();
         if (inService) {
-            Snapshots.read(chunks, channels, state);
+            Snapshots.read(chunks, outbox, state);
         }
     }
 
@@ -145,16 +146,17 @@ public final class ShardReplica implements StateMachine {
         state.close();
     }
 
+    private boolean tryApplyMessage(int sourceShardId, ChannelMessage message) {
+        boolean admitted = state.admitMessage(sourceShardId, message);
+        if (admitted) {
+            state.applyMessage(sourceShardId, message);
+        }
+        return admitted;
+    }
+
     private void startLeadership() {
         leadership = new Leadership(
-                context,
-                replica,
-                leaderTerm,
-                rules.getNodeRulesId(),
-                channels,
-                state,
-                leaderFactory.get(),
-                lastApplyNs);
+                context, replica, leaderTerm, rules.getNodeRulesId(), outbox, state, leaderFactory.get(), lastApplyNs);
         listener.onLeadershipStarted(leadership);
     }
 

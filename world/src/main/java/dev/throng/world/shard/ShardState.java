@@ -1,10 +1,16 @@
 package dev.throng.world.shard;
 
 import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.ByteWriter;
 import java.util.List;
 
 /** The deterministic part of a region or home shard. It depends on committed entries alone. */
 public interface ShardState {
+    /** Returns whether to apply the next message of a channel. A rejected one blocks the channel until its source withdraws it. */
+    default boolean admitMessage(int sourceShardId, ChannelMessage message) {
+        return true;
+    }
+
     /** Applies a message of the current entry. Messages come before {@link #finishEntry}. */
     void applyMessage(int sourceShardId, ChannelMessage message);
 
@@ -18,7 +24,7 @@ public interface ShardState {
     long computeFormat2Hash();
 
     /** Writes the state, and returns further immutable chunks that belong to the snapshot. */
-    List<byte[]> write(SnapshotWriter writer);
+    List<byte[]> write(ByteWriter writer);
 
     void read(ByteReader reader, int formatVersion, List<byte[]> chunks);
 

@@ -2,20 +2,47 @@ package dev.throng.world.shard;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
-import dev.throng.replication.channel.Channels;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 
 /** The snapshot format: a header chunk (version, state chunk count), the state in chunks, then the shard's own chunks. */
-final class Snapshots {
+public final class Snapshots {
+    private static final int MAX_CHUNK_BYTES = 1 << 20;
 
     private Snapshots() {}
 
-    static List<byte[]> write(Channels channels, ShardState state) {
-        var writer = new SnapshotWriter();
-        channels.write(writer.getBuffer());
+    /** Appends {@code bytes}, which nobody mutates afterwards, to {@code chunks}. It is copied only if it exceeds one chunk. */
+    public static void appendChunks(byte[] bytes, List<byte[]> chunks) {
+        if (bytes.length <= MAX_CHUNK_BYTES) {
+            chunks.add(bytes);
+            return;
+        }
+        for (int offset = 0; offset < bytes.length; offset += MAX_CHUNK_BYTES) {
+            chunks.add(Arrays.copyOfRange(bytes, offset, Math.min(bytes.length, offset + MAX_CHUNK_BYTES)));
+        }
+    }
+
+    /** Returns the array of {@code byteCount} bytes that {@link #appendChunks} made the next of {@code chunks}. */
+    public static byte[] takeChunks(int byteCount, Iterator<byte[]> chunks) {
+        if (byteCount <= MAX_CHUNK_BYTES) {
+            return chunks.next();
+        }
+        var bytes = new ByteWriter();
+        while (bytes.size() < byteCount) {
+            byte[] chunk = chunks.next();
+            bytes.writeRaw(chunk, 0, chunk.length);
+        }
+        return bytes.toByteArray();
+    }
+
+    static List<byte[]> write(Outbox outbox, ShardState state) {
+        var writer = new ByteWriter(1 << 12);
+        outbox.write(writer);
         List<byte[]> extraChunks = state.write(writer);
-        List<byte[]> stateChunks = writer.toChunks();
+        List<byte[]> stateChunks = new ArrayList<>();
+        appendChunks(writer.toByteArray(), stateChunks);
         var header = new ByteWriter();
         header.writeSigned(Entry.FORMAT_VERSION);
         header.writeVarint(stateChunks.size());
@@ -25,14 +52,14 @@ final class Snapshots {
         return chunks;
     }
 
-    static void read(List<byte[]> chunks, Channels channels, ShardState state) {
+    static void read(List<byte[]> chunks, Outbox outbox, ShardState state) {
         var header = new ByteReader(chunks.getFirst());
         int formatVersion = readFormatVersion(header);
         int stateEndIndex = 1 + header.readBounded(chunks.size() - 1);
         var bytes = new ByteWriter();
         chunks.subList(1, stateEndIndex).forEach(chunk -> bytes.writeRaw(chunk, 0, chunk.length));
         var reader = new ByteReader(bytes.array(), 0, bytes.size());
-        channels.read(reader);
+        outbox.read(reader, formatVersion);
         state.read(reader, formatVersion, chunks.subList(stateEndIndex, chunks.size()));
         reader.requireEnd();
     }

@@ -1,7 +1,6 @@
 package dev.throng.world.shard;
 
 import dev.throng.protocol.codec.ByteWriter;
-import dev.throng.replication.channel.Channels;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -13,10 +12,10 @@ public final class StateHash {
     private final CRC32C checksum = new CRC32C();
 
     /** Returns the hash that an entry of {@code formatVersion} carries for this state. */
-    static long hashShard(int formatVersion, Channels channels, ShardState state) {
+    static long hashShard(int formatVersion, Outbox outbox, ShardState state) {
         return formatVersion == 2
                 ? state.computeFormat2Hash()
-                : state.computeHash() * 31 + new StateHash().hashEncoding(channels::write);
+                : state.computeHash() * 31 + new StateHash().hashEncoding(outbox::write);
     }
 
     /** Returns the hash of what {@code encoder} writes. The sum of such hashes is a hash of a set. */

@@ -62,6 +62,10 @@ public sealed interface WorldMessage {
     @Tag(3)
     record ChannelAcknowledgement(int shardId, Channels.Acknowledgement acknowledgement) implements ForShard {}
 
+    /** Asks the source of a rejected channel message to commit {@code redirect}. */
+    @Tag(31)
+    record ChannelRedirect(int shardId, Command.Redirect redirect) implements ForShard {}
+
     /** Input records that reached the source of a handoff after it had proposed the release. */
     @Tag(30)
     record ForwardedInputs(int shardId, byte[] records) implements ForShard {}

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
-import dev.throng.world.shard.SnapshotWriter;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +12,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HashedTableTest {
     record Row(long key, List<Long> values) {}
@@ -27,9 +29,7 @@ class HashedTableTest {
         long snapshotHash = table.getHash();
         applyRandomChanges(new TreeMap<>(expected));
 
-        var bytes = new ByteWriter();
-        snapshot.forEach(chunk -> bytes.writeRaw(chunk, 0, chunk.length));
-        table.read(new ByteReader(bytes.toByteArray()));
+        restoreSnapshot(snapshot);
 
         assertThat(table.getHash()).isEqualTo(snapshotHash);
         assertContents(expected);
@@ -48,6 +48,40 @@ class HashedTableTest {
                 .mapToInt(chunk -> chunk.length)
                 .sum();
         assertThat(copiedByteCount).isBetween(1, 8_000);
+    }
+
+    @Test
+    void bucketAboveChunkLimitSurvivesSnapshot() {
+        var row = new Row(1, random.longs(300_000).boxed().toList());
+        table.put(row);
+
+        List<byte[]> snapshot = takeSnapshot();
+        restoreSnapshot(snapshot);
+
+        assertThat(snapshot).allMatch(chunk -> chunk.length <= 1 << 20);
+        assertContents(Map.of(1L, row));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8, 64, 1_024})
+    void slicesPartitionKeysWhateverTheBucketCount(int sliceCount) {
+        Map<Long, Row> expected = new TreeMap<>();
+        applyRandomChanges(expected);
+
+        for (int index = 0; index < sliceCount; index++) {
+            var slice = new HashedTable.Slice(index, sliceCount);
+            assertThat(table.listKeys(slice))
+                    .isEqualTo(
+                            expected.keySet().stream().filter(slice::contains).toList());
+            table.removeKeys(slice, key -> key % 2 == 0);
+        }
+
+        expected.keySet().removeIf(key -> key % 2 == 0);
+        assertContents(expected);
+        HashedTable<Row> rebuilt = HashedTable.of(Row.class, Row::key);
+        expected.values().forEach(rebuilt::put);
+        assertThat(table.getHash()).isEqualTo(rebuilt.getHash());
+        assertThat(table.getByteCount()).isEqualTo(rebuilt.getByteCount());
     }
 
     private void applyRandomChanges(Map<Long, Row> expected) {
@@ -75,8 +109,14 @@ class HashedTableTest {
     }
 
     private List<byte[]> takeSnapshot() {
-        var writer = new SnapshotWriter();
-        table.write(writer);
-        return writer.toChunks();
+        var writer = new ByteWriter();
+        List<byte[]> chunks = new ArrayList<>();
+        table.write(writer, chunks);
+        chunks.addFirst(writer.toByteArray());
+        return chunks;
+    }
+
+    private void restoreSnapshot(List<byte[]> snapshot) {
+        table.read(new ByteReader(snapshot.getFirst()), snapshot.listIterator(1));
     }
 }

@@ -22,7 +22,6 @@ import dev.throng.world.shard.ChannelMessage;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.Outbox;
-import dev.throng.world.shard.SnapshotWriter;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,10 +48,10 @@ class Format2AreaTest {
                 70_000);
         original.finishEntry(createEntry(2, List.of(split), List.of()));
         // A checkpoint can fall within the replay.
-        var snapshot = new SnapshotWriter();
+        var snapshot = new ByteWriter();
         original.write(snapshot);
         RegionState state = createState(outbox);
-        state.read(new ByteReader(snapshot.toChunks().getFirst()), Entry.FORMAT_VERSION, List.of());
+        state.read(new ByteReader(snapshot.toByteArray()), Entry.FORMAT_VERSION, List.of());
         if (returned) {
             state.applyMessage(CHILD_ID, new ChannelMessage.Format2Return(EAST));
         }

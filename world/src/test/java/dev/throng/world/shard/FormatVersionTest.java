@@ -15,10 +15,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FormatVersionTest {
     private static final Map<Integer, String> FRAME_DIGESTS_BY_VERSION = Map.of(2, "b73a97f7", 3, "713e6d2c");
     private static final Map<Integer, String> HASH_DIGESTS_BY_VERSION =
-            Map.of(2, "cf011b55bd71868b", 3, "397d84a69c753e3d");
+            Map.of(2, "cf011b55bd71868b", 3, "2f5d2ed41b390e");
 
     /** Only the current version's snapshots are written, so older versions have no digest. */
-    private static final Map<Integer, String> SNAPSHOT_DIGESTS_BY_VERSION = Map.of(3, "689a003a");
+    private static final Map<Integer, String> SNAPSHOT_DIGESTS_BY_VERSION = Map.of(3, "cf8193f");
 
     private static final String FAILURE_MESSAGE = """
             formatVersion=%d has %s=%s, expected %s.

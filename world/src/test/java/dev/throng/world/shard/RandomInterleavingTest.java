@@ -7,13 +7,18 @@ import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.HomeRange;
 import dev.throng.protocol.node.PublishedEntity;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -21,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Interleaves actions, handoffs, logins and leader changes with lost, repeated and reordered packets. Its delays
+ * Interleaves actions, handoffs, logins, splits of home shards and leader changes with lost, repeated and reordered packets. Its delays
  * outlast hints, trades and sessions, which the whole-cluster simulator's seldom do.
  */
 class RandomInterleavingTest {
@@ -31,6 +36,11 @@ class RandomInterleavingTest {
     private static final long PARTY_ID = 100;
     private static final Roster PARTY = new Roster(PARTY_ID, 1, List.of(1L, 2L, 3L));
 
+    private static final int MAX_HOME_COUNT = 16;
+
+    /** These stay offline, so each one's items take a single route and must arrive in order. */
+    private static final List<Long> GRANTEE_IDS = List.of(11L, 12L, 13L);
+
     private record SentAction(long avatarId, long sequence, Action action) {}
 
     private final TestWorld world = new TestWorld();
@@ -38,6 +48,7 @@ class RandomInterleavingTest {
     private final List<SentAction> unresolvedActions = new ArrayList<>();
     private final List<Long> avatarIds =
             LongStream.rangeClosed(1, AVATAR_COUNT).boxed().toList();
+    private final Map<Long, List<Long>> grantedItemIds = new TreeMap<>();
     private RandomGenerator random = new SplittableRandom(0);
 
     static LongStream listSeeds() {
@@ -47,12 +58,42 @@ class RandomInterleavingTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void conservesItemsAndResolvesEveryActionOnce(long seed) {
+        runScenario(seed, this::takeStep);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void splitsOfHomeShardsLoseRepeatAndReorderNothing(long seed) {
+        // One shard at a time owns all of these items.
+        var itemRange = new HomeRange((int) (seed % MAX_HOME_COUNT), MAX_HOME_COUNT);
+        Iterator<Long> itemIds = LongStream.iterate(Ids.MIN_GRANTED_ITEM_ID, id -> id + 1)
+                .filter(itemRange::contains)
+                .iterator();
+        runScenario(seed, () -> {
+            takeStep();
+            takeHomeStep(itemIds);
+        });
+
+        assertThat(world.listHomeIds())
+                .filteredOn(id -> !world.getRange(id).isEmpty())
+                .hasSizeGreaterThan(3);
+        grantedItemIds.forEach((avatarId, expectedIds) -> {
+            // A repeated grant finds its record in whichever shard now owns the item.
+            expectedIds.forEach(
+                    id -> world.commitCommand(world.findHomeShardId(id), new Command.GrantItem(avatarId, id)));
+            world.logIn(avatarId, drawElement(REGION_IDS));
+            assertThat(world.getState(avatarId).itemIds().stream().skip(Ids.STARTER_ITEM_COUNT))
+                    .containsExactlyElementsOf(expectedIds);
+        });
+    }
+
+    private void runScenario(long seed, Runnable stepper) {
         random = new SplittableRandom(seed);
         world.commitCommand(world.findHomeShardId(PARTY_ID), new Command.AdmitGroup(PARTY));
         avatarIds.forEach(
                 avatarId -> world.startLogin(avatarId, drawElement(REGION_IDS), avatarId <= 3 ? PARTY : Roster.NONE));
         for (int step = 0; step < STEP_COUNT; step++) {
-            takeStep();
+            stepper.run();
         }
         world.healLinks();
         world.settle();
@@ -97,6 +138,34 @@ class RandomInterleavingTest {
                 sentActions.add(new SentAction(avatarId, sequence, action));
                 unresolvedActions.add(sentActions.getLast());
             }
+        }
+    }
+
+    private void takeHomeStep(Iterator<Long> itemIds) {
+        int homeId = drawElement(world.listHomeIds());
+        HomeRange range = world.getRange(homeId);
+        int choice = random.nextInt(100);
+        if (choice < 2 && !range.isEmpty() && range.modulus() < MAX_HOME_COUNT) {
+            world.startSplit(homeId);
+        } else if (choice < 25) {
+            world.commitCommand(homeId, new Command.AdvanceSplit());
+        } else if (choice < 30) {
+            // A leader can propose a login that it planned before the fence.
+            var identity = new Identity(drawElement(avatarIds), false, Roster.NONE);
+            world.commitCommand(
+                    homeId, new Command.LogIn(identity, Roster.NONE, TestWorld.SPAWN, drawElement(REGION_IDS), 0));
+        } else if (choice < 40) {
+            grantItem(drawElement(GRANTEE_IDS), itemIds.next());
+        } else {
+            world.listHomeIds().forEach(_ -> world.deliverRandomPacket(random));
+        }
+    }
+
+    private void grantItem(long avatarId, long itemId) {
+        int homeId = world.findHomeShardId(itemId);
+        world.commitCommand(homeId, new Command.GrantItem(avatarId, itemId));
+        if (world.getRange(homeId).contains(itemId)) {
+            grantedItemIds.computeIfAbsent(avatarId, _ -> new ArrayList<>()).add(itemId);
         }
     }
 

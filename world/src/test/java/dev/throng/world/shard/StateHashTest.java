@@ -53,22 +53,27 @@ class StateHashTest {
         for (int shardId : world.listShardIds()) {
             TestShard shard = world.getShard(shardId);
             List<byte[]> original = shard.takeSnapshot();
-            for (int offset = 0; offset < original.get(1).length; offset++) {
-                List<byte[]> mutated = new ArrayList<>(original);
-                mutated.set(1, original.get(1).clone());
-                mutated.get(1)[offset] ^= 2;
-                byte[] restored;
-                try {
-                    restored = shard.restoreFollower(mutated).get(1);
-                } catch (RuntimeException _) {
-                    // The mutation changed a length or a tag, and the result is no valid state.
-                    continue;
+            // The first chunk is the header, and a home shard's buckets follow the second.
+            for (int chunkIndex = 1; chunkIndex < original.size(); chunkIndex++) {
+                for (int offset = 0; offset < original.get(chunkIndex).length; offset++) {
+                    List<byte[]> mutated = new ArrayList<>(original);
+                    mutated.set(chunkIndex, original.get(chunkIndex).clone());
+                    mutated.get(chunkIndex)[offset] ^= 2;
+                    List<byte[]> restored;
+                    try {
+                        restored = shard.restoreFollower(mutated);
+                    } catch (RuntimeException _) {
+                        // The mutation changed a length or a tag, and the result is no valid state.
+                        continue;
+                    }
+                    plantedCount += Arrays.deepEquals(restored.toArray(), original.toArray()) ? 0 : 1;
+                    shard.compareFollower();
+                    assertThat(world.getCounter(WorldStatus.STATE_DIVERGENCES))
+                            .as(
+                                    "divergences after offset=%d of chunkIndex=%d of shardId=%d",
+                                    offset, chunkIndex, shardId)
+                            .isEqualTo(plantedCount);
                 }
-                plantedCount += Arrays.equals(restored, original.get(1)) ? 0 : 1;
-                shard.compareFollower();
-                assertThat(world.getCounter(WorldStatus.STATE_DIVERGENCES))
-                        .as("divergences after offset=%d of shardId=%d", offset, shardId)
-                        .isEqualTo(plantedCount);
             }
         }
         assertThat(plantedCount).isGreaterThan(200);

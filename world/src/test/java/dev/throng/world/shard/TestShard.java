@@ -24,6 +24,7 @@ import dev.throng.world.region.RegionState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's replicated state and its channel pump, without Raft. A second replica must publish the same frames. */
@@ -43,6 +44,7 @@ final class TestShard {
     private final NodeContext context;
     private final int shardId;
     private final ChannelPump.Link link;
+    private final List<Command> pendingRedirects = new ArrayList<>();
     private TestReplica leader;
     private TestReplica follower;
     private ChannelPump pump;
@@ -60,6 +62,14 @@ final class TestShard {
         return pump;
     }
 
+    HomeState getHomeState() {
+        return (HomeState) leader.state;
+    }
+
+    void onRedirect(Command.Redirect redirect) {
+        pendingRedirects.add(redirect);
+    }
+
     Collection<? extends PublishedEntity> getEntities() {
         return leader.entities;
     }
@@ -73,7 +83,7 @@ final class TestShard {
     }
 
     long computeHash() {
-        return StateHash.hashShard(formatVersion, leader.outbox.getChannels(), leader.state);
+        return StateHash.hashShard(formatVersion, leader.outbox, leader.state);
     }
 
     Avatar getFollowerAvatar(long avatarId) {
@@ -106,7 +116,7 @@ final class TestShard {
     }
 
     int countOutboxMessages() {
-        return leader.outbox.getChannels().countOutboxMessages();
+        return leader.outbox.countMessages();
     }
 
     /** Commits one entry, and returns its frame. */
@@ -120,9 +130,11 @@ final class TestShard {
                         computeHash(),
                         pump.takeAcknowledgements(),
                         batches,
-                        commands,
+                        Stream.concat(pendingRedirects.stream(), commands.stream())
+                                .toList(),
                         inputs)
                 .encode();
+        pendingRedirects.clear();
         leader.machine.apply(entry);
         follower.machine.apply(entry);
         assertThat(follower.encodeFrame()).as("frame of shardId=%d", shardId).isEqualTo(leader.encodeFrame());
@@ -134,6 +146,7 @@ final class TestShard {
 
     /** Makes the follower the leader, whose soft state is empty, and restores a new follower from its snapshot. */
     void replaceLeader() {
+        pendingRedirects.clear();
         leader = follower;
         follower = new TestReplica();
         follower.machine.restoreSnapshot(leader.machine.takeSnapshot());
@@ -150,7 +163,7 @@ final class TestShard {
 
         TestReplica() {
             state = ShardIds.isHome(shardId)
-                    ? new HomeState(outbox, GameRules.NONE, context.getMetrics())
+                    ? new HomeState(context.getCluster(), outbox, GameRules.NONE, context.getMetrics())
                     : new RegionState(LAYOUT, outbox, new UnretainedStreams(this::createListener), GameRules.NONE);
             machine = new ShardReplica(
                     context,

@@ -14,6 +14,7 @@ import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.FrameReference;
+import dev.throng.protocol.node.HomeRange;
 import dev.throng.protocol.node.InputRecords;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
@@ -35,7 +36,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** Three regions and two home shards. The test takes the leaders' decisions, and decides when each message arrives. */
+/** Three regions and at first two home shards. The test takes the leaders' decisions, and decides when each message arrives. */
 final class TestWorld {
     static final List<Integer> REGION_IDS = List.of(ShardIds.of(1, 1), ShardIds.of(2, 1), ShardIds.of(3, 1));
     static final int REGION_A = REGION_IDS.get(0);
@@ -94,8 +95,30 @@ final class TestWorld {
         return Objects.requireNonNull(shards.get(shardId));
     }
 
+    /** Returns the owner of {@code id}, or the first home shard while its range is in a channel. */
     int findHomeShardId(long id) {
-        return context.getCluster().findHomeShardId(id);
+        return listHomeIds().stream()
+                .filter(homeId -> getRange(homeId).contains(id))
+                .reduce((first, second) -> {
+                    throw new AssertionError("shardId=%d and shardId=%d both own id=%d".formatted(first, second, id));
+                })
+                .orElse(context.getCluster().getHomeShardId(0));
+    }
+
+    List<Integer> listHomeIds() {
+        return shards.keySet().stream().filter(ShardIds::isHome).toList();
+    }
+
+    HomeRange getRange(int homeId) {
+        return getShard(homeId).getHomeState().getRange();
+    }
+
+    /** Creates the shard's next child unless it exists, and returns it. The split starts unless an earlier one is unfinished. */
+    int startSplit(int homeId) {
+        int childId = ShardIds.ofAddedHome(1, getRange(homeId).getMovedHalf().index());
+        shards.computeIfAbsent(childId, _ -> new TestShard(context, childId, new PacketLink(childId)));
+        commitCommand(homeId, new Command.StartSplit(childId));
+        return childId;
     }
 
     long getCounter(String name) {
@@ -253,6 +276,15 @@ final class TestWorld {
     private void commitEntry(int shardId, int elapsedMs, List<Command> commands, List<Entry.InputBatch> inputs) {
         nowNs += Limits.TICK_NS / 5;
         getShard(shardId).commitEntry(elapsedMs, commands, inputs).forEach(this::recordVersion);
+        if (ShardIds.isHome(shardId)) {
+            for (WorldMessage.ChannelRedirect message :
+                    getShard(shardId).getHomeState().takeRedirects()) {
+                packets.add(new Packet(
+                        shardId,
+                        message.shardId(),
+                        () -> getShard(message.shardId()).onRedirect(message.redirect())));
+            }
+        }
     }
 
     private void recordVersion(TestShard.Version version) {

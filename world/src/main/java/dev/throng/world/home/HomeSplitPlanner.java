@@ -1,0 +1,106 @@
+package dev.throng.world.home;
+
+import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.HomeRange;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.replication.ShardDefinition;
+import dev.throng.world.cluster.ReplicaPlacement;
+import dev.throng.world.shard.Command;
+import dev.throng.world.shard.NodeContext;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.agrona.collections.Int2IntCounterMap;
+
+/** Decides when the home shard that this node leads splits, and on which nodes its child starts. */
+final class HomeSplitPlanner {
+    /** Bounds the time of one placement in a large cluster. */
+    private static final int MAX_COMPARED_NODES = 32;
+
+    private final NodeContext context;
+    private final HomeSplit split;
+    private final ShardCreator creator;
+    private boolean creationRequested;
+
+    HomeSplitPlanner(NodeContext context, HomeSplit split) {
+        this.context = context;
+        this.split = split;
+        this.creator = new ShardCreator(context);
+    }
+
+    /**
+     * A cluster has at most one home shard per node. So a node holds about five replicas at most, and the splits that follow a cluster's
+     * growth move the stored avatars to its new nodes.
+     */
+    static boolean isSplitDue(HomeRange range, boolean oversized, int nodeCount) {
+        return range.modulus() < ClusterDefinition.computeMinHomeCount(nodeCount)
+                || (oversized && range.getMovedHalf().modulus() <= nodeCount);
+    }
+
+    /** Call it once a tick. */
+    Optional<Command.ForSplit> planStep() {
+        if (!split.isIdle()) {
+            return split.canAdvance() ? Optional.of(new Command.AdvanceSplit()) : Optional.empty();
+        }
+        Directory directory = context.getDirectory();
+        List<ShardDefinition> candidates = split.listCandidates();
+        for (ShardDefinition candidate : candidates) {
+            // A shard is advertised only once it is in service.
+            if (directory.findShard(candidate.shardId()) != null) {
+                return Optional.of(new Command.StartSplit(candidate.shardId()));
+            }
+        }
+        boolean checkDue = context.getRandom().nextInt(context.getTiming().homeCheckIntervalTicks()) == 0;
+        Optional<ShardDefinition> creatable =
+                candidates.stream().filter(creator::canCreate).findFirst();
+        if (creatable.isPresent() && (checkDue || !creationRequested)) {
+            creator.createReplicas(creatable.get());
+        }
+        creationRequested = creatable.isPresent();
+        if (!checkDue || creationRequested) {
+            return Optional.empty();
+        }
+        boolean oversized = split.countStoredBytes() > context.getTiming().homeSplitBytes();
+        return isSplitDue(
+                        split.getRange(),
+                        oversized,
+                        directory.listAvailableNodes().size())
+                ? chooseChild(candidates).map(Command.DefineChild::new)
+                : Optional.empty();
+    }
+
+    /** Prefers a leader for which no home shard was created, and then the members with the fewest replicas of home shards. */
+    private Optional<ShardDefinition> chooseChild(List<ShardDefinition> failedCandidates) {
+        var originCounts = new Int2IntCounterMap(0);
+        var replicaCounts = new Int2IntCounterMap(0);
+        for (Advertisement.Shard shard : context.getDirectory().getShards()) {
+            if (ShardIds.isHome(shard.shardId())) {
+                originCounts.incrementAndGet(ShardIds.getOriginNodeId(shard.shardId()));
+                shard.replication().memberNodeIds().forEach(replicaCounts::incrementAndGet);
+            }
+        }
+        List<Integer> nodeIds = context.getDirectory().listAvailableNodes().stream()
+                .map(Advertisement.Node::getNodeId)
+                .collect(Collectors.toCollection(ArrayList::new));
+        failedCandidates.forEach(failed -> nodeIds.remove((Integer) ShardIds.getOriginNodeId(failed.shardId())));
+        Collections.shuffle(nodeIds, context.getRandom());
+        int minOriginCount = nodeIds.stream().mapToInt(originCounts::get).min().orElse(0);
+        int homeIndex = split.getRange().getMovedHalf().index();
+        ReplicaPlacement placement = creator.createPlacement();
+        return nodeIds.stream()
+                .filter(nodeId -> originCounts.get(nodeId) == minOriginCount)
+                .limit(MAX_COMPARED_NODES)
+                .map(nodeId ->
+                        new ShardDefinition(ShardIds.ofAddedHome(nodeId, homeIndex), placement.chooseMembers(nodeId)))
+                .filter(definition -> definition.members().size() == ReplicaPlacement.REPLICA_COUNT)
+                .min(Comparator.comparingInt(definition -> definition.members().stream()
+                        .mapToInt(member -> replicaCounts.get(member.nodeId()))
+                        .map(count -> count * count)
+                        .sum()));
+    }
+}
