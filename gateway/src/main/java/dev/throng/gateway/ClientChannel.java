@@ -86,6 +86,18 @@ final class ClientChannel implements ClientConnection.Handler {
         return closed;
     }
 
+    long prefetchConnection() {
+        return connection.prefetchState();
+    }
+
+    @Override
+    public long prefetchState() {
+        Session current = session;
+        return messageBudget.prefetchState()
+                + byteBudget.prefetchState()
+                + (current == null ? 0 : current.prefetchInputState());
+    }
+
     boolean isWritable() {
         return !closed && connection.isWritable();
     }

@@ -1,7 +1,9 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.node.Prefetchable;
+
 /** The server's end of one WebSocket connection. Every call is made on the gateway thread. */
-public interface ClientConnection {
+public interface ClientConnection extends Prefetchable {
     /** Sends and flushes one binary message. The bytes are valid during the call. It never calls the handler. */
     void send(byte[] bytes, int offset, int length);
 
@@ -15,7 +17,7 @@ public interface ClientConnection {
     void close(int code, String reason);
 
     /** The gateway's side of a connection. Calls after either side has closed it are ignored. */
-    interface Handler {
+    interface Handler extends Prefetchable {
         /** Receives one complete binary message. The bytes are valid during the call. */
         void onMessage(byte[] bytes, int offset, int length);
 

@@ -7,12 +7,13 @@ import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Prefetchable;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
 
 /** Carries one session's inputs to the avatar's region, and resends them until they are acknowledged (go-back-N). */
-final class InputRelay {
+final class InputRelay implements Prefetchable {
     /** The hint of an action whose target cannot be located yet. It and the later inputs wait. */
     static final int HINT_NOT_READY = -1;
     /** The most inputs in flight. It bounds what a client that outruns its input budget can cost a region. */
@@ -44,6 +45,11 @@ final class InputRelay {
     /** Returns the region to which inputs go, or 0 before {@link #start}. */
     int getRegionId() {
         return regionId;
+    }
+
+    @Override
+    public long prefetchState() {
+        return resendDueNs + queue.prefetchState();
     }
 
     long getAcknowledgedSequence() {

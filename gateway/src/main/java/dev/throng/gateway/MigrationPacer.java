@@ -91,9 +91,14 @@ final class MigrationPacer {
         return plan.loginTargets();
     }
 
+    /** Any thread may call it. */
+    boolean hasPlannedRedirects() {
+        return !plannedRedirects.isEmpty();
+    }
+
     /** Returns a planned redirect, if one is due. Any thread may call it. */
     GatewayMessage.@Nullable Redirect takePlannedRedirect() {
-        return !plannedRedirects.isEmpty() && tryTakeRedirect() ? plannedRedirects.poll() : null;
+        return hasPlannedRedirects() && tryTakeRedirect() ? plannedRedirects.poll() : null;
     }
 
     private static TokenBucket createRedirectBudget(int requiredRate, long nowNs) {

@@ -1,12 +1,13 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.node.Prefetchable;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Enforces a token bucket on the times at which a client sends, from the times at which its messages arrive. A stalled
  * link delivers a backlog at once, so only the total since the connection opened can prove a violation.
  */
-final class SendRateLimit {
+final class SendRateLimit implements Prefetchable {
     enum Verdict {
         ALLOWED,
         /** The client may be compliant, but only if a message was delayed by more than {@code maxDelaySeconds}. */
@@ -24,6 +25,11 @@ final class SendRateLimit {
         backlogBudget = new TokenBucket(tokensPerSecond, burstTokens + tokensPerSecond * maxDelaySeconds, nowNs);
         tokenNs = TimeUnit.SECONDS.toNanos(1) / tokensPerSecond;
         earliestSendNs = nowNs - burstTokens * tokenNs;
+    }
+
+    @Override
+    public long prefetchState() {
+        return earliestSendNs;
     }
 
     Verdict takeTokens(int tokenCount, long nowNs) {

@@ -143,6 +143,10 @@ final class Session implements ViewOwner {
         startSearch(resume.regionId());
     }
 
+    long prefetchInputState() {
+        return relay.prefetchState();
+    }
+
     void onInputMessage(ByteReader reader) {
         requireLoggedIn();
         relay.onInputMessage(reader);
@@ -296,6 +300,11 @@ final class Session implements ViewOwner {
             view.close();
             view = null;
         }
+    }
+
+    @Override
+    public long prefetchState() {
+        return relay.getAcknowledgedSequence() + channel.prefetchConnection();
     }
 
     @Override

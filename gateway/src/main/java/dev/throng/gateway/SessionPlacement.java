@@ -73,6 +73,9 @@ final class SessionPlacement {
     private GatewayMessage.@Nullable Redirect takeRedirect(long nowNs) {
         MigrationPacer migrations = context.cluster().migrations();
         boolean draining = migrations.isDraining();
+        if (!draining && !migrations.hasPlannedRedirects()) {
+            return null;
+        }
         long repeatNs = draining || migrations.isShedding() ? URGENT_REPEAT_NS : BALANCE_REPEAT_NS;
         if (nowNs - repeatNs < lastRedirectNs || nowNs - startNs < MIN_SESSION_AGE_NS || !channel.isWritable()) {
             return null;

@@ -1,11 +1,12 @@
 package dev.throng.gateway.datagram;
 
+import dev.throng.protocol.node.Prefetchable;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks the address at which one client has proved that it receives, and the challenge to any other address. */
-final class AddressValidator<A> {
+final class AddressValidator<A> implements Prefetchable {
     private final RandomGenerator random;
     private @Nullable A verifiedAddress;
     private @Nullable A challengedAddress;
@@ -13,6 +14,11 @@ final class AddressValidator<A> {
 
     AddressValidator(RandomGenerator random) {
         this.random = random;
+    }
+
+    @Override
+    public long prefetchState() {
+        return Objects.hashCode(verifiedAddress);
     }
 
     A getVerifiedAddress() {

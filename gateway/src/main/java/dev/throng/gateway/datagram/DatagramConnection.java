@@ -142,6 +142,19 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
         Objects.requireNonNull(handler).onClosed();
     }
 
+    @Override
+    public long prefetchState() {
+        return (webSocket.isWritable() ? 1 : 0)
+                + (endpoint == null ? 0 : endpoint.prefetchSendState())
+                + (isUdpActive() ? addresses.prefetchState() : webSocket.prefetchState());
+    }
+
+    long prefetchReceiveState() {
+        return Objects.requireNonNull(endpoint).prefetchReceiveState()
+                + addresses.prefetchState()
+                + Objects.requireNonNull(handler).prefetchState();
+    }
+
     void receiveDatagram(A source, byte[] datagram, int length) {
         currentSource = source;
         try {

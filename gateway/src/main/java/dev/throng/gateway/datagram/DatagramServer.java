@@ -6,6 +6,7 @@ import dev.throng.protocol.datagram.DatagramOffer;
 import dev.throng.protocol.datagram.PacketCipher;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
+import dev.throng.protocol.node.Prefetchable;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -67,14 +68,18 @@ public final class DatagramServer<A> {
 
     /** Takes any datagram that has reached the thread's socket. */
     public void receiveDatagram(A source, byte[] datagram, int length) {
-        DatagramConnection<A> connection = PacketCipher.isValidLength(length)
-                ? connectionsById.get(PacketCipher.readConnectionId(datagram))
-                : null;
+        DatagramConnection<A> connection = findConnection(datagram, length);
         if (connection == null) {
             context.countRejectedDatagram();
         } else {
             connection.receiveDatagram(source, datagram, length);
         }
+    }
+
+    /** As {@link Prefetchable#prefetchState}, for {@link #receiveDatagram}. */
+    public long prefetchConnection(byte[] datagram, int length) {
+        DatagramConnection<A> connection = findConnection(datagram, length);
+        return connection == null ? 0 : connection.prefetchReceiveState();
     }
 
     public Map<String, Long> getCounters() {
@@ -107,6 +112,10 @@ public final class DatagramServer<A> {
 
     void removeConnection(int connectionId) {
         connectionsById.remove(connectionId);
+    }
+
+    private @Nullable DatagramConnection<A> findConnection(byte[] datagram, int length) {
+        return PacketCipher.isValidLength(length) ? connectionsById.get(PacketCipher.readConnectionId(datagram)) : null;
     }
 
     private byte[] generateKey() {

@@ -192,6 +192,10 @@ public final class ClientView {
         return owner.isWritable();
     }
 
+    long prefetchOwner() {
+        return owner.prefetchState();
+    }
+
     /** Reads the lists that the next frame scans, and returns a sum of the values. */
     long prefetchLists(long nowMs) {
         long checksum = lists.first.prefetchEntries()

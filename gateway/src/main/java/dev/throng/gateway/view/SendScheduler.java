@@ -190,6 +190,9 @@ final class SendScheduler {
         for (ClientView view : batch) {
             prefetchChecksum += view.prefetchLists(nowMs);
         }
+        for (ClientView view : batch) {
+            prefetchChecksum += view.prefetchOwner();
+        }
         int byteCount = 0;
         for (ClientView view : batch) {
             byteCount += view.sendFrame(nowMs);

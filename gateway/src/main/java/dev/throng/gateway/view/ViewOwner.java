@@ -1,9 +1,10 @@
 package dev.throng.gateway.view;
 
 import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.Prefetchable;
 
 /** The session of a {@link ClientView}. */
-public interface ViewOwner {
+public interface ViewOwner extends Prefetchable {
     /** Returns when the gateway read the client's login or resume. The frames' send times count from then. */
     long getStartNs();
 

@@ -6,13 +6,14 @@ import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Prefetchable;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An avatar's unacknowledged inputs, as the client and the gateway keep them, and the message that carries them: the
  * tag, the first sequence number as a varint, then consecutive {@link Input}s. Movement is stored without objects.
  */
-public final class InputQueue {
+public final class InputQueue implements Prefetchable {
     public static final int MESSAGE_TAG = 1;
 
     private static final int INITIAL_CAPACITY = 8;
@@ -22,6 +23,12 @@ public final class InputQueue {
     private long acknowledgedSequence;
     private long lastSequence;
     private int actionCount;
+
+    @Override
+    public long prefetchState() {
+        int index = getIndex(lastSequence + 1);
+        return steps[index] + (actions[index] == null ? 0 : 1);
+    }
 
     public long getAcknowledgedSequence() {
         return acknowledgedSequence;

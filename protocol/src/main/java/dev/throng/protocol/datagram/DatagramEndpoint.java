@@ -3,6 +3,7 @@ package dev.throng.protocol.datagram;
 import dev.throng.protocol.client.MessageFragments;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.node.Prefetchable;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -79,6 +80,20 @@ public final class DatagramEndpoint {
     /** Returns whether a WebSocket message with this tag is for {@link #receiveWebSocketMessage}. */
     public static boolean isStreamTag(byte tag) {
         return tag >= DatagramFormat.SEGMENT_TAG && tag <= DatagramFormat.PONG_TAG;
+    }
+
+    /** As {@link Prefetchable#prefetchState}, for {@link #flushMessages}. */
+    public long prefetchSendState() {
+        return sendQueue.getSizeBytes()
+                + (udpActive ? prefetchWindows() + writer.prefetchState() + parityEncoder.prefetchState() : 0);
+    }
+
+    /** As {@link Prefetchable#prefetchState}, for {@link #receiveDatagram}. */
+    public long prefetchReceiveState() {
+        return prefetchWindows()
+                + receiveCipher.prefetchState()
+                + replayWindow.getHighestNumber()
+                + (writer.isKeyExhausted() ? 1 : 0);
     }
 
     public boolean isUdpActive() {
@@ -212,6 +227,10 @@ public final class DatagramEndpoint {
             }
         }
         return packetNumber == replayWindow.getHighestNumber();
+    }
+
+    private long prefetchWindows() {
+        return sendWindow.prefetchState() + receiveWindow.prefetchState() + (isCongested() ? 1 : 0);
     }
 
     private void receiveDataPacket(PacketType type, ByteReader reader, long nowNs) {

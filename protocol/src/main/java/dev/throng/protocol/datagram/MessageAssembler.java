@@ -2,10 +2,11 @@ package dev.throng.protocol.datagram;
 
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.MalformedMessageException;
+import dev.throng.protocol.node.Prefetchable;
 import org.jspecify.annotations.Nullable;
 
 /** Splits the ordered bytes of the stream into messages. A message within one segment is not copied. */
-final class MessageAssembler {
+final class MessageAssembler implements Prefetchable {
     /** Receives each message. The bytes are valid during the call. */
     interface Sink {
         void deliverMessage(byte[] bytes, int offset, int length);
@@ -20,6 +21,11 @@ final class MessageAssembler {
     MessageAssembler(int maxMessageBytes, Sink sink) {
         this.maxMessageBytes = maxMessageBytes;
         this.sink = sink;
+    }
+
+    @Override
+    public long prefetchState() {
+        return messageBytes;
     }
 
     void addBytes(byte[] bytes, int offset, int length) {

@@ -1,5 +1,6 @@
 package dev.throng.protocol.datagram;
 
+import dev.throng.protocol.node.Prefetchable;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import javax.crypto.AEADBadTagException;
@@ -11,7 +12,7 @@ import javax.crypto.spec.SecretKeySpec;
  * AES-128-GCM for one direction of one connection. A datagram is a header, the ciphertext and the tag. The header, a big-endian
  * connection identifier and packet number, is the nonce, so the tag covers it too.
  */
-public final class PacketCipher {
+public final class PacketCipher implements Prefetchable {
     private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
     private static final int TAG_BYTES = 16;
 
@@ -41,6 +42,12 @@ public final class PacketCipher {
 
     static long readPacketNumber(byte[] datagram) {
         return ByteBuffer.wrap(datagram).getLong(Integer.BYTES);
+    }
+
+    /** The block size comes from the object that holds the key schedule. */
+    @Override
+    public long prefetchState() {
+        return cipher.getBlockSize() + key.getAlgorithm().length();
     }
 
     /** Fills {@code datagram} and returns its length. A {@code packetNumber} must never be used twice. */

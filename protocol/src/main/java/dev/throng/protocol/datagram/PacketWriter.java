@@ -1,9 +1,10 @@
 package dev.throng.protocol.datagram;
 
 import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.node.Prefetchable;
 
 /** Encodes, numbers and encrypts the datagrams of one direction of a connection, into the context's outgoing datagram. */
-final class PacketWriter {
+final class PacketWriter implements Prefetchable {
     /** Bounds the data under one key to 2^35 AES blocks. A dense view reaches it after about two months. */
     private static final long MAX_PACKET_NUMBER = 1L << 28;
 
@@ -16,6 +17,11 @@ final class PacketWriter {
         this.context = context;
         this.connectionId = connectionId;
         cipher = new PacketCipher(key);
+    }
+
+    @Override
+    public long prefetchState() {
+        return cipher.prefetchState();
     }
 
     boolean isKeyExhausted() {

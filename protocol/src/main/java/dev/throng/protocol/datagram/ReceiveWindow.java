@@ -1,5 +1,6 @@
 package dev.throng.protocol.datagram;
 
+import dev.throng.protocol.node.Prefetchable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -8,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Orders the segments of both paths, drops duplicates, and restores lost segments from parity. */
-final class ReceiveWindow {
+final class ReceiveWindow implements Prefetchable {
     private static final int SLOT_COUNT = DatagramFormat.WINDOW_SEGMENT_COUNT + DatagramFormat.MAX_PARITY_GROUP_SIZE;
 
     private final MessageAssembler assembler;
@@ -22,6 +23,11 @@ final class ReceiveWindow {
 
     ReceiveWindow(MessageAssembler assembler) {
         this.assembler = assembler;
+    }
+
+    @Override
+    public long prefetchState() {
+        return nextSequence + assembler.prefetchState();
     }
 
     boolean hasGap() {

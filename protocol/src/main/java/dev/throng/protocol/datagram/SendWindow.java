@@ -1,6 +1,7 @@
 package dev.throng.protocol.datagram;
 
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Prefetchable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The segments that were sent over UDP and await acknowledgement. A segment is lost once one that was sent clearly later has
  * arrived. There is no retransmission timer: if nothing later arrives either, the connection falls back to the WebSocket.
  */
-final class SendWindow {
+final class SendWindow implements Prefetchable {
     private static final long INITIAL_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MIN_REORDERING_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_REORDERING_NS = Limits.TICK_NS / 2;
@@ -56,6 +57,12 @@ final class SendWindow {
 
     /** The latest time at which an acknowledged segment was first sent. */
     private long acknowledgedSentNs = Long.MIN_VALUE;
+
+    @Override
+    public long prefetchState() {
+        Transmission oldest = transmissions.peekFirst();
+        return congestion.getLimitBytes() + (oldest == null ? 0 : oldest.segment.sequence());
+    }
 
     boolean isFull() {
         return transmissions.size() >= DatagramFormat.WINDOW_SEGMENT_COUNT

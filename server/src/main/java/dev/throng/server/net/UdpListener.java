@@ -104,7 +104,8 @@ public final class UdpListener {
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new FixedRecvByteBufAllocator(datagramsPerRead * DatagramFormat.MAX_DATAGRAM_BYTES)
                                 .maxMessagesPerRead(DATAGRAMS_PER_CYCLE))
-                .handler(sockets.createInitializer(channel -> channel.pipeline().addLast(new Dispatcher(threads))));
+                .handler(sockets.createInitializer(
+                        channel -> channel.pipeline().addLast(new Dispatcher(threads, threads.get(threadIndex)))));
         if (Epoll.isAvailable()) {
             // The payload size makes Netty read with recvmmsg.
             bootstrap
@@ -147,10 +148,12 @@ public final class UdpListener {
     /** Passes each datagram to the thread that its first byte names. */
     private static final class Dispatcher extends SimpleChannelInboundHandler<DatagramPacket> {
         private final List<SessionThread> threads;
+        private final SessionThread readingThread;
 
-        Dispatcher(List<SessionThread> threads) {
+        Dispatcher(List<SessionThread> threads, SessionThread readingThread) {
             super(DatagramPacket.class);
             this.threads = threads;
+            this.readingThread = readingThread;
         }
 
         @Override
@@ -161,6 +164,14 @@ public final class UdpListener {
                     threadIndex < threads.size() ? threads.get(threadIndex).findUdpSocket() : null;
             if (socket != null) {
                 socket.receiveDatagram(packet.sender(), content);
+            }
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            UdpSocket socket = readingThread.findUdpSocket();
+            if (socket != null) {
+                socket.onReadComplete();
             }
         }
 

@@ -1,9 +1,9 @@
 package dev.throng.server.net;
 
 import dev.throng.gateway.datagram.DatagramServer;
-import dev.throng.protocol.datagram.DatagramFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.DatagramPacket;
 import java.net.InetSocketAddress;
@@ -20,7 +20,7 @@ final class UdpSocket {
     private final SessionThread thread;
     private final Channel channel;
     private final DatagramServer<InetSocketAddress> server;
-    private final byte[] receiveBuffer = new byte[DatagramFormat.MAX_DATAGRAM_BYTES];
+    private final ReceiveBatch receiveBatch;
     private final Semaphore forwardingPermits = new Semaphore(MAX_FORWARDED_COUNT);
     private int batchSize;
 
@@ -29,6 +29,7 @@ final class UdpSocket {
         this.channel = channel;
         server = new DatagramServer<>(
                 System::nanoTime, new SecureRandom(), threadIndex, publicAddress, this::sendDatagram);
+        receiveBatch = new ReceiveBatch(thread, server);
     }
 
     DatagramServer<InetSocketAddress> getServer() {
@@ -38,15 +39,20 @@ final class UdpSocket {
     /** Any thread may call it. {@code content} is valid during the call. */
     void receiveDatagram(InetSocketAddress source, ByteBuf content) {
         if (thread.loop.getEventLoop().inEventLoop()) {
-            content.getBytes(content.readerIndex(), receiveBuffer, 0, content.readableBytes());
-            deliverDatagram(source, receiveBuffer, content.readableBytes());
+            receiveBatch.addDatagram(source, content);
         } else if (forwardingPermits.tryAcquire()) {
             byte[] copy = ByteBufUtil.getBytes(content);
             thread.loop.execute(() -> {
                 forwardingPermits.release();
-                deliverDatagram(source, copy, copy.length);
+                receiveBatch.addDatagram(source, Unpooled.wrappedBuffer(copy));
+                receiveBatch.deliverDatagrams();
             });
         }
+    }
+
+    /** Call it on this socket's thread. */
+    void onReadComplete() {
+        receiveBatch.deliverDatagrams();
     }
 
     void flushDatagrams() {
@@ -54,15 +60,6 @@ final class UdpSocket {
             batchSize = 0;
             channel.flush();
         }
-    }
-
-    private void deliverDatagram(InetSocketAddress source, byte[] datagram, int length) {
-        try {
-            server.receiveDatagram(source, datagram, length);
-        } catch (Throwable e) {
-            thread.loop.fail(e);
-        }
-        thread.onClientInput();
     }
 
     private void sendDatagram(InetSocketAddress address, byte[] datagram, int length) {
