@@ -91,7 +91,7 @@ final class ClientChannel implements ClientConnection.Handler {
     }
 
     @Override
-    public long prefetchState() {
+    public long prefetchMessageState() {
         Session current = session;
         return messageBudget.prefetchState()
                 + byteBudget.prefetchState()

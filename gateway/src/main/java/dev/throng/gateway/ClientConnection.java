@@ -17,7 +17,12 @@ public interface ClientConnection extends Prefetchable {
     void close(int code, String reason);
 
     /** The gateway's side of a connection. Calls after either side has closed it are ignored. */
-    interface Handler extends Prefetchable {
+    interface Handler {
+        /** As {@link Prefetchable#prefetchState}, for {@link #onMessage}. */
+        default long prefetchMessageState() {
+            return 0;
+        }
+
         /** Receives one complete binary message. The bytes are valid during the call. */
         void onMessage(byte[] bytes, int offset, int length);
 

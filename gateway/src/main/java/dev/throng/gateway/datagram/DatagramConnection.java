@@ -149,10 +149,15 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
                 + (isUdpActive() ? addresses.prefetchState() : webSocket.prefetchState());
     }
 
+    @Override
+    public long prefetchMessageState() {
+        return Objects.requireNonNull(handler).prefetchMessageState();
+    }
+
     long prefetchReceiveState() {
         return Objects.requireNonNull(endpoint).prefetchReceiveState()
                 + addresses.prefetchState()
-                + Objects.requireNonNull(handler).prefetchState();
+                + prefetchMessageState();
     }
 
     void receiveDatagram(A source, byte[] datagram, int length) {

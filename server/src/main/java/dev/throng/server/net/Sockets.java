@@ -13,6 +13,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
@@ -49,7 +50,9 @@ public record Sockets(@Nullable TlsContexts tls, @Nullable NetworkPartition part
             Executors.newFixedThreadPool(2, new DefaultThreadFactory("peer-handshake", true));
 
     static EventLoopGroup createEventLoops(String threadName, int threadCount) {
-        var handlerFactory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        IoHandlerFactory handlerFactory = Epoll.isAvailable()
+                ? executor -> new BatchingIoHandler(EpollIoHandler.newFactory().newHandler(executor))
+                : NioIoHandler.newFactory();
         return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(threadName, true), handlerFactory);
     }
 

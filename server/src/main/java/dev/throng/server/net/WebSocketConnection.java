@@ -47,6 +47,7 @@ final class WebSocketConnection extends FrameDecoder implements ClientConnection
     void open() {
         try {
             handler = thread.acceptor.apply(this);
+            BatchingIoHandler.batchReads(channel, handler);
         } catch (Throwable e) {
             thread.loop.fail(e);
         }

@@ -28,6 +28,11 @@ public final class ReadBufferAllocator implements RecvByteBufAllocator, RecvByte
         }
     };
 
+    /** Returns this thread's buffer, which the caller must release. */
+    public static ByteBuf acquireBuffer() {
+        return BUFFER.acquireBuffer();
+    }
+
     @Override
     public ExtendedHandle newHandle() {
         return this;
@@ -35,7 +40,7 @@ public final class ReadBufferAllocator implements RecvByteBufAllocator, RecvByte
 
     @Override
     public ByteBuf allocate(ByteBufAllocator allocator) {
-        return BUFFER.acquireBuffer();
+        return acquireBuffer();
     }
 
     @Override
