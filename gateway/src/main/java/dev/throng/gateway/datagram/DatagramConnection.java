@@ -49,6 +49,9 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
     /** A gateway sends nothing before it has verified the client's token. */
     private boolean authenticated;
 
+    /** Only a write can end it, so frames over UDP need not read the WebSocket's state. */
+    private boolean webSocketWritable;
+
     private boolean closed;
 
     DatagramConnection(DatagramServer<A> server, ClientConnection webSocket) {
@@ -95,7 +98,10 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
 
     @Override
     public boolean isWritable() {
-        return webSocket.isWritable() && (endpoint == null || endpoint.getQueuedBytes() < MAX_QUEUED_BYTES);
+        if (!webSocketWritable || !isUdpActive()) {
+            webSocketWritable = webSocket.isWritable();
+        }
+        return webSocketWritable && (endpoint == null || endpoint.getQueuedBytes() < MAX_QUEUED_BYTES);
     }
 
     @Override
@@ -144,9 +150,7 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
 
     @Override
     public long prefetchState() {
-        return (webSocket.isWritable() ? 1 : 0)
-                + (endpoint == null ? 0 : endpoint.prefetchSendState())
-                + (isUdpActive() ? addresses.prefetchState() : webSocket.prefetchState());
+        return isUdpActive() ? getEndpoint().prefetchSendState() + prefetchAddress() : 0;
     }
 
     @Override
@@ -154,17 +158,18 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
         return Objects.requireNonNull(handler).prefetchMessageState();
     }
 
-    long prefetchReceiveState() {
-        return Objects.requireNonNull(endpoint).prefetchReceiveState()
-                + addresses.prefetchState()
-                + prefetchMessageState();
+    long prefetchAddress() {
+        return addresses.prefetchState();
+    }
+
+    DatagramEndpoint getEndpoint() {
+        return Objects.requireNonNull(endpoint);
     }
 
     void receiveDatagram(A source, byte[] datagram, int length) {
         currentSource = source;
         try {
-            boolean newest =
-                    Objects.requireNonNull(endpoint).receiveDatagram(datagram, length, server.clock.nanoTime());
+            boolean newest = getEndpoint().receiveDatagram(datagram, length, server.clock.nanoTime());
             if (newest && !addresses.isVerified(source)) {
                 sendChallenge(DatagramEndpoint.MIN_PATH_DATAGRAM_BYTES, length);
             }
@@ -181,6 +186,7 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
 
     @Override
     public void sendWebSocketMessage(byte[] message, int length, boolean flush) {
+        webSocketWritable = false;
         if (flush) {
             webSocket.send(message, 0, length);
         } else {
@@ -201,7 +207,8 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
             sendChallenge(datagramBytes, datagramBytes);
         } else if (type == PacketType.RESPONSE
                 && addresses.verifyResponse(Objects.requireNonNull(currentSource), token)) {
-            Objects.requireNonNull(endpoint).activateUdp();
+            webSocketWritable = false;
+            getEndpoint().activateUdp();
         }
     }
 
@@ -235,7 +242,7 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
                 && !closed
                 && challengeBytes <= requestBytes
                 && server.clock.nanoTime() >= suspendedUntilNs) {
-            byte[] challenge = Objects.requireNonNull(endpoint)
+            byte[] challenge = getEndpoint()
                     .createPathDatagram(PacketType.CHALLENGE, addresses.issueToken(source), challengeBytes);
             server.sender.sendDatagram(source, challenge, challenge.length);
         }

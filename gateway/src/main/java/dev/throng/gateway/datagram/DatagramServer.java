@@ -6,7 +6,6 @@ import dev.throng.protocol.datagram.DatagramOffer;
 import dev.throng.protocol.datagram.PacketCipher;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
-import dev.throng.protocol.node.Prefetchable;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -76,12 +75,6 @@ public final class DatagramServer<A> {
         }
     }
 
-    /** As {@link Prefetchable#prefetchState}, for {@link #receiveDatagram}. */
-    public long prefetchConnection(byte[] datagram, int length) {
-        DatagramConnection<A> connection = findConnection(datagram, length);
-        return connection == null ? 0 : connection.prefetchReceiveState();
-    }
-
     public Map<String, Long> getCounters() {
         return context.getCounters();
     }
@@ -114,7 +107,8 @@ public final class DatagramServer<A> {
         connectionsById.remove(connectionId);
     }
 
-    private @Nullable DatagramConnection<A> findConnection(byte[] datagram, int length) {
+    @Nullable
+    DatagramConnection<A> findConnection(byte[] datagram, int length) {
         return PacketCipher.isValidLength(length) ? connectionsById.get(PacketCipher.readConnectionId(datagram)) : null;
     }
 

@@ -84,16 +84,17 @@ public final class DatagramEndpoint {
 
     /** As {@link Prefetchable#prefetchState}, for {@link #flushMessages}. */
     public long prefetchSendState() {
-        return sendQueue.getSizeBytes()
-                + (udpActive ? prefetchWindows() + writer.prefetchState() + parityEncoder.prefetchState() : 0);
+        return sendQueue.getSizeBytes() + prefetchWindows() + writer.prefetchState() + parityEncoder.prefetchState();
     }
 
-    /** As {@link Prefetchable#prefetchState}, for {@link #receiveDatagram}. */
-    public long prefetchReceiveState() {
-        return prefetchWindows()
-                + receiveCipher.prefetchState()
-                + replayWindow.getHighestNumber()
-                + (writer.isKeyExhausted() ? 1 : 0);
+    /** As {@link Prefetchable#prefetchState}, for the start of {@link #receiveDatagram}. */
+    public long prefetchDecryption() {
+        return receiveCipher.prefetchState() + replayWindow.getHighestNumber() + (writer.isKeyExhausted() ? 1 : 0);
+    }
+
+    /** As {@link Prefetchable#prefetchState}, for any data packet. */
+    public long prefetchWindows() {
+        return sendWindow.prefetchState() + receiveWindow.prefetchState() + (isCongested() ? 1 : 0);
     }
 
     public boolean isUdpActive() {
@@ -227,10 +228,6 @@ public final class DatagramEndpoint {
             }
         }
         return packetNumber == replayWindow.getHighestNumber();
-    }
-
-    private long prefetchWindows() {
-        return sendWindow.prefetchState() + receiveWindow.prefetchState() + (isCongested() ? 1 : 0);
     }
 
     private void receiveDataPacket(PacketType type, ByteReader reader, long nowNs) {

@@ -1,9 +1,9 @@
 package dev.throng.server.net;
 
 import dev.throng.gateway.datagram.DatagramServer;
+import dev.throng.gateway.datagram.ReceiveBatch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.DatagramPacket;
 import java.net.InetSocketAddress;
@@ -20,7 +20,7 @@ final class UdpSocket {
     private final SessionThread thread;
     private final Channel channel;
     private final DatagramServer<InetSocketAddress> server;
-    private final ReceiveBatch receiveBatch;
+    private final ReceiveBatch<InetSocketAddress> receiveBatch;
     private final Semaphore forwardingPermits = new Semaphore(MAX_FORWARDED_COUNT);
     private int batchSize;
 
@@ -29,7 +29,7 @@ final class UdpSocket {
         this.channel = channel;
         server = new DatagramServer<>(
                 System::nanoTime, new SecureRandom(), threadIndex, publicAddress, this::sendDatagram);
-        receiveBatch = new ReceiveBatch(thread, server);
+        receiveBatch = new ReceiveBatch<>(server);
     }
 
     DatagramServer<InetSocketAddress> getServer() {
@@ -39,20 +39,19 @@ final class UdpSocket {
     /** Any thread may call it. {@code content} is valid during the call. */
     void receiveDatagram(InetSocketAddress source, ByteBuf content) {
         if (thread.loop.getEventLoop().inEventLoop()) {
-            receiveBatch.addDatagram(source, content);
+            deliverInput(() -> receiveBatch.addDatagram(source, content.nioBuffer()));
         } else if (forwardingPermits.tryAcquire()) {
             byte[] copy = ByteBufUtil.getBytes(content);
             thread.loop.execute(() -> {
                 forwardingPermits.release();
-                receiveBatch.addDatagram(source, Unpooled.wrappedBuffer(copy));
-                receiveBatch.deliverDatagrams();
+                deliverInput(() -> server.receiveDatagram(source, copy, copy.length));
             });
         }
     }
 
     /** Call it on this socket's thread. */
     void onReadComplete() {
-        receiveBatch.deliverDatagrams();
+        deliverInput(receiveBatch::deliverDatagrams);
     }
 
     void flushDatagrams() {
@@ -60,6 +59,15 @@ final class UdpSocket {
             batchSize = 0;
             channel.flush();
         }
+    }
+
+    private void deliverInput(Runnable delivery) {
+        try {
+            delivery.run();
+        } catch (Throwable e) {
+            thread.loop.fail(e);
+        }
+        thread.onClientInput();
     }
 
     private void sendDatagram(InetSocketAddress address, byte[] datagram, int length) {
