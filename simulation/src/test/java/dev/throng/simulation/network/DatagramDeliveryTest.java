@@ -61,6 +61,20 @@ class DatagramDeliveryTest {
     }
 
     @Test
+    void becomesUnwritableOnUdpWhenKeepaliveFillsWebSocket() {
+        var fixture = DatagramFixture.createActive(1, 20);
+        assertThat(fixture.gateway.isWritable()).isTrue();
+
+        fixture.webSocketWritable = false;
+        fixture.runTicks(500, 100);
+
+        assertThat(fixture.isUdpActive()).isTrue();
+        assertThat(fixture.gateway.isWritable()).isFalse();
+        fixture.webSocketWritable = true;
+        assertThat(fixture.gateway.isWritable()).isTrue();
+    }
+
+    @Test
     void sendsOneDatagramPerTickAndDirectionOnACleanLink() {
         fixture.upstreamDatagrams.clear();
         fixture.downstreamDatagrams.clear();

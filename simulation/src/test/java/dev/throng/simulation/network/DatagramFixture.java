@@ -51,6 +51,7 @@ final class DatagramFixture implements Connector.Listener {
     int webSocketMessageCount;
     int closeCode;
     boolean gatewayClosed;
+    boolean webSocketWritable = true;
 
     private final ArrayDeque<Long> frameSendTimesNs = new ArrayDeque<>();
     private boolean webSocketBlocked;
@@ -235,7 +236,7 @@ final class DatagramFixture implements Connector.Listener {
 
         @Override
         public boolean isWritable() {
-            return true;
+            return webSocketWritable;
         }
 
         @Override
