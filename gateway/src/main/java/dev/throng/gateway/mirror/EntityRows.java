@@ -131,28 +131,15 @@ public final class EntityRows {
     /** Applies the next version. {@code eventsNumber} is its number in {@link RecentEvents}, if other clients see its events. */
     static void applyStep(long[] rows, int handle, int step, long inputCount, long frameNumber, int eventsNumber) {
         int offset = CacheLines.getOffset(handle);
-        long stamp = rows[offset + STAMP];
-        long previousHead = rows[offset + HEAD];
+        beginWrite(rows, handle);
         int previousStep = (int) rows[offset + STEP];
         long version = (rows[offset + STEP] >> 32) + 1;
-        int turn = StepCodes.getTurn(step, previousStep);
-        int stepCount = getStepCount(rows[offset + SAMPLE]);
-        long window = MotionWindow.addStep(rows[offset + WINDOW], stepCount, step, turn);
-        long position = rows[offset + POSITION] + Step.getDisplacement(step);
         // Only a record's step has no input count.
         int flags = Step.getInputCount(step) == 0 ? IS_STEP | MAY_HAVE_EVENTS : IS_STEP;
-        rows[offset + STAMP] = stamp | WRITE_IN_PROGRESS;
-        VarHandle.storeStoreFence();
-        rows[offset + STEP] = version << 32 | Integer.toUnsignedLong((step & ~MAY_HAVE_EVENTS) | flags);
-        rows[offset + WINDOW] = window;
-        rows[offset + POSITION] = position;
-        rows[offset + EARLIER + 1] = rows[offset + EARLIER];
-        rows[offset + EARLIER] = previousHead;
-        long code = eventsNumber == RecentEvents.NO_NUMBER
-                ? encodeStep(step, previousStep, previousHead)
-                : (long) eventsNumber << PoseCode.HEADER_BITS;
-        rows[offset + HEAD] = version << HEAD_VERSION_SHIFT | (long) turn << TURN_SHIFT | LIVE | code;
-        rows[offset + SAMPLE] = createSample(version, position, step, window, stepCount);
+        FIELDS.setOpaque(rows, offset + STEP, version << 32 | Integer.toUnsignedLong((step & ~MAY_HAVE_EVENTS) | flags));
+        advanceSample(rows, offset, version, step, StepCodes.getTurn(step, previousStep));
+        advanceHeads(rows, offset, version, step, previousStep, eventsNumber);
+        long stamp = rows[offset + STAMP];
         endWrite(rows, offset, (stamp >> 32) + inputCount, frameNumber, getAttributeAge(stamp) + 1);
     }
 
@@ -235,12 +222,27 @@ public final class EntityRows {
                 : StepCodes.encodePredicted(step, previousStep, (int) (previousHead >> TURN_SHIFT));
     }
 
-    private static long createSample(long version, long position, int step, long window, int previousStepCount) {
+    private static void advanceHeads(long[] rows, int offset, long version, int step, int previousStep, int eventsNumber) {
+        long previousHead = rows[offset + HEAD];
+        FIELDS.setOpaque(rows, offset + EARLIER + 1, rows[offset + EARLIER]);
+        FIELDS.setOpaque(rows, offset + EARLIER, previousHead);
+        long code = eventsNumber == RecentEvents.NO_NUMBER
+                ? encodeStep(step, previousStep, previousHead)
+                : (long) eventsNumber << PoseCode.HEADER_BITS;
+        long turn = StepCodes.getTurn(step, previousStep);
+        FIELDS.setOpaque(rows, offset + HEAD, version << HEAD_VERSION_SHIFT | turn << TURN_SHIFT | LIVE | code);
+    }
+
+    private static void advanceSample(long[] rows, int offset, long version, int step, int turn) {
+        long position = rows[offset + POSITION] + Step.getDisplacement(step);
+        rows[offset + POSITION] = position;
+        int stepCount = getStepCount(rows[offset + SAMPLE]);
+        long window = MotionWindow.addStep(rows[offset + WINDOW], stepCount, step, turn);
+        rows[offset + WINDOW] = window;
         long pose = Long.compress(position, POSE_BITS) | Pose.pack(0, 0, 0, Step.getHeading(step));
-        long stepCount = MotionWindow.getNextStepCount(previousStepCount);
-        return version << SAMPLE_VERSION_SHIFT
-                | stepCount << STEP_COUNT_SHIFT
-                | PoseCode.SAMPLE.encodePose(pose, MotionWindow.getSampleHeader(window));
+        long code = PoseCode.SAMPLE.encodePose(pose, MotionWindow.getSampleHeader(window));
+        long nextStepCount = MotionWindow.getNextStepCount(stepCount);
+        FIELDS.setOpaque(rows, offset + SAMPLE, version << SAMPLE_VERSION_SHIFT | nextStepCount << STEP_COUNT_SHIFT | code);
     }
 
     private static long extendBits(long earlierValue, int lowBits) {
