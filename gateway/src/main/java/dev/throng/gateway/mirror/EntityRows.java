@@ -136,7 +136,8 @@ public final class EntityRows {
         long version = (rows[offset + STEP] >> 32) + 1;
         // Only a record's step has no input count.
         int flags = Step.getInputCount(step) == 0 ? IS_STEP | MAY_HAVE_EVENTS : IS_STEP;
-        FIELDS.setOpaque(rows, offset + STEP, version << 32 | Integer.toUnsignedLong((step & ~MAY_HAVE_EVENTS) | flags));
+        FIELDS.setOpaque(
+                rows, offset + STEP, version << 32 | Integer.toUnsignedLong((step & ~MAY_HAVE_EVENTS) | flags));
         advanceSample(rows, offset, version, step, StepCodes.getTurn(step, previousStep));
         advanceHeads(rows, offset, version, step, previousStep, eventsNumber);
         long stamp = rows[offset + STAMP];
@@ -222,7 +223,8 @@ public final class EntityRows {
                 : StepCodes.encodePredicted(step, previousStep, (int) (previousHead >> TURN_SHIFT));
     }
 
-    private static void advanceHeads(long[] rows, int offset, long version, int step, int previousStep, int eventsNumber) {
+    private static void advanceHeads(
+            long[] rows, int offset, long version, int step, int previousStep, int eventsNumber) {
         long previousHead = rows[offset + HEAD];
         FIELDS.setOpaque(rows, offset + EARLIER + 1, rows[offset + EARLIER]);
         FIELDS.setOpaque(rows, offset + EARLIER, previousHead);
@@ -242,7 +244,8 @@ public final class EntityRows {
         long pose = Long.compress(position, POSE_BITS) | Pose.pack(0, 0, 0, Step.getHeading(step));
         long code = PoseCode.SAMPLE.encodePose(pose, MotionWindow.getSampleHeader(window));
         long nextStepCount = MotionWindow.getNextStepCount(stepCount);
-        FIELDS.setOpaque(rows, offset + SAMPLE, version << SAMPLE_VERSION_SHIFT | nextStepCount << STEP_COUNT_SHIFT | code);
+        FIELDS.setOpaque(
+                rows, offset + SAMPLE, version << SAMPLE_VERSION_SHIFT | nextStepCount << STEP_COUNT_SHIFT | code);
     }
 
     private static long extendBits(long earlierValue, int lowBits) {

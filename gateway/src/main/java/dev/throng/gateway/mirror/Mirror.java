@@ -266,6 +266,7 @@ public final class Mirror {
     private void sweep(long runningNs) {
         planner.expireTiles(runningNs);
         subscriptions.closeUnused(runningNs);
+        table.recentEvents.removeOldEntries();
         writer.retireEntities(
                 readers.stream().mapToLong(DemandCollector::getEpoch).min().orElse(Long.MAX_VALUE));
     }

@@ -17,13 +17,23 @@ public final class RecentEvents {
     /** Ten ticks of 60,000 avatars who each act every four seconds. */
     static final int CAPACITY = 8_192;
 
-    private final AtomicReferenceArray<Entry> entries = new AtomicReferenceArray<>(CAPACITY);
+    private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(CAPACITY);
     private int latestNumber = NO_NUMBER;
+    private int sweptNumber = NO_NUMBER;
 
     /** Returns null if the entry has been overwritten, or {@code number} names none. */
     public @Nullable Entry findEntry(int number) {
         Entry entry = entries.getAcquire(number % CAPACITY);
         return entry != null && entry.number == number ? entry : null;
+    }
+
+    /** Removes the entries that the previous call found, so that a quiet world retains none. */
+    void removeOldEntries() {
+        int newCount = Math.floorMod(latestNumber - sweptNumber, 1 << NUMBER_BITS);
+        for (int age = newCount; age < CAPACITY; age++) {
+            entries.setRelease(Math.floorMod(latestNumber - age, CAPACITY), null);
+        }
+        sweptNumber = latestNumber;
     }
 
     /** Returns the new entry's number. */

@@ -6,6 +6,19 @@ import org.junit.jupiter.api.Test;
 
 class RecentEventsTest {
     @Test
+    void retainsAnEntryUntilTheSecondSweep() {
+        var ring = new RecentEvents();
+        int oldNumber = ring.addEntry(0, new byte[0]);
+        ring.removeOldEntries();
+        int newNumber = ring.addEntry(1, new byte[0]);
+
+        ring.removeOldEntries();
+
+        assertThat(ring.findEntry(oldNumber)).isNull();
+        assertThat(ring.findEntry(newNumber)).isNotNull();
+    }
+
+    @Test
     void findsNoOtherEntryUnderAnOverwrittenNumber() {
         var ring = new RecentEvents();
         int firstNumber = ring.addEntry(0, new byte[0]);
