@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Storage in one directory. One thread writes the log; a second writes checkpoints and deletes files, so that a commit
  * never queues behind them. Deleted segments are recycled, since fdatasync of an overwrite needs no metadata update.
+ * A growing log gets zero-filled files instead.
  */
 public final class FileStorage implements Storage, AutoCloseable {
     private static final String SEGMENT_SUFFIX = ".wal";
@@ -60,6 +62,7 @@ public final class FileStorage implements Storage, AutoCloseable {
     private final Queue<Path> spareSegments = new ConcurrentLinkedQueue<>();
     private volatile @Nullable StorageException failure;
     private @Nullable FileChannel segmentChannel;
+    private long spareCount;
 
     private FileStorage(Path directory, Runnable wakeUp, FileChannel lockChannel) throws IOException {
         this.directory = directory;
@@ -203,8 +206,7 @@ public final class FileStorage implements Storage, AutoCloseable {
         submitOperation(checkpointExecutor, "delete a log segment", () -> {
             Path segment = resolveFile(directory, segmentNumber, SEGMENT_SUFFIX);
             if (spareSegments.size() < MAX_SPARE_COUNT) {
-                spareSegments.add(
-                        Files.move(segment, resolveFile(directory, segmentNumber, SPARE_SUFFIX), ATOMIC_MOVE));
+                spareSegments.add(Files.move(segment, resolveFile(directory, ++spareCount, SPARE_SUFFIX), ATOMIC_MOVE));
             } else {
                 Files.delete(segment);
             }
@@ -288,7 +290,9 @@ public final class FileStorage implements Storage, AutoCloseable {
     }
 
     private FileChannel createSegment(long segmentNumber) throws IOException {
+        long previousBytes = 0;
         if (segmentChannel != null) {
+            previousBytes = segmentChannel.position();
             segmentChannel.close();
         }
         Path segment = resolveFile(directory, segmentNumber, SEGMENT_SUFFIX);
@@ -299,7 +303,21 @@ public final class FileStorage implements Storage, AutoCloseable {
         FileChannel channel = FileChannel.open(segment, CREATE, WRITE);
         segmentChannel = channel;
         syncPath(directory);
+        if (previousBytes > 0) {
+            prepareSpare(previousBytes);
+        }
         return channel;
+    }
+
+    private void prepareSpare(long byteCount) {
+        submitOperation(checkpointExecutor, "prepare a log segment", () -> {
+            if (spareSegments.isEmpty()) {
+                Path spare = resolveFile(directory, ++spareCount, SPARE_SUFFIX);
+                replaceFile(
+                        spare, Collections.nCopies((int) Math.ceilDiv(byteCount, BLOCK_BYTES), new byte[BLOCK_BYTES]));
+                spareSegments.add(spare);
+            }
+        });
     }
 
     /** Orders the stores so that a kill between any two leaves a mark that covers every fsynced write. */

@@ -61,6 +61,21 @@ class FileStorageTest {
     }
 
     @Test
+    void overwritesZeroFilledFileWhileLogGrows() {
+        var filled = new byte[3 * Storage.BLOCK_BYTES];
+        Arrays.fill(filled, (byte) 1);
+        try (FileStorage storage = openStorage()) {
+            waitForWrite(storage, done -> storage.writeSegment(1, 0, filled, done));
+            waitForWrite(storage, done -> storage.writeSegment(2, 0, filled, done));
+            waitForWrite(storage, done -> storage.deleteCheckpoint(1, done));
+            waitForWrite(storage, done -> storage.writeSegment(3, 0, new byte[] {3}, done));
+
+            assertThat(storage.listSegments()).containsExactly(1L, 2L, 3L);
+            assertThat(storage.readSegment(3)).isEqualTo(Arrays.copyOf(new byte[] {3}, filled.length));
+        }
+    }
+
+    @Test
     void discardsOnlyWritesAfterLastFsync() throws IOException {
         try (FileStorage storage = openStorage()) {
             waitForWrite(storage, done -> storage.writeSegment(1, 0, new byte[] {1}, done));
