@@ -90,6 +90,9 @@ final class Server {
         Preloader.initializeClasses();
         Preloader.verifyToken(server.tokens);
         WarmUp.runProvider();
+        if (server.descriptor.hasWorld()) {
+            HeapSizer.startSizing();
+        }
         NodeRegistry registry = server.coordination.registry();
         ClusterDefinition stored = registry.findDefinition();
         if (stored != null) {
