@@ -148,7 +148,7 @@ final class FrameEncoder {
                 || !Step.canEncode(dx, dy, dz)
                 || entity.groupId() != fields[offset + GROUP_ID]
                 || packOwnerAndRole(entity) != fields[offset + OWNER_AND_ROLE]
-                || (!events.isEmpty() && events.stream().anyMatch(EntityEvent.CustomStateChanged.class::isInstance))) {
+                || changesCustomState(events)) {
             VersionRecord.writeState(records, entity, inputCount, first);
             return recordWord;
         }
@@ -158,6 +158,15 @@ final class FrameEncoder {
         }
         VersionRecord.writeStep(records, step, inputCount, events);
         return recordWord;
+    }
+
+    private static boolean changesCustomState(List<EntityEvent> events) {
+        for (int index = 0; index < events.size(); index++) {
+            if (events.get(index) instanceof EntityEvent.CustomStateChanged) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void assignSlot(PublishedEntity entity, int slot) {
