@@ -3,6 +3,7 @@ package dev.throng.replication.raft;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.Transport;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -16,13 +17,14 @@ final class Outbox {
     private static final class Batch {
         ByteWriter writer = new ByteWriter();
         boolean urgent;
-
-        /** Whether a message was added since the last heartbeat. */
-        boolean used;
     }
 
     private final Transport transport;
     private final Map<Integer, Batch> batches = new LinkedHashMap<>();
+
+    /** The batches that were empty at the last heartbeat. The next tick reuses their grown buffers. */
+    private final ArrayDeque<Batch> idleBatches = new ArrayDeque<>();
+
     private boolean urgent;
     private long sentBatchCount;
     private long sentBytes;
@@ -45,15 +47,15 @@ final class Outbox {
     /** Returns whether it sent a batch. */
     boolean flushBatches(boolean heartbeat) {
         if (heartbeat) {
-            batches.values().removeIf(batch -> !batch.used);
-            batches.values().forEach(batch -> batch.used = false);
+            idleBatches.clear();
+            batches.values().removeIf(batch -> batch.writer.size() == 0 && idleBatches.add(batch));
         } else if (!urgent) {
             return false;
         }
         urgent = false;
         long previousBatchCount = sentBatchCount;
         batches.forEach((nodeId, batch) -> {
-            if (batch.urgent || (heartbeat && batch.writer.size() > 0)) {
+            if (heartbeat || batch.urgent) {
                 sendBatch(nodeId, batch);
             }
         });
@@ -69,7 +71,7 @@ final class Outbox {
     }
 
     private Batch appendMessage(int nodeId, Message message) {
-        Batch batch = batches.computeIfAbsent(nodeId, _ -> new Batch());
+        Batch batch = batches.computeIfAbsent(nodeId, _ -> idleBatches.isEmpty() ? new Batch() : idleBatches.remove());
         if (batch.writer.size() >= MAX_BATCH_BYTES) {
             sendBatch(nodeId, batch);
         }
@@ -77,7 +79,6 @@ final class Outbox {
             batch.writer.writeByte(Message.VERSION);
         }
         Message.CODEC.write(batch.writer, message);
-        batch.used = true;
         return batch;
     }
 
