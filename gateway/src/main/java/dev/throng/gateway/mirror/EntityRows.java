@@ -10,14 +10,13 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 
 /**
- * The layout of the mirror's rows, with one writer and any number of readers. A row is one cache line, so an update costs the
- * writer one cache miss, and views mostly read only HEAD or SAMPLE.
+ * The layout of the mirror's rows, with one writer and any number of readers. A row is one cache line, and views
+ * mostly read only HEAD or SAMPLE.
  *
  * <pre>
  * HEAD      version (low 18 bits) | turn (8) | {@link EntityStatus} (2) | the {@link PoseCode#STEP} that leads to it (36),
  *           or header 0 below the number of that step in {@link RecentEvents}, if it has one
  * SAMPLE    version (low 12 bits) | steps in the window (4) | {@link PoseCode#SAMPLE} (48)
- * EARLIER   the heads of the two previous versions
  * STEP      version (low 32 bits) | the {@link Step} that leads to it, or only a heading (30) | may have events (1) | is a step (1)
  * WINDOW    {@link MotionWindow}
  * POSITION  performer (1) | avatar (1) | {@link PackedPosition}
@@ -28,8 +27,6 @@ import java.lang.invoke.VarHandle;
  */
 @SuppressWarnings("EnumOrdinal") // A status is stored in a row.
 public final class EntityRows {
-    public static final int HEAD_COUNT = 3;
-
     static final int FRAME_MASK = (1 << 20) - 1;
     static final int SAMPLE_VERSION_MASK = (1 << 12) - 1;
     static final long AVATAR = 1L << PackedPosition.BIT_COUNT;
@@ -37,11 +34,10 @@ public final class EntityRows {
 
     private static final int HEAD = 0;
     private static final int SAMPLE = 1;
-    private static final int EARLIER = 2;
-    private static final int STEP = 4;
-    private static final int WINDOW = 5;
-    private static final int POSITION = 6;
-    private static final int STAMP = 7;
+    private static final int STEP = 2;
+    private static final int WINDOW = 3;
+    private static final int POSITION = 4;
+    private static final int STAMP = 5;
 
     private static final int STATUS_SHIFT = 36;
     private static final int TURN_SHIFT = 38;
@@ -64,11 +60,6 @@ public final class EntityRows {
 
     public static long getHead(long[] rows, int handle) {
         return getField(rows, handle, HEAD);
-    }
-
-    /** Returns the head of {@code age} versions ago, which is below {@link #HEAD_COUNT}. The caller checks its version. */
-    public static long getEarlierHead(long[] rows, int handle, int age) {
-        return age == 0 ? getHead(rows, handle) : getField(rows, handle, EARLIER + age - 1);
     }
 
     public static long getSample(long[] rows, int handle) {
@@ -129,7 +120,8 @@ public final class EntityRows {
     }
 
     /** Applies the next version. {@code eventsNumber} is its number in {@link RecentEvents}, if other clients see its events. */
-    static void applyStep(long[] rows, int handle, int step, long inputCount, long frameNumber, int eventsNumber) {
+    static void applyStep(
+            long[] rows, long[] history, int handle, int step, long inputCount, long frameNumber, int eventsNumber) {
         int offset = CacheLines.getOffset(handle);
         beginWrite(rows, handle);
         int previousStep = (int) rows[offset + STEP];
@@ -138,8 +130,14 @@ public final class EntityRows {
         int flags = Step.getInputCount(step) == 0 ? IS_STEP | MAY_HAVE_EVENTS : IS_STEP;
         FIELDS.setOpaque(
                 rows, offset + STEP, version << 32 | Integer.toUnsignedLong((step & ~MAY_HAVE_EVENTS) | flags));
-        advanceSample(rows, offset, version, step, StepCodes.getTurn(step, previousStep));
-        advanceHeads(rows, offset, version, step, previousStep, eventsNumber);
+        int turn = StepCodes.getTurn(step, previousStep);
+        advanceSample(rows, offset, version, step, turn);
+        long code = eventsNumber == RecentEvents.NO_NUMBER
+                ? encodeStep(step, previousStep, rows[offset + HEAD])
+                : (long) eventsNumber << PoseCode.HEADER_BITS;
+        long head = version << HEAD_VERSION_SHIFT | (long) turn << TURN_SHIFT | LIVE | code;
+        HeadHistory.setHead(history, handle, (int) version, head);
+        FIELDS.setOpaque(rows, offset + HEAD, head);
         long stamp = rows[offset + STAMP];
         endWrite(rows, offset, (stamp >> 32) + inputCount, frameNumber, getAttributeAge(stamp) + 1);
     }
@@ -170,10 +168,7 @@ public final class EntityRows {
                         | Integer.toUnsignedLong(
                                 Step.encode(0, 0, 0, state.heading()) | (mayHaveEvents ? MAY_HAVE_EVENTS : 0)));
         FIELDS.setOpaque(rows, offset + SAMPLE, version << SAMPLE_VERSION_SHIFT);
-        long head = createHead(version, status);
-        FIELDS.setOpaque(rows, offset + EARLIER + 1, head);
-        FIELDS.setOpaque(rows, offset + EARLIER, head);
-        FIELDS.setOpaque(rows, offset + HEAD, head);
+        FIELDS.setOpaque(rows, offset + HEAD, createHead(version, status));
         rows[offset + WINDOW] = MotionWindow.EMPTY;
         endWrite(rows, offset, state.lastInputSequence(), frameNumber, attributeAge);
     }
@@ -221,18 +216,6 @@ public final class EntityRows {
         return (previousStep & IS_STEP) == 0
                 ? StepCodes.encodeUnpredicted(step)
                 : StepCodes.encodePredicted(step, previousStep, (int) (previousHead >> TURN_SHIFT));
-    }
-
-    private static void advanceHeads(
-            long[] rows, int offset, long version, int step, int previousStep, int eventsNumber) {
-        long previousHead = rows[offset + HEAD];
-        FIELDS.setOpaque(rows, offset + EARLIER + 1, rows[offset + EARLIER]);
-        FIELDS.setOpaque(rows, offset + EARLIER, previousHead);
-        long code = eventsNumber == RecentEvents.NO_NUMBER
-                ? encodeStep(step, previousStep, previousHead)
-                : (long) eventsNumber << PoseCode.HEADER_BITS;
-        long turn = StepCodes.getTurn(step, previousStep);
-        FIELDS.setOpaque(rows, offset + HEAD, version << HEAD_VERSION_SHIFT | turn << TURN_SHIFT | LIVE | code);
     }
 
     private static void advanceSample(long[] rows, int offset, long version, int step, int turn) {

@@ -12,10 +12,11 @@ public final class EntityTable {
     /** The handle of an entity that is not mirrored. Its row is always {@link EntityStatus#UNKNOWN}. */
     public static final int NO_HANDLE = 0;
 
-    private record Storage(long[] rows, long[] attributes, byte[][] customStates) {
+    private record Storage(long[] rows, long[] history, long[] attributes, byte[][] customStates) {
         Storage grow(int capacity) {
             return new Storage(
                     CacheLines.grow(rows, capacity),
+                    CacheLines.grow(history, capacity),
                     CacheLines.grow(attributes, capacity),
                     Arrays.copyOf(customStates, capacity));
         }
@@ -25,11 +26,16 @@ public final class EntityTable {
 
     private final HandleMap handlesById = new HandleMap();
     private final AtomicInteger versionJumpCount = new AtomicInteger();
-    private volatile Storage storage = new Storage(new long[0], new long[0], new byte[0][]).grow(1);
+    private volatile Storage storage = new Storage(new long[0], new long[0], new long[0], new byte[0][]).grow(1);
 
     /** Returns the {@link EntityRows} of all handles that exist now. Growth replaces the array, so use it for one loop only. */
     public long[] getRows() {
         return storage.rows;
+    }
+
+    /** Like {@link #getRows}, for the {@link HeadHistory}. */
+    public long[] getHeadHistory() {
+        return storage.history;
     }
 
     /** Returns a number above every handle that exists now. */
@@ -103,6 +109,7 @@ public final class EntityTable {
             int attributeAge,
             boolean mayHaveEvents) {
         Storage current = storage;
+        HeadHistory.clearHeads(current.history, handle);
         EntityRows.beginWrite(current.rows, handle);
         EntityAttributes.storeLine(current.attributes, current.customStates, handle, state);
         EntityRows.writeState(current.rows, handle, state, status, frameNumber, attributeAge, mayHaveEvents);

@@ -145,10 +145,12 @@ final class MirrorWriter {
     private int applyBlock(RegionMirror region, RegionFrame frame, int block, int firstWordIndex) {
         int[] handles = region.handlesBySlot;
         long[] rows = table.getRows();
+        long[] history = table.getHeadHistory();
         // The rows are cold, and in this short loop their cache misses overlap.
         long checksum = 0;
         for (long mask = frame.getMask(block); mask != 0; mask &= mask - 1) {
-            checksum += EntityRows.getHead(rows, handles[block * Long.SIZE + Long.numberOfTrailingZeros(mask)]);
+            int handle = handles[block * Long.SIZE + Long.numberOfTrailingZeros(mask)];
+            checksum += EntityRows.getHead(rows, handle) + HeadHistory.getHead(history, handle, 0);
         }
         prefetchChecksum = checksum;
         int wordIndex = firstWordIndex;
@@ -158,9 +160,16 @@ final class MirrorWriter {
             if (Step.isRecordOffset(word)) {
                 applyRecord(region, frame, slot, word);
                 rows = table.getRows();
+                history = table.getHeadHistory();
             } else if (handles[slot] != EntityTable.NO_HANDLE) {
                 EntityRows.applyStep(
-                        rows, handles[slot], word, Step.getInputCount(word), frame.frameNumber, RecentEvents.NO_NUMBER);
+                        rows,
+                        history,
+                        handles[slot],
+                        word,
+                        Step.getInputCount(word),
+                        frame.frameNumber,
+                        RecentEvents.NO_NUMBER);
             }
         }
         return wordIndex;
@@ -177,7 +186,13 @@ final class MirrorWriter {
             int eventsNumber =
                     events == null ? RecentEvents.NO_NUMBER : table.recentEvents.addEntry(record.step, events);
             EntityRows.applyStep(
-                    table.getRows(), handle, record.step, record.inputCount, frame.frameNumber, eventsNumber);
+                    table.getRows(),
+                    table.getHeadHistory(),
+                    handle,
+                    record.step,
+                    record.inputCount,
+                    frame.frameNumber,
+                    eventsNumber);
         }
     }
 

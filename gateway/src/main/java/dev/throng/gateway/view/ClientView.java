@@ -157,10 +157,6 @@ public final class ClientView {
         return epoch;
     }
 
-    long getPosition() {
-        return position;
-    }
-
     /** Times the next frame from the first such call, whose region is the own avatar's. Returns false before the first frame. */
     boolean tryTimeFrame(ObservedRegion advanced, long waitMs) {
         if (started) {

@@ -77,14 +77,17 @@ final class FirstTierSender {
         hasUnresolvedEntry = false;
         hasFlaggedEntry = false;
         truncated = false;
+        if ((int) own.version - list.getSentVersion(0) > 1) {
+            context.entries.prefetchEarlierHeads(list);
+        }
         if (!tryWriteOwnStep(own)) {
             writeEntry(0, nowMs);
         }
         EntryWriter entries = context.entries;
-        entries.encodeSteps(context.table.getRows(), list);
-        context.table.prefetchEntities(entries.deferredHandles, 0, entries.deferredCount, entity);
+        entries.encodeSteps(list, MAX_FRAME_BYTES - writer.size());
         for (int index; (index = entries.writeUntilDeferred()) >= 0; ) {
-            if (!context.recentSteps.tryWriteEntry(list, index, interests)) {
+            int maxVersionCount = EntryWriter.getMaxRunLength(MAX_FRAME_BYTES - writer.size());
+            if (!context.recentSteps.tryWriteEntry(list, index, maxVersionCount, interests)) {
                 writeEntry(index, nowMs);
             }
         }

@@ -1,29 +1,30 @@
 package dev.throng.gateway.view;
 
 import dev.throng.gateway.mirror.EntityRows;
+import dev.throng.gateway.mirror.HeadHistory;
 import dev.throng.gateway.mirror.RecentEvents;
 import dev.throng.gateway.mirror.StepCodes;
 import dev.throng.protocol.codec.ByteReader;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the deferred first-tier entries that need no retained frame: a first step, steps with events, and a late view's steps. */
+/** Writes the deferred first-tier entries that need no retained frame: a first step, and steps with events. */
 final class RecentStepWriter {
     private final ViewContext context;
     private final ByteReader reader = new ByteReader(new byte[0]);
 
     // The found versions, oldest first.
-    private final long[] codes = new long[EntityRows.HEAD_COUNT];
-    private final RecentEvents.@Nullable Entry[] events = new RecentEvents.Entry[EntityRows.HEAD_COUNT];
+    private final long[] codes = new long[HeadHistory.HEAD_COUNT];
+    private final RecentEvents.@Nullable Entry[] events = new RecentEvents.Entry[HeadHistory.HEAD_COUNT];
 
     RecentStepWriter(ViewContext context) {
         this.context = context;
     }
 
-    /** Writes another entity's entry if its row leads to all the versions that the client lacks, and each is a step. */
-    boolean tryWriteEntry(FirstTierList list, int index, Interests interests) {
+    /** Writes another entity's entry if the heads lead to all the versions that the client lacks, and each is a step. */
+    boolean tryWriteEntry(FirstTierList list, int index, int maxVersionCount, Interests interests) {
         long[] rows = context.table.getRows();
         int gap = EntityRows.getHeadGap(EntityRows.getHead(rows, list.getHandle(index)), list.getSentVersion(index));
-        if (gap == 0 || gap > EntityRows.HEAD_COUNT) {
+        if (gap == 0 || gap > maxVersionCount) {
             return false;
         }
         for (int offset = 0; offset < gap; offset++) {
@@ -48,7 +49,9 @@ final class RecentStepWriter {
     private boolean tryFindStep(long[] rows, long entry, int gap, int offset) {
         int handle = EntryList.decodeHandle(entry);
         int version = EntryList.decodeVersion(entry) + offset + 1;
-        long head = EntityRows.getEarlierHead(rows, handle, gap - 1 - offset);
+        long head = gap == 1
+                ? EntityRows.getHead(rows, handle)
+                : HeadHistory.getHead(context.table.getHeadHistory(), handle, version);
         if (!EntityRows.isLive(head) || EntityRows.getHeadGap(head, version) != 0) {
             return false;
         }

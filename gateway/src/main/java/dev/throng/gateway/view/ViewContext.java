@@ -33,7 +33,7 @@ final class ViewContext {
     final CrowdSummaries summaries = new CrowdSummaries();
     final ByteWriter writer = new ByteWriter();
     final BitWriter bits = new BitWriter(writer);
-    final EntryWriter entries = new EntryWriter(bits);
+    final EntryWriter entries;
     final RecentStepWriter recentSteps = new RecentStepWriter(this);
     final StateEncoder states = new StateEncoder(bits);
     final EntitySnapshot snapshot = new EntitySnapshot();
@@ -52,6 +52,7 @@ final class ViewContext {
         this.counters = counters;
         stages = mirror.getStages().createChild();
         table = mirror.table;
+        entries = new EntryWriter(table, bits);
         history = new HistoryReader(mirror, demand);
         scheduler = new SendScheduler();
         regions = new ObservedRegions(mirror, observers);

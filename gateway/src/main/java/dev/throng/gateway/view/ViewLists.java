@@ -152,7 +152,7 @@ final class ViewLists {
         writeCommand(ViewFormat.UPDATE, listIndex);
         EntryWriter entries = context.entries;
         if (samplesValid) {
-            entries.encodeSamples(context.table.getRows(), list);
+            entries.encodeSamples(list);
         } else {
             entries.deferAllEntries(list);
         }
