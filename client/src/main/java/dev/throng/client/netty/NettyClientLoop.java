@@ -1,5 +1,8 @@
 package dev.throng.client.netty;
 
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.epoll.Epoll;
+import dev.throng.client.DatagramSockets;
 import dev.throng.client.ClientListener;
 import dev.throng.client.ClientLoop;
 import dev.throng.client.ClientTransport;
@@ -18,18 +21,18 @@ import java.util.function.Supplier;
 
 /** One Netty event loop as a {@link ClientLoop}. */
 final class NettyClientLoop implements ClientLoop, Connector {
-    private final EventLoop eventLoop;
+    private final IoEventLoop eventLoop;
     private final Bootstrap bootstrap;
     private final Supplier<SslContext> sslContext;
     private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
     private final FrameEncoder encoder = new FrameEncoder(true);
-    private final TimerQueue timers;
+    private final DatagramBuffer datagramBuffer = new DatagramBuffer();
+private final TimerQueue timers;
     private final Connector connector;
     private final ReadBacklog backlog;
     private byte[] messageBuffer = new byte[16 << 10];
 
-    NettyClientLoop(
-            EventLoop eventLoop,
+    NettyClientLoop(IoEventLoop eventLoop,
             Bootstrap bootstrap,
             ReadBacklog backlog,
             Supplier<SslContext> sslContext,
@@ -41,7 +44,7 @@ final class NettyClientLoop implements ClientLoop, Connector {
         timers = new TimerQueue(eventLoop);
         connector = transport == ClientTransport.UDP
                 ? new DatagramConnector(
-                        this, this, (host, port, receiver) -> new UdpSocket(eventLoop, backlog, host, port, receiver))
+                        this, this, this::openUdpSocket)
                 : this;
     }
 
@@ -76,7 +79,11 @@ final class NettyClientLoop implements ClientLoop, Connector {
         return connection;
     }
 
-    FrameEncoder getEncoder() {
+    private DatagramSockets.Socket openUdpSocket(String host, int port, DatagramSockets.Receiver receiver) {
+return Epoll.isAvailable() ? EpollUdpSocket.openSocket(eventLoop, datagramBuffer, backlog, host, port, receiver) : new NioUdpSocket(eventLoop, datagramBuffer, host, port, receiver);
+}
+
+FrameEncoder getEncoder() {
         return encoder;
     }
 
