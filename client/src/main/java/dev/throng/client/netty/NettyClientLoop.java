@@ -42,6 +42,7 @@ private final TimerQueue timers;
         this.bootstrap = bootstrap;
         this.sslContext = sslContext;
         timers = new TimerQueue(eventLoop);
+backlog.setTimers(timers);
         connector = transport == ClientTransport.UDP
                 ? new DatagramConnector(
                         this, this, this::openUdpSocket)

@@ -1,5 +1,7 @@
 package dev.throng.client.netty;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import io.netty.channel.SelectStrategy;
 import io.netty.util.IntSupplier;
 import java.util.concurrent.TimeUnit;
@@ -12,10 +14,15 @@ final class ReadBacklog implements SelectStrategy {
     /** Each ready socket has its turn within this time, even on a thread that is never idle. */
     private static final long MAX_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private boolean backlogged;
+    private LongSupplier imminentDelayNs = () -> 0;
+private boolean backlogged;
     private long startNs;
 
-    long getDurationNs() {
+    void setTimers(TimerQueue timers) {
+imminentDelayNs = timers::findImminentDelayNs;
+}
+
+long getDurationNs() {
         return backlogged ? Math.min(System.nanoTime() - startNs, MAX_DURATION_NS) : 0;
     }
 
@@ -26,6 +33,15 @@ final class ReadBacklog implements SelectStrategy {
             startNs = System.nanoTime();
         }
         backlogged = readyCount >= BATCH_SIZE;
-        return readyCount > 0 || hasTasks ? readyCount : SelectStrategy.SELECT;
+        if (readyCount > 0 || hasTasks) {
+return readyCount;
+}
+// A thread that must wake within a millisecond reads its sockets then. In epoll, each message would wake it.
+long delayNs = imminentDelayNs.getAsLong();
+if (delayNs == 0) {
+return SelectStrategy.SELECT;
+}
+LockSupport.parkNanos(delayNs);
+return 0;
     }
 }
