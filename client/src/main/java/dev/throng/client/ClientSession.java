@@ -198,6 +198,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         long nowNs = loop.nanoTime();
         decoder.decodeFrame(bytes, offset, length, nowNs);
         adjustSilenceTimeout(decoder.getGatewayClock(), nowNs);
+requestPoll(Math.min(silence.getDeadlineNs(), decoder.checkStaleness(nowNs)));
         if (loggedOut) {
             end(CloseReason.LOGGED_OUT, "logged out");
         } else if (decoder.getGatewayClock().tryStartRequest(nowNs)) {
@@ -321,10 +322,8 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         long overdueNs = nowNs - silence.getDeadlineNs();
         // The awaited frame may lie unread in the socket, and probes would put the thread further behind.
         boolean deferred = overdueNs >= 0 && overdueNs < backlogNs;
-        requestPoll(Math.min(deferred ? nowNs + backlogNs : links.poll(nowNs), nowNs + Limits.TICK_NS));
-        if (decoder != null && !closed) {
-            requestPoll(decoder.checkStaleness(nowNs));
-        }
+        long linkDueNs = deferred ? nowNs + Math.min(backlogNs, Limits.TICK_NS) : links.poll(nowNs);
+requestPoll(Math.min(linkDueNs, decoder == null || closed ? nowNs + Limits.TICK_NS : decoder.checkStaleness(nowNs)));
     }
 
     private void completeLogin() {

@@ -86,7 +86,7 @@ public final class ViewDecoder {
         listener.onFrameEnd();
     }
 
-    /** Marks the first tier stale if no current frame arrived recently, and returns when to call it again. */
+    /** Marks the first tier stale if no current frame arrived recently, and returns when to call it again. A frame can make that time earlier. */
     public long checkStaleness(long nowNs) {
         boolean expired = !firstTier.isEmpty() && nowNs - freshNs >= STALENESS_TIMEOUT_NS;
         if (expired != timedOut) {
@@ -96,8 +96,7 @@ public final class ViewDecoder {
                 updateStale(firstTier.getEntity(index).getVisible());
             }
         }
-        long nextTickNs = nowNs + Limits.TICK_NS;
-        return expired || firstTier.isEmpty() ? nextTickNs : Math.min(nextTickNs, freshNs + STALENESS_TIMEOUT_NS);
+        return expired || firstTier.isEmpty() ? nowNs + Limits.TICK_NS : freshNs + STALENESS_TIMEOUT_NS;
     }
 
     /** Returns the resume cursor, empty before the first entry. Decode only the resumed view's frames afterwards. */
