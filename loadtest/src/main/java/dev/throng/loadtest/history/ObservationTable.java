@@ -1,5 +1,6 @@
 package dev.throng.loadtest.history;
 
+import dev.throng.loadtest.history.HistoryRecord.DeadlineKind;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -175,7 +176,17 @@ final class ObservationTable {
         return true;
     }
 
-    boolean hasFlag(int index, int flag) {
+    /** As {@link #tryAdvanceVersion}, for any later version of a second-tier entity whose previous update is not overdue. */
+boolean tryAdvanceSample(int index, long version, long fingerprint, long updatedUs) {
+boolean regular = getVersion(index) < version && ((fields[index * FIELD_COUNT + FINGERPRINT_AND_FLAGS] ^ fingerprint) & REGULAR_UPDATE_MASK) == 0
+ && updatedUs - getUpdatedUs(index) <= DeadlineKind.MAX_SECOND_TIER_AGE_US;
+if (regular) {
+setVersion(index, version, fingerprint, updatedUs);
+}
+return regular;
+}
+
+boolean hasFlag(int index, int flag) {
         return (fields[index * FIELD_COUNT + FINGERPRINT_AND_FLAGS] & (long) flag << FLAG_SHIFT) != 0;
     }
 

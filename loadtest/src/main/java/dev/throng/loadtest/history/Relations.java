@@ -1,5 +1,6 @@
 package dev.throng.loadtest.history;
 
+import java.util.Arrays;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Roster;
@@ -29,7 +30,10 @@ final class Relations {
     private final Map<Long, Long> formerGroupLeftUs = new HashMap<>();
     private final ArrayDeque<Delivery> unexplainedDeliveries = new ArrayDeque<>();
 
-    Relations(Session session) {
+    /** The roster without boxing, since each voice frame searches it. */
+private long[] sortedMemberIds = {};
+
+Relations(Session session) {
         this.session = session;
     }
 
@@ -124,7 +128,7 @@ final class Relations {
     }
 
     private boolean wasMemberSince(long avatarId, long timeUs) {
-        return session.roster.memberIds().contains(avatarId)
+        return Arrays.binarySearch(sortedMemberIds, avatarId) >= 0
                 || formerMemberLeftUs.getOrDefault(avatarId, Long.MIN_VALUE) >= timeUs;
     }
 
@@ -139,6 +143,7 @@ final class Relations {
             }
             session.rosterChangedUs = nowUs;
             session.roster = roster;
+sortedMemberIds = roster.memberIds().stream().mapToLong(Long::longValue).sorted().toArray();
         }
     }
 
