@@ -198,7 +198,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         long nowNs = loop.nanoTime();
         decoder.decodeFrame(bytes, offset, length, nowNs);
         adjustSilenceTimeout(decoder.getGatewayClock(), nowNs);
-requestPoll(Math.min(silence.getDeadlineNs(), decoder.checkStaleness(nowNs)));
+        requestPoll(Math.min(silence.getDeadlineNs(), decoder.checkStaleness(nowNs)));
         if (loggedOut) {
             end(CloseReason.LOGGED_OUT, "logged out");
         } else if (decoder.getGatewayClock().tryStartRequest(nowNs)) {
@@ -323,7 +323,8 @@ requestPoll(Math.min(silence.getDeadlineNs(), decoder.checkStaleness(nowNs)));
         // The awaited frame may lie unread in the socket, and probes would put the thread further behind.
         boolean deferred = overdueNs >= 0 && overdueNs < backlogNs;
         long linkDueNs = deferred ? nowNs + Math.min(backlogNs, Limits.TICK_NS) : links.poll(nowNs);
-requestPoll(Math.min(linkDueNs, decoder == null || closed ? nowNs + Limits.TICK_NS : decoder.checkStaleness(nowNs)));
+        requestPoll(Math.min(
+                linkDueNs, decoder == null || closed ? nowNs + Limits.TICK_NS : decoder.checkStaleness(nowNs)));
     }
 
     private void completeLogin() {

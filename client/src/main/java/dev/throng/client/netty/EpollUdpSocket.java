@@ -2,13 +2,13 @@ package dev.throng.client.netty;
 
 import dev.throng.client.DatagramSockets;
 import dev.throng.protocol.game.Limits;
+import io.netty.channel.ChannelException;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.epoll.LinuxSocket;
-import io.netty.channel.ChannelException;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
@@ -39,7 +39,8 @@ final class EpollUdpSocket implements DatagramSockets.Socket, EpollIoHandle {
     private final DatagramSockets.Receiver receiver;
     private @Nullable IoRegistration registration;
 
-    private EpollUdpSocket(Socket socket, DatagramBuffer buffer, ReadBacklog backlog, DatagramSockets.Receiver receiver) {
+    private EpollUdpSocket(
+            Socket socket, DatagramBuffer buffer, ReadBacklog backlog, DatagramSockets.Receiver receiver) {
         this.socket = socket;
         this.buffer = buffer;
         this.backlog = backlog;
@@ -48,14 +49,21 @@ final class EpollUdpSocket implements DatagramSockets.Socket, EpollIoHandle {
 
     /** Call it on the thread of {@code eventLoop}, where a registration completes at once. */
     static DatagramSockets.Socket openSocket(
-            IoEventLoop eventLoop, DatagramBuffer buffer, ReadBacklog backlog, String host, int port, DatagramSockets.Receiver receiver) {
+            IoEventLoop eventLoop,
+            DatagramBuffer buffer,
+            ReadBacklog backlog,
+            String host,
+            int port,
+            DatagramSockets.Receiver receiver) {
         DatagramSockets.Socket result = FAILED_SOCKET;
         try {
             InetAddress address = InetAddress.getByName(host);
-            var opened = new EpollUdpSocket(LinuxSocket.newSocketDgram(address instanceof Inet6Address), buffer, backlog, receiver);
+            var opened = new EpollUdpSocket(
+                    LinuxSocket.newSocketDgram(address instanceof Inet6Address), buffer, backlog, receiver);
             result = opened;
             opened.socket.connect(new InetSocketAddress(address, port));
-            opened.registration = eventLoop.register(opened).syncUninterruptibly().getNow();
+            opened.registration =
+                    eventLoop.register(opened).syncUninterruptibly().getNow();
             opened.registration.submit(EpollIoOps.EPOLLIN);
         } catch (IOException | UncheckedIOException | ChannelException _) {
             result.close();

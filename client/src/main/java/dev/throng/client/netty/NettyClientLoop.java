@@ -1,19 +1,18 @@
 package dev.throng.client.netty;
 
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.epoll.Epoll;
-import dev.throng.client.DatagramSockets;
 import dev.throng.client.ClientListener;
 import dev.throng.client.ClientLoop;
 import dev.throng.client.ClientTransport;
 import dev.throng.client.Connector;
 import dev.throng.client.DatagramConnector;
+import dev.throng.client.DatagramSockets;
 import dev.throng.client.LoginOptions;
 import dev.throng.client.ThrongClient;
 import dev.throng.client.ThrongClients;
 import dev.throng.client.netty.internal.FrameEncoder;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.SslContext;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
@@ -27,12 +26,13 @@ final class NettyClientLoop implements ClientLoop, Connector {
     private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
     private final FrameEncoder encoder = new FrameEncoder(true);
     private final DatagramBuffer datagramBuffer = new DatagramBuffer();
-private final TimerQueue timers;
+    private final TimerQueue timers;
     private final Connector connector;
     private final ReadBacklog backlog;
     private byte[] messageBuffer = new byte[16 << 10];
 
-    NettyClientLoop(IoEventLoop eventLoop,
+    NettyClientLoop(
+            IoEventLoop eventLoop,
             Bootstrap bootstrap,
             ReadBacklog backlog,
             Supplier<SslContext> sslContext,
@@ -42,11 +42,8 @@ private final TimerQueue timers;
         this.bootstrap = bootstrap;
         this.sslContext = sslContext;
         timers = new TimerQueue(eventLoop);
-backlog.setTimers(timers);
-        connector = transport == ClientTransport.UDP
-                ? new DatagramConnector(
-                        this, this, this::openUdpSocket)
-                : this;
+        backlog.setTimers(timers);
+        connector = transport == ClientTransport.UDP ? new DatagramConnector(this, this, this::openUdpSocket) : this;
     }
 
     @Override
@@ -81,10 +78,12 @@ backlog.setTimers(timers);
     }
 
     private DatagramSockets.Socket openUdpSocket(String host, int port, DatagramSockets.Receiver receiver) {
-return Epoll.isAvailable() ? EpollUdpSocket.openSocket(eventLoop, datagramBuffer, backlog, host, port, receiver) : new NioUdpSocket(eventLoop, datagramBuffer, host, port, receiver);
-}
+        return Epoll.isAvailable()
+                ? EpollUdpSocket.openSocket(eventLoop, datagramBuffer, backlog, host, port, receiver)
+                : new NioUdpSocket(eventLoop, datagramBuffer, host, port, receiver);
+    }
 
-FrameEncoder getEncoder() {
+    FrameEncoder getEncoder() {
         return encoder;
     }
 

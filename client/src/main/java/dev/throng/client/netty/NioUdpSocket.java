@@ -2,8 +2,6 @@ package dev.throng.client.netty;
 
 import dev.throng.client.DatagramSockets;
 import dev.throng.client.netty.internal.ReadBufferAllocator;
-import dev.throng.protocol.datagram.DatagramFormat;
-import dev.throng.protocol.game.Limits;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -11,14 +9,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.socket.DatagramPacket;
 import io.netty.channel.socket.nio.NioDatagramChannel;
-import io.netty.channel.unix.FileDescriptor;
-import io.netty.channel.unix.UnixChannel;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** One client's connected UDP socket, where epoll is unavailable. Every failure of the socket counts as the loss of datagrams. */
@@ -36,7 +28,7 @@ final class NioUdpSocket extends SimpleChannelInboundHandler<DatagramPacket> imp
         this.receiver = receiver;
         connecting = new Bootstrap()
                 .group(eventLoop)
-                .channel( NioDatagramChannel.class)
+                .channel(NioDatagramChannel.class)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator())
                 .handler(this)
                 .connect(host, port);
@@ -46,7 +38,7 @@ final class NioUdpSocket extends SimpleChannelInboundHandler<DatagramPacket> imp
     @Override
     public void sendDatagram(byte[] datagram, int length) {
         if (connecting.isSuccess()) {
-             if (channel.isWritable()) {
+            if (channel.isWritable()) {
                 channel.writeAndFlush(
                         channel.alloc().directBuffer(length).writeBytes(datagram, 0, length), channel.voidPromise());
             }
@@ -67,13 +59,11 @@ final class NioUdpSocket extends SimpleChannelInboundHandler<DatagramPacket> imp
     @Override
     protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
         int length = Math.min(buffer.bytes.length, packet.content().readableBytes());
-packet.content().readBytes(buffer.bytes, 0, length);
-buffer.deliverDatagram(receiver, length);
-}
+        packet.content().readBytes(buffer.bytes, 0, length);
+        buffer.deliverDatagram(receiver, length);
+    }
 
-/** An ICMP error is not authenticated, so it must not end anything. */
+    /** An ICMP error is not authenticated, so it must not end anything. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {}
-
-    
 }

@@ -1,10 +1,10 @@
 package dev.throng.client.netty;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
 import io.netty.channel.SelectStrategy;
 import io.netty.util.IntSupplier;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /** Polls one epoll loop's sockets, and measures for how long more of them have been ready than one batch holds. */
 final class ReadBacklog implements SelectStrategy {
@@ -15,14 +15,14 @@ final class ReadBacklog implements SelectStrategy {
     private static final long MAX_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
     private LongSupplier imminentDelayNs = () -> 0;
-private boolean backlogged;
+    private boolean backlogged;
     private long startNs;
 
     void setTimers(TimerQueue timers) {
-imminentDelayNs = timers::findImminentDelayNs;
-}
+        imminentDelayNs = timers::findImminentDelayNs;
+    }
 
-long getDurationNs() {
+    long getDurationNs() {
         return backlogged ? Math.min(System.nanoTime() - startNs, MAX_DURATION_NS) : 0;
     }
 
@@ -34,14 +34,14 @@ long getDurationNs() {
         }
         backlogged = readyCount >= BATCH_SIZE;
         if (readyCount > 0 || hasTasks) {
-return readyCount;
-}
-// A thread that must wake within a millisecond reads its sockets then. In epoll, each message would wake it.
-long delayNs = imminentDelayNs.getAsLong();
-if (delayNs == 0) {
-return SelectStrategy.SELECT;
-}
-LockSupport.parkNanos(delayNs);
-return 0;
+            return readyCount;
+        }
+        // A thread that must wake within a millisecond reads its sockets then. In epoll, each message would wake it.
+        long delayNs = imminentDelayNs.getAsLong();
+        if (delayNs == 0) {
+            return SelectStrategy.SELECT;
+        }
+        LockSupport.parkNanos(delayNs);
+        return 0;
     }
 }

@@ -40,13 +40,15 @@ final class TimerQueue {
     }
 
     /** Returns the time until the next whole millisecond if the earliest timer is due then, and otherwise 0. */
-long findImminentDelayNs() {
-long nowNs = System.nanoTime();
-long nextMs = Math.ceilDiv(nowNs, TimeUnit.MILLISECONDS.toNanos(1));
-return tasksByDueMs.containsKey(nextMs) && !tasksByDueMs.containsKey(nextMs - 1) ? TimeUnit.MILLISECONDS.toNanos(nextMs) - nowNs : 0;
-}
+    long findImminentDelayNs() {
+        long nowNs = System.nanoTime();
+        long nextMs = Math.ceilDiv(nowNs, TimeUnit.MILLISECONDS.toNanos(1));
+        return tasksByDueMs.containsKey(nextMs) && !tasksByDueMs.containsKey(nextMs - 1)
+                ? TimeUnit.MILLISECONDS.toNanos(nextMs) - nowNs
+                : 0;
+    }
 
-private void submit(long delayNs, Runnable task) {
+    private void submit(long delayNs, Runnable task) {
         try {
             eventLoop.schedule(task, delayNs, TimeUnit.NANOSECONDS);
         } catch (RejectedExecutionException e) {

@@ -177,16 +177,17 @@ final class ObservationTable {
     }
 
     /** As {@link #tryAdvanceVersion}, for any later version of a second-tier entity whose previous update is not overdue. */
-boolean tryAdvanceSample(int index, long version, long fingerprint, long updatedUs) {
-boolean regular = getVersion(index) < version && ((fields[index * FIELD_COUNT + FINGERPRINT_AND_FLAGS] ^ fingerprint) & REGULAR_UPDATE_MASK) == 0
- && updatedUs - getUpdatedUs(index) <= DeadlineKind.MAX_SECOND_TIER_AGE_US;
-if (regular) {
-setVersion(index, version, fingerprint, updatedUs);
-}
-return regular;
-}
+    boolean tryAdvanceSample(int index, long version, long fingerprint, long updatedUs) {
+        boolean regular = getVersion(index) < version
+                && ((fields[index * FIELD_COUNT + FINGERPRINT_AND_FLAGS] ^ fingerprint) & REGULAR_UPDATE_MASK) == 0
+                && updatedUs - getUpdatedUs(index) <= DeadlineKind.MAX_SECOND_TIER_AGE_US;
+        if (regular) {
+            setVersion(index, version, fingerprint, updatedUs);
+        }
+        return regular;
+    }
 
-boolean hasFlag(int index, int flag) {
+    boolean hasFlag(int index, int flag) {
         return (fields[index * FIELD_COUNT + FINGERPRINT_AND_FLAGS] & (long) flag << FLAG_SHIFT) != 0;
     }
 

@@ -1,12 +1,12 @@
 package dev.throng.loadtest.history;
 
-import java.util.Arrays;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,9 +31,9 @@ final class Relations {
     private final ArrayDeque<Delivery> unexplainedDeliveries = new ArrayDeque<>();
 
     /** The roster without boxing, since each voice frame searches it. */
-private long[] sortedMemberIds = {};
+    private long[] sortedMemberIds = {};
 
-Relations(Session session) {
+    Relations(Session session) {
         this.session = session;
     }
 
@@ -143,7 +143,10 @@ Relations(Session session) {
             }
             session.rosterChangedUs = nowUs;
             session.roster = roster;
-sortedMemberIds = roster.memberIds().stream().mapToLong(Long::longValue).sorted().toArray();
+            sortedMemberIds = roster.memberIds().stream()
+                    .mapToLong(Long::longValue)
+                    .sorted()
+                    .toArray();
         }
     }
 

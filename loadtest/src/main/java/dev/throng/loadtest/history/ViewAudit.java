@@ -128,10 +128,12 @@ final class ViewAudit {
     /** As {@link #onUpdate} for each entity. The comparisons of regular updates follow together. */
     void onUpdates(UpdateBatch updates, long nowUs) {
         if (!updates.moveToNext()) {
-return;
-}
-int comparedCount = updates.tier() == Tier.FIRST ? checkFirstTierUpdates(updates, nowUs) : checkSecondTierUpdates(updates, nowUs);
-table.prefetchComparisons(comparedIndexes, comparedCount);
+            return;
+        }
+        int comparedCount = updates.tier() == Tier.FIRST
+                ? checkFirstTierUpdates(updates, nowUs)
+                : checkSecondTierUpdates(updates, nowUs);
+        table.prefetchComparisons(comparedIndexes, comparedCount);
         for (int position = 0; position < comparedCount; position++) {
             int index = comparedIndexes[position];
             compareVersion(index, table.getVersion(index), table.getFingerprint(index), false);
@@ -139,37 +141,41 @@ table.prefetchComparisons(comparedIndexes, comparedCount);
     }
 
     /** Checks the current update and the following ones, and returns the number of {@link #comparedIndexes}. */
-private int checkFirstTierUpdates(UpdateBatch updates, long nowUs) {
-int comparedCount = 0;
-do {
-long version = updates.version();
-boolean compared = sampling.isCompared(updates.id(), version);
-if (updates.attachment() instanceof Slot slot && table.tryAdvanceVersion(slot.index(), version, SharedEntity.computeFingerprint(updates), nowUs)) {
-comparedIndexes[comparedCount] = slot.index();
-comparedCount += compared ? 1 : 0;
-} else {
-onUpdate(updates, List.of(), nowUs);
-}
-} while (updates.moveToNext());
-return comparedCount;
-}
+    private int checkFirstTierUpdates(UpdateBatch updates, long nowUs) {
+        int comparedCount = 0;
+        do {
+            long version = updates.version();
+            boolean compared = sampling.isCompared(updates.id(), version);
+            if (updates.attachment() instanceof Slot slot
+                    && table.tryAdvanceVersion(
+                            slot.index(), version, SharedEntity.computeFingerprint(updates), nowUs)) {
+                comparedIndexes[comparedCount] = slot.index();
+                comparedCount += compared ? 1 : 0;
+            } else {
+                onUpdate(updates, List.of(), nowUs);
+            }
+        } while (updates.moveToNext());
+        return comparedCount;
+    }
 
-/** As {@link #checkFirstTierUpdates}, for the followed entities of the second tier. */
-private int checkSecondTierUpdates(UpdateBatch updates, long nowUs) {
-int comparedCount = 0;
-updates.skipEntitiesWith(NOT_FOLLOWED);
-do {
-if (updates.attachment() instanceof Slot slot && table.tryAdvanceSample(slot.index(), updates.version(), SharedEntity.computeFingerprint(updates), nowUs)) {
-comparedIndexes[comparedCount] = slot.index();
-comparedCount += sampling.isCompared(updates.id(), updates.version()) ? 1 : 0;
-} else if (updates.attachment() != NOT_FOLLOWED) {
-onUpdate(updates, List.of(), nowUs);
-}
-} while (updates.moveToNext());
-return comparedCount;
-}
+    /** As {@link #checkFirstTierUpdates}, for the followed entities of the second tier. */
+    private int checkSecondTierUpdates(UpdateBatch updates, long nowUs) {
+        int comparedCount = 0;
+        updates.skipEntitiesWith(NOT_FOLLOWED);
+        do {
+            if (updates.attachment() instanceof Slot slot
+                    && table.tryAdvanceSample(
+                            slot.index(), updates.version(), SharedEntity.computeFingerprint(updates), nowUs)) {
+                comparedIndexes[comparedCount] = slot.index();
+                comparedCount += sampling.isCompared(updates.id(), updates.version()) ? 1 : 0;
+            } else if (updates.attachment() != NOT_FOLLOWED) {
+                onUpdate(updates, List.of(), nowUs);
+            }
+        } while (updates.moveToNext());
+        return comparedCount;
+    }
 
-void onTierChange(EntityView entity, long nowUs) {
+    void onTierChange(EntityView entity, long nowUs) {
         if (entity.attachment() instanceof Slot(int index) && entity.version() < table.getVersion(index)) {
             reportRegression(entity, table.getVersion(index));
         }

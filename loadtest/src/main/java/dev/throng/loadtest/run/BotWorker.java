@@ -2,26 +2,15 @@ package dev.throng.loadtest.run;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.throng.client.ClientLoop;
-import dev.throng.client.netty.NettyClientGroup;
-import dev.throng.gateway.token.JwtTokens;
-import dev.throng.loadtest.bots.BotEnvironment;
-import dev.throng.loadtest.bots.BotSwarm;
 import dev.throng.loadtest.bots.RunPlans;
 import dev.throng.loadtest.history.HistoryException;
-import dev.throng.loadtest.history.HistoryFile;
-import dev.throng.loadtest.history.HistoryRecorder;
-import dev.throng.loadtest.history.HistorySink;
 import dev.throng.loadtest.history.RunPlan;
-import dev.throng.loadtest.scenario.Plan;
-import dev.throng.loadtest.scenario.PlannedGroup;
-import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.protocol.game.Identity;
-import dev.throng.protocol.game.Roster;
 import dev.throng.server.Preloader;
-import dev.throng.server.TelemetryProbe;
 import dev.throng.server.UsageException;
 import dev.throng.server.WarmUp;
 import java.io.BufferedReader;
@@ -29,13 +18,10 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -43,6 +29,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>It reads an {@link Assignment} in JSON, prepares, and writes {@link #READY_LINE}.
+ * <li>It reads the assignment of a {@link WarmUpCluster}, or {@link #SIMULATED_WARM_UP_LINE}, warms up, and writes {@link #READY_LINE}.
  *   <li>It reads the start instant, and writes its progress in JSON every second.
  *   <li>It exits with status 0 once the history is complete, or at once if its input closes.
  * </ol>
@@ -55,7 +42,7 @@ public final class BotWorker {
             .build();
 
     static final String READY_LINE = "ready";
-    private static final Duration TOKEN_LIFETIME_MARGIN = Duration.ofHours(1);
+    static final String SIMULATED_WARM_UP_LINE = "simulate";
 
     record Assignment(BotSettings settings, int shardIndex, int shardCount, int threadCount) {}
 
@@ -81,48 +68,33 @@ public final class BotWorker {
     private static void play(Assignment assignment, BufferedReader input, PrintStream output)
             throws IOException, InterruptedException {
         BotSettings settings = assignment.settings();
-        Scenario scenario = settings.source().load();
-        Plan plan = Plan.create(scenario);
-        List<PlannedGroup> groups = plan.getShard(assignment.shardIndex(), assignment.shardCount());
-        reserveDescriptors(groups.stream().mapToInt(PlannedGroup::size).sum());
-        var tokens = new JwtTokens(settings.credentials().readTokenKey(), InstantSource.system());
-        Duration tokenLifetime = TOKEN_LIFETIME_MARGIN.plusSeconds((long) scenario.durationSeconds());
-        Preloader.initializeModules(List.of(Identity.class, ClientLoop.class, BotWorker.class));
-        WarmUp.runProvider();
         RunPlan runPlan = RunPlans.create(
-                scenario, assignment.shardIndex(), assignment.shardCount(), settings.clientRoundTripMs(), true);
-        var clients = new NettyClientGroup(
-                assignment.threadCount(), settings.credentials().getAuthorityFile(), settings.transport());
-
-        ConnectionWarmUp.openConnections(
-                clients.getLoops(),
-                settings.gatewayAddresses(),
-                tokens.issueToken(new Identity(1, false, Roster.NONE), TOKEN_LIFETIME_MARGIN.negated()));
+                settings.source().load(),
+                assignment.shardIndex(),
+                assignment.shardCount(),
+                settings.clientRoundTripMs(),
+                true);
+        var player = new ShardPlayer(assignment);
+        reserveDescriptors(player.getBotCount());
+        Preloader.initializeModules(List.of(Identity.class, ClientLoop.class, BotWorker.class));
         output.println(READY_LINE);
-        RunClock clock = RunClock.startingAt(Instant.parse(readLine(input)));
-        Thread.ofPlatform().daemon().start(() -> readLine(input));
 
-        HistorySink history = HistoryFile.create(settings.historyDirectory(), "bots-" + assignment.shardIndex());
-        try (var recorder = new HistoryRecorder(System::nanoTime, clock.startNs(), runPlan, history);
-                clients) {
-            List<ClientLoop> loops = clients.getLoops();
-            List<List<PlannedGroup>> groupsByLoop = Plan.partition(groups, loops.size());
-            var runningLoops = new CountDownLatch(loops.size());
-            for (int index = 0; index < loops.size(); index++) {
-                var environment = new BotEnvironment(
-                        loops.get(index),
-                        settings.gatewayAddresses(),
-                        identity -> tokens.issueToken(identity, tokenLifetime),
-                        recorder,
-                        clock.startNs());
-                new BotSwarm(environment, plan, groupsByLoop.get(index)).start(runningLoops::countDown);
-            }
-            var probe = new TelemetryProbe();
-            while (!runningLoops.await(1, TimeUnit.SECONDS)) {
-                recorder.recordBotTelemetry(probe.read(recorder.getBotStages()));
-                output.println(MAPPER.writeValueAsString(recorder.getProgress()));
-            }
+        String warmUpLine = readLine(input);
+        // This read also notices the parent's exit during the warm-up.
+        var startLine = CompletableFuture.supplyAsync(() -> readLine(input));
+        if (warmUpLine.equals(SIMULATED_WARM_UP_LINE)) {
+            WarmUp.runProvider();
+        } else {
+            // The real run's plan selects the same sampling, and so the same branches.
+            new ShardPlayer(MAPPER.readValue(warmUpLine, Assignment.class))
+                    .playScenario(runPlan, Instant.now(), _ -> {});
         }
+        player.warmUpConnections();
+        output.println(READY_LINE);
+
+        Instant start = Instant.parse(startLine.join());
+        Thread.ofPlatform().daemon().start(() -> readLine(input));
+        player.playScenario(runPlan, start, progress -> output.println(MAPPER.<JsonNode>valueToTree(progress)));
     }
 
     /** Returns the next line. The end of the input means that the parent is gone, and halts the process. */

@@ -36,7 +36,8 @@ final class BotWorkers implements AutoCloseable {
 
     /** Starts the processes, and returns when all of them await {@link #startScenario}. */
     static BotWorkers launch(BotSettings settings, WorkerLayout layout) throws IOException, InterruptedException {
-        List<String> command = createCommand(layout, settings.source().load().getAvatarCount() / layout.shardCount());
+        int botCount = settings.source().load().getAvatarCount() / layout.shardCount();
+        List<String> command = createCommand(layout, botCount);
         var workers = new BotWorkers();
         try {
             for (int index = 0; index < layout.processCount(); index++) {
@@ -48,9 +49,23 @@ final class BotWorkers implements AutoCloseable {
                         settings, layout.firstShardIndex() + index, layout.shardCount(), layout.threadCount());
                 writeLine(process, BotWorker.MAPPER.writeValueAsString(assignment));
             }
-            for (Process process : workers.processes) {
-                workers.waitUntilReady(process);
+            workers.waitUntilReady();
+            if (layout.requiresWarmUpCluster(botCount)) {
+                try (var cluster = WarmUpCluster.start(settings, layout)) {
+                    for (int index = 0; index < layout.processCount(); index++) {
+                        var assignment = new BotWorker.Assignment(
+                                cluster.getBotSettings(), index, layout.processCount(), layout.threadCount());
+                        writeLine(workers.processes.get(index), BotWorker.MAPPER.writeValueAsString(assignment));
+                    }
+                    cluster.injectFailure();
+                    workers.waitUntilReady();
+                }
+            } else {
+                workers.broadcastLine(BotWorker.SIMULATED_WARM_UP_LINE);
+                workers.waitUntilReady();
             }
+            workers.processes.forEach(
+                    process -> Thread.ofPlatform().daemon().start(() -> workers.readProgress(process)));
             return workers;
         } catch (IOException | InterruptedException | RuntimeException e) {
             workers.close();
@@ -59,9 +74,7 @@ final class BotWorkers implements AutoCloseable {
     }
 
     void startScenario(Instant start) throws IOException {
-        for (Process process : processes) {
-            writeLine(process, start.toString());
-        }
+        broadcastLine(start.toString());
     }
 
     /** Returns whether every process has completed its history. Throws if one has failed. */
@@ -88,15 +101,22 @@ final class BotWorkers implements AutoCloseable {
         processes.forEach(process -> process.onExit().join());
     }
 
-    private void waitUntilReady(Process process) throws IOException, InterruptedException {
-        if (!BotWorker.READY_LINE.equals(
-                process.inputReader(StandardCharsets.UTF_8).readLine())) {
-            if (!process.waitFor(5, TimeUnit.SECONDS)) {
-                process.destroyForcibly().waitFor();
-            }
-            throw createExitError(process);
+    private void broadcastLine(String line) throws IOException {
+        for (Process process : processes) {
+            writeLine(process, line);
         }
-        Thread.ofPlatform().daemon().start(() -> readProgress(process));
+    }
+
+    private void waitUntilReady() throws IOException, InterruptedException {
+        for (Process process : processes) {
+            if (!BotWorker.READY_LINE.equals(
+                    process.inputReader(StandardCharsets.UTF_8).readLine())) {
+                if (!process.waitFor(5, TimeUnit.SECONDS)) {
+                    process.destroyForcibly().waitFor();
+                }
+                throw createExitError(process);
+            }
+        }
     }
 
     /** Returns the error of a process that has exited, or throws it if the cause is the user's input. */

@@ -27,6 +27,11 @@ record WorkerLayout(
     /** A bot in a moving crowd takes up to 0.3% of a core, and a thread that is over half busy delays its bots. */
     private static final int BOTS_PER_UNPINNED_THREAD = 150;
 
+    /** From this load on, a core has no time to compile beside the bots' uncompiled code. */
+    private static final int MIN_BOTS_PER_THREAD_WITH_WARM_UP_CLUSTER = 250;
+
+    private static final int MIN_BOTS_PER_PROCESS_WITH_WARM_UP_CLUSTER = 700;
+
     /** Plans all {@code avatarCount} bots on a machine that also runs the cluster. */
     static WorkerLayout planLocal(int avatarCount, @Nullable CpuList cpus, int coreCount, long descriptorLimit) {
         int botsPerProcess = Math.clamp(
@@ -57,6 +62,14 @@ record WorkerLayout(
     int computeHeapMegabytes(int botCount, long memoryMegabytes) {
         int maxMegabytes = 384 + 2 * botCount;
         return Math.clamp(memoryMegabytes / 4 / processCount, Math.min(maxMegabytes, 1024 + botCount), maxMegabytes);
+    }
+
+    /** Returns whether a process with {@code botCount} bots needs a {@link WarmUpCluster} to start punctually. */
+    boolean requiresWarmUpCluster(int botCount) {
+        return botCount
+                >= Math.max(
+                        MIN_BOTS_PER_PROCESS_WITH_WARM_UP_CLUSTER,
+                        MIN_BOTS_PER_THREAD_WITH_WARM_UP_CLUSTER * threadCount);
     }
 
     static long getDescriptorLimit() {

@@ -1,0 +1,85 @@
+package dev.throng.loadtest.run;
+
+import dev.throng.client.ClientLoop;
+import dev.throng.client.netty.NettyClientGroup;
+import dev.throng.gateway.token.JwtTokens;
+import dev.throng.loadtest.bots.BotEnvironment;
+import dev.throng.loadtest.bots.BotSwarm;
+import dev.throng.loadtest.history.HistoryFile;
+import dev.throng.loadtest.history.HistoryRecorder;
+import dev.throng.loadtest.history.HistorySink;
+import dev.throng.loadtest.history.Progress;
+import dev.throng.loadtest.history.RunPlan;
+import dev.throng.loadtest.scenario.Plan;
+import dev.throng.loadtest.scenario.PlannedGroup;
+import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.game.Roster;
+import dev.throng.server.TelemetryProbe;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Plays the bots of one {@link BotWorker.Assignment} once, on threads of its own. */
+final class ShardPlayer {
+    private static final Duration TOKEN_LIFETIME_MARGIN = Duration.ofHours(1);
+
+    private final BotSettings settings;
+    private final int shardIndex;
+    private final Plan plan;
+    private final List<PlannedGroup> groups;
+    private final JwtTokens tokens;
+    private final NettyClientGroup clients;
+
+    ShardPlayer(BotWorker.Assignment assignment) {
+        settings = assignment.settings();
+        shardIndex = assignment.shardIndex();
+        plan = Plan.create(settings.source().load());
+        groups = plan.getShard(shardIndex, assignment.shardCount());
+        tokens = new JwtTokens(settings.credentials().readTokenKey(), InstantSource.system());
+        clients = new NettyClientGroup(
+                assignment.threadCount(), settings.credentials().getAuthorityFile(), settings.transport());
+    }
+
+    int getBotCount() {
+        return groups.stream().mapToInt(PlannedGroup::size).sum();
+    }
+
+    void warmUpConnections() throws InterruptedException {
+        ConnectionWarmUp.openConnections(
+                clients.getLoops(),
+                settings.gatewayAddresses(),
+                tokens.issueToken(new Identity(1, false, Roster.NONE), TOKEN_LIFETIME_MARGIN.negated()));
+    }
+
+    /** Reports the progress every second, and returns when the threads have ended and the history is complete. */
+    void playScenario(RunPlan runPlan, Instant start, Consumer<Progress> progressConsumer) throws InterruptedException {
+        RunClock clock = RunClock.startingAt(start);
+        Duration tokenLifetime =
+                TOKEN_LIFETIME_MARGIN.plusSeconds((long) plan.getScenario().durationSeconds());
+        HistorySink history = HistoryFile.create(settings.historyDirectory(), "bots-" + shardIndex);
+        try (var recorder = new HistoryRecorder(System::nanoTime, clock.startNs(), runPlan, history);
+                clients) {
+            List<ClientLoop> loops = clients.getLoops();
+            List<List<PlannedGroup>> groupsByLoop = Plan.partition(groups, loops.size());
+            var runningLoops = new CountDownLatch(loops.size());
+            for (int index = 0; index < loops.size(); index++) {
+                var environment = new BotEnvironment(
+                        loops.get(index),
+                        settings.gatewayAddresses(),
+                        identity -> tokens.issueToken(identity, tokenLifetime),
+                        recorder,
+                        clock.startNs());
+                new BotSwarm(environment, plan, groupsByLoop.get(index)).start(runningLoops::countDown);
+            }
+            var probe = new TelemetryProbe();
+            while (!runningLoops.await(1, TimeUnit.SECONDS)) {
+                recorder.recordBotTelemetry(probe.read(recorder.getBotStages()));
+                progressConsumer.accept(recorder.getProgress());
+            }
+        }
+    }
+}

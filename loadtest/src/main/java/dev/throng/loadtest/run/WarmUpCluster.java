@@ -1,0 +1,71 @@
+package dev.throng.loadtest.run;
+
+import dev.throng.loadtest.cluster.ClusterOptions;
+import dev.throng.loadtest.cluster.Directories;
+import dev.throng.loadtest.cluster.LocalCluster;
+import dev.throng.loadtest.scenario.ScenarioSource;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+
+/**
+ * A temporary cluster on the bots' CPUs, against which their processes play until their code is compiled. The cluster under test
+ * gets none of that load. See journal/bot-cold-start.md.
+ */
+final class WarmUpCluster implements AutoCloseable {
+    private static final Duration FAILURE_DELAY = Duration.ofSeconds(6);
+
+    private final Path directory;
+    private final LocalCluster cluster;
+    private final BotSettings settings;
+
+    private WarmUpCluster(Path directory, LocalCluster cluster, BotSettings settings) {
+        this.directory = directory;
+        this.cluster = cluster;
+        this.settings = settings;
+    }
+
+    /** Starts a cluster with the encryption and the transport of {@code runSettings}. */
+    static WarmUpCluster start(BotSettings runSettings, WorkerLayout layout) throws IOException {
+        ScenarioSource source;
+        try (InputStream json =
+                Objects.requireNonNull(WarmUpCluster.class.getResourceAsStream("cluster-warm-up.json"))) {
+            source = new ScenarioSource(json.readAllBytes(), layout.processCount(), null);
+        }
+        // The crowd exceeds one node, so the bots see handoffs.
+        int nodeCapacity = source.load().getAvatarCount() * 3 / 4;
+        boolean tls = runSettings.gatewayAddresses().getFirst().startsWith("wss:");
+        Path directory = Files.createTempDirectory("throng-warm-up");
+        var cluster = LocalCluster.start(new ClusterOptions(
+                directory, ClusterOptions.MIN_NODE_COUNT, nodeCapacity, layout.cpus(), tls, null, 0, false, null));
+        return new WarmUpCluster(
+                directory,
+                cluster,
+                new BotSettings(
+                        source,
+                        cluster.getClientAddresses(),
+                        cluster.getCredentials(),
+                        directory.resolve("history"),
+                        0,
+                        runSettings.transport()));
+    }
+
+    BotSettings getBotSettings() {
+        return settings;
+    }
+
+    /** Waits until the bots have logged in, and kills a node, so that the compiled code covers a failover. */
+    void injectFailure() throws IOException, InterruptedException {
+        Thread.sleep(FAILURE_DELAY);
+        cluster.kill(cluster.listNodeIds().getLast());
+    }
+
+    @Override
+    public void close() throws IOException {
+        cluster.close();
+        Directories.delete(directory);
+    }
+}
