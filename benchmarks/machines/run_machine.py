@@ -28,7 +28,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--layout", type=Path, required=True, help='JSON: {"nodes": [HOST, ...], "gateways": [...], "bots": [...]}')
     parser.add_argument("--host", required=True, help="this machine's name in the layout")
-    parser.add_argument("--start-at", type=int, required=True, help="Unix seconds, at least 70 s ahead")
+    parser.add_argument("--start-at", type=int, required=True, help="Unix seconds, at least 150 s ahead")
     parser.add_argument("--throng", required=True, help="the path of bin/throng")
     parser.add_argument("--credentials", type=Path, required=True)
     parser.add_argument("--work-directory", type=Path, required=True, help="must not exist")

@@ -89,7 +89,9 @@ final class Server {
         Preloader.growDescriptorTable(options.maxConnectionCount + SPARE_SOCKET_COUNT);
         Preloader.initializeClasses();
         Preloader.verifyToken(server.tokens);
-        WarmUp.runProvider();
+        if (!options.warmUpSkipped) {
+            WarmUp.runProvider();
+        }
         if (server.descriptor.hasWorld()) {
             HeapSizer.startSizing();
         }

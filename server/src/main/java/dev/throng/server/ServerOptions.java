@@ -140,6 +140,10 @@ abstract class ServerOptions {
             description = "Enables the /api/faults endpoints. For tests only.")
     boolean faultInjection;
 
+    /** Saves about 7 CPU seconds at start, but the first ticks stall. Use it only where latency does not matter; see journal/bot-cold-start.md. */
+    @Option(names = "--skip-warm-up", hidden = true)
+    boolean warmUpSkipped;
+
     @Option(
             names = "--session-capacity",
             paramLabel = "SESSIONS",

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -39,8 +40,18 @@ final class WarmUpCluster implements AutoCloseable {
         int nodeCapacity = source.load().getAvatarCount() * 3 / 4;
         boolean tls = runSettings.gatewayAddresses().getFirst().startsWith("wss:");
         Path directory = Files.createTempDirectory("throng-warm-up");
-        var cluster = LocalCluster.start(new ClusterOptions(
-                directory, ClusterOptions.MIN_NODE_COUNT, nodeCapacity, layout.cpus(), tls, null, 0, false, null));
+        var cluster = LocalCluster.start(
+                new ClusterOptions(
+                        directory,
+                        ClusterOptions.MIN_NODE_COUNT,
+                        nodeCapacity,
+                        layout.cpus(),
+                        tls,
+                        null,
+                        0,
+                        false,
+                        null),
+                List.of("--skip-warm-up"));
         return new WarmUpCluster(
                 directory,
                 cluster,

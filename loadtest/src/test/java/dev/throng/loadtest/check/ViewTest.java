@@ -182,6 +182,20 @@ class ViewTest extends SyntheticRunTestBase {
     }
 
     @Test
+    void rejectsSecondValueInSecondTier() {
+        createCrowd();
+        doctorOnce(1, 110, 61, version -> version.withX(version.x() + 1));
+        assertViolates(Promise.P1, "second value of entity 110 version 62");
+    }
+
+    @Test
+    void rejectsRepeatedVersionInSecondTier() {
+        createCrowd();
+        doctorOnce(1, 110, 61, version -> version.withVersion(52));
+        assertViolates(Promise.P3, "got version 52 of entity 110 after version 52");
+    }
+
+    @Test
     void rejectsSkippedCrowdSummary() {
         run.crowdTotalByTick = tick -> tick == 101 ? null : 4;
         assertViolates(Promise.P3, "no crowd summary");

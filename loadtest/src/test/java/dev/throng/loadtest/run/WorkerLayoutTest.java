@@ -48,6 +48,16 @@ class WorkerLayoutTest {
     }
 
     @Test
+    void requiresWarmUpClusterOnlyForLargeProcessesWithBusyThreads() {
+        assertThat(new WorkerLayout(0, 1, 1, 4, null).requiresWarmUpCluster(1_200))
+                .isTrue();
+        assertThat(new WorkerLayout(0, 1, 1, 16, null).requiresWarmUpCluster(3_000))
+                .isFalse();
+        assertThat(new WorkerLayout(0, 1, 1, 1, null).requiresWarmUpCluster(400))
+                .isFalse();
+    }
+
+    @Test
     void rejectsInvalidCpuList() {
         for (String text : List.of("", "3-1", "1,", "a", "1-2-3", "99999999999")) {
             assertThatThrownBy(() -> CpuList.parse("--bot-cpus", text))

@@ -1,0 +1,20 @@
+# The bots' cold start
+
+## Problem
+
+At full size, the only violations were logins in the first 4 s, while a bot process was itself 0.9 to 1.6 s late. Warming up the connections did not end that.
+With 1,200 UDP bots on two cores and logins over 12 s, the bots were up to 5.6 s late, and punctual only after 26 s. With 1,800 they were 13 s late.
+All figures are from a shared machine with a load average of 30 to 40 on 32 CPUs.
+
+C2 took 38% of the first 16 s, and the bots ran profiling code meanwhile. TLS, with its handshakes, was 14%. The compiler's log showed that the simulated warm-up
+mostly compiles the servers and the simulator. It never runs the sockets, and its 60 avatars have no second tier.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| `-XX:MaxInlineLevel=5`, or `-XX:InlineSmallCode=800` | C2's time in the first 30 s fell by only 18% and 8% |
+| `-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000` | About half of C2's time, but 2 to 3 µs more per bot-tick afterwards |
+| Play against the cluster under test | Rejected: it would change the world and warm up the servers |
+| Servers within the bot process | Not built: C2 would compile them too, with shared Netty profiles |
+| 250 bots per process play for 20 s against a temporary cluster, which loses a node | Chosen, for processes with at least 700 bots and 250 per thread |
