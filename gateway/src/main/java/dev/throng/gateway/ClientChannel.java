@@ -58,6 +58,7 @@ final class ClientChannel implements ClientConnection.Handler {
 
     private int unreadAnswerBytes;
     private int sessionStartCount;
+    private boolean prepared;
     private boolean reportedConnected = true;
     private volatile boolean closed;
 
@@ -317,6 +318,7 @@ final class ClientChannel implements ClientConnection.Handler {
             }
             case ClientMessage.Prepare _ -> {
                 requireIdle();
+                prepared = true;
                 context.cluster()
                         .tasks()
                         .execute(() -> context.cluster().migrations().admitMigration(this));
@@ -337,6 +339,10 @@ final class ClientChannel implements ClientConnection.Handler {
             case ClientMessage.Voice voice -> requireSession().onVoice(voice);
             case ClientMessage.ClockRequest request -> requireSession().onClockRequest(request);
         }
+    }
+
+    boolean isPrepared() {
+        return prepared;
     }
 
     private boolean chargeSessionStart(long nowNs) {

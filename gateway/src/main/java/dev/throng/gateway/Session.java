@@ -318,6 +318,11 @@ final class Session implements ViewOwner {
     }
 
     @Override
+    public boolean isMigrationTarget() {
+        return channel.isPrepared();
+    }
+
+    @Override
     public void sendFrame(byte[] bytes, int offset, int length) {
         if (state == State.STREAMING) {
             sendAttached();

@@ -368,7 +368,7 @@ public final class ClientView {
             epoch = frameEpoch;
             resumeSelected |= endsResume;
         }
-        lists.writeWaitingEntries();
+        lists.writeWaitingEntries(resuming && !owner.isMigrationTarget() ? nowMs - openedMs : EntryPacer.NO_FAILOVER);
         if (resuming && resumeSelected && !lists.hasWaitingEntries()) {
             resuming = false;
             writer.writeByte(ViewFormat.END_RESUME);

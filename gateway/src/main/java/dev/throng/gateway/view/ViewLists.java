@@ -122,11 +122,11 @@ final class ViewLists {
     }
 
     /** Enters as many of the selected second-tier entities as the thread's load allows. */
-    void writeWaitingEntries() {
+    void writeWaitingEntries(long failoverAgeMs) {
         if (waitingCount == 0) {
             return;
         }
-        int endIndex = Math.max(0, waitingCount - context.pacer.getEntriesPerFrame());
+        int endIndex = Math.max(0, waitingCount - context.pacer.getEntriesPerFrame(waitingCount, failoverAgeMs));
         context.table.prefetchEntities(waitingHandles, endIndex, waitingCount, entity);
         while (waitingCount > endIndex) {
             int handle = waitingHandles[--waitingCount];

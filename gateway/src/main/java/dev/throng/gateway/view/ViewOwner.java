@@ -8,6 +8,11 @@ public interface ViewOwner extends Prefetchable {
     /** Returns when the gateway read the client's login or resume. The frames' send times count from then. */
     long getStartNs();
 
+    /** Returns whether the client sent {@code Prepare}, and so had a complete view until its resume. */
+    default boolean isMigrationTarget() {
+        return false;
+    }
+
     /** Returns whether the client keeps up. While it does not, the view sends nothing and falls behind. */
     boolean isWritable();
 
