@@ -26,6 +26,13 @@ The first method understates a gain when a tick's frames straddle a switch. One 
   to the WebSocket. After the fix, a saturated thread with 2,221 sessions dropped none, and 2,219 stayed on UDP.
 - A local cluster rounded its session threads down, so five gateways on ten CPUs had five.
 
+## Overload that fed itself
+
+A gateway with 1,320 UDP sessions was confined to one CPU, which a busy loop shared for a while. The thread stayed seconds late after the loop had ended. Without frames it acknowledged inputs every 200 ms, but a
+client checks its path after 170 ms, so every client pinged six times a second: 33% of the thread while the loop ran. Acknowledgements now follow each other by at most 160 ms, and count as progress, as the pongs did.
+
+In one further run, with a shorter busy loop, WebSocket reads took under 2% of the late thread. It caught up 8 s after the loop, and then fell behind again: a late frame's views cost about three times as much per tick, and the acknowledgements take 14%.
+
 ## Changes
 
 | Change | Gain in µs per session-tick | Cost |
@@ -46,10 +53,21 @@ The first method understates a gain when a tick's frames straddle a switch. One 
 | `sendmmsg` and `recvmmsg` through the FFM API | 0.54 and 0.27 µs. Not worth a second path beside Netty's, which faults and other platforms need; see [experiments/native-datagrams](../experiments/native-datagrams/README.md) |
 | 8 or 128 datagrams per `sendmmsg`, instead of 32 | 0.2 µs slower, and no change |
 | 4 ms between reads instead of 2 | 0.15 µs over UDP and 0.6 over TLS, for up to 2 ms of latency |
-| Generational Shenandoah with huge pages, beside ZGC | No gain in the session thread (25 to 28 µs against 24 to 27, with a quarter fewer sessions). Its control threads took 3.5% of a CPU |
-| G1 with huge pages, beside ZGC | 2 µs less, but pauses of 50 to 86 ms, with threads for ten CPUs on two |
 
 Reading no input until a tick's frames have left was only calculated. The inputs must still be read before the next batch, so it gains nothing at the load where p99 reaches its limit.
+
+## Collector
+
+Four gateways took 1,500 UDP sessions from each other in turn, for 6 s each after a warm-up round. All but ZGC had huge pages.
+
+| Collector | Session thread, µs | Process, µs | Pauses, ms |
+| --- | --- | --- | --- |
+| ZGC (kept) | 25.4, 25.3, 25.9 | 27.5, 27.7, 27.8 | |
+| Shenandoah | 24.2, 25.4; the bots were late in a third turn | 27.2, 28.6 | under 0.4 |
+| Generational Shenandoah | 29.4, 26.6, 23.5 | 32.7, 29.9, 26.4 | under 0.4 |
+| G1 | 22.0, 23.1, 24.3 | 23.7, 24.7, 26.5 | 24 to 88; with a young generation of 128 MB, 7 to 21 each second |
+
+ZGC on a `tmpfs` with huge pages showed no gain (31.4, 32.1, 32.6 against 30.9, 32.9, 29.3), but the machine was overloaded then.
 
 The thread allocates 3.6 kB per session-tick, over half of it inside the JDK's GCM. ZGC's threads take about 1 µs per session-tick for that.
 

@@ -34,7 +34,7 @@ public interface Connector {
         /** Receives one complete binary message. The bytes are valid during the call. */
         void onMessage(byte[] bytes, int offset, int length);
 
-        /** Reports that data has arrived which completes no message yet. */
+        /** Reports that the gateway has been heard, although no message is complete. */
         default void onProgress() {}
 
         void onClosed(int code, String reason);

@@ -27,7 +27,7 @@ public final class DatagramEndpoint {
         /** Receives a probe, a challenge or a response. */
         void onPathPacket(PacketType type, long token, int datagramBytes);
 
-        /** Reports a pong, or a new segment that cannot be delivered before an earlier one is repaired. */
+        /** Reports a pong, a separate acknowledgement, or a new segment that cannot be delivered before an earlier one is repaired. */
         default void onProgress() {}
 
         /** Reports that either end has fallen back, even if this one was not using UDP yet. */
@@ -36,8 +36,11 @@ public final class DatagramEndpoint {
 
     public static final int MIN_PATH_DATAGRAM_BYTES = PacketCipher.OVERHEAD_BYTES + 1 + Long.BYTES;
 
-    /** Exceeds the intervals of inputs and of view frames, so that those carry all acknowledgements on a clean link. */
-    private static final long ACKNOWLEDGEMENT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(120);
+    /**
+     * Exceeds the intervals of inputs and of view frames, so that those carry all acknowledgements on a clean link. With one more tick
+     * it is still below the silence after which a client checks its path, which costs a late gateway three times as much.
+     */
+    private static final long ACKNOWLEDGEMENT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(110);
 
     /** On a shorter path a retransmission is prompt, and the likely cause of loss is an overloaded receiver. */
     private static final long MIN_REDUNDANCY_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -61,6 +64,7 @@ public final class DatagramEndpoint {
     private boolean udpActive;
     private long backlogSinceNs = NEVER;
     private long acknowledgementDueNs = NEVER;
+    private long lastAcknowledgementNs = Long.MIN_VALUE;
     private int bytesToAcknowledge;
 
     public DatagramEndpoint(
@@ -241,7 +245,9 @@ public final class DatagramEndpoint {
             context.restoredCount += receiveWindow.applyParity(Parity.readFrom(reader), nowNs) ? 1 : 0;
         } else if (type == PacketType.SEGMENT_PAIR) {
             receiveSegmentPair(reader, nowNs);
-        } else if (type != PacketType.ACKNOWLEDGEMENT) {
+        } else if (type == PacketType.ACKNOWLEDGEMENT) {
+            owner.onProgress();
+        } else {
             long sequence = DatagramFormat.readSequence(reader);
             receiveSegment(sequence, reader, type == PacketType.PROTECTED_SEGMENT, nowNs);
         }
@@ -275,7 +281,7 @@ public final class DatagramEndpoint {
             return;
         }
         bytesToAcknowledge += reader.remaining();
-        acknowledgementDueNs = Math.min(acknowledgementDueNs, nowNs + ACKNOWLEDGEMENT_DELAY_NS);
+        acknowledgementDueNs = Math.min(acknowledgementDueNs, lastAcknowledgementNs + ACKNOWLEDGEMENT_INTERVAL_NS);
         receiveWindow.addSegment(sequence, reader.array(), reader.position(), reader.remaining(), retained, nowNs);
         if (receiveWindow.hasGap()) {
             owner.onProgress();
@@ -363,6 +369,7 @@ public final class DatagramEndpoint {
 
     private ByteWriter startDataPacket(PacketType type, long nowNs) {
         acknowledgementDueNs = NEVER;
+        lastAcknowledgementNs = nowNs;
         bytesToAcknowledge = 0;
         ByteWriter packet = writer.startPacket(type);
         receiveWindow.createAcknowledgement(lossEstimator.getLevel(), nowNs).writeTo(packet);

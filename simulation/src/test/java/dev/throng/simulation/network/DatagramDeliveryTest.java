@@ -243,6 +243,19 @@ class DatagramDeliveryTest {
     }
 
     @Test
+    void reportsProgressWithoutPathChecksWhileTheGatewaySendsNoFrames() {
+        int previousMessageCount = fixture.webSocketMessageCount;
+
+        for (int tick = 0; tick < 60; tick++) {
+            fixture.sendInput(12);
+            fixture.loop.runFor(Limits.TICK_NS);
+        }
+
+        assertThat(fixture.webSocketMessageCount).isEqualTo(previousMessageCount);
+        assertThat(fixture.progressCount).isBetween(18, 20);
+    }
+
+    @Test
     void followsANewClientAddressWithoutFallingBack() {
         fixture.clientAddress = 2;
 

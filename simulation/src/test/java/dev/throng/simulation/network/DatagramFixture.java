@@ -49,6 +49,7 @@ final class DatagramFixture implements Connector.Listener {
     Predicate<byte[]> downstreamFilter = _ -> true;
     int clientAddress = 1;
     int webSocketMessageCount;
+    int progressCount;
     int closeCode;
     boolean gatewayClosed;
     boolean webSocketWritable = true;
@@ -126,6 +127,11 @@ final class DatagramFixture implements Connector.Listener {
         var bytes = new byte[length];
         random.nextBytes(bytes);
         return bytes;
+    }
+
+    @Override
+    public void onProgress() {
+        progressCount++;
     }
 
     @Override
