@@ -116,6 +116,17 @@ class SlowNodeTest {
     }
 
     @Test
+    void preemptionWithinEveryTickOfAllNodesMovesNobody() {
+        CrowdRun run = createSettledRun(1_200);
+        for (long delayNs = 0; delayNs < 30_000_000_000L; delayNs += 50_000_000) {
+            run.cluster.loop.scheduleAfter(
+                    delayNs, () -> run.cluster.listRunningNodes().forEach(node -> node.pendingStallNs = 7_000_000));
+        }
+
+        assertThat(countMoves(run, 20, 50)).isZero();
+    }
+
+    @Test
     void fullClusterKeepsUsingSlowNode() {
         CrowdRun run = createSettledRun(2_450);
         new CrowdFaults(run.cluster, 1).injectFault(Fault.Kind.SLOW_CPU, findBusiestNode(run), 15);

@@ -3,7 +3,10 @@ package dev.throng.world.shard;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
-/** Derives a node's usable capacity from what the ticks of its regions cost. */
+/**
+ * Derives a node's usable capacity from the CPU time of its regions' ticks. Preemption does not count: it does not shrink with the load, so
+ * each split would lower the capacity again.
+ */
 public final class CapacityMeter {
     /** The cost of a tick at full usable capacity. The node also applies the entries of four other regions in each 50 ms. */
     private static final long TICK_BUDGET_NS = TimeUnit.MILLISECONDS.toNanos(8);
@@ -13,7 +16,7 @@ public final class CapacityMeter {
 
     private static final int WINDOW_TICKS = 40;
 
-    /** The longest ticks of a window are left out, since a pause is not a cost. */
+    /** The longest ticks of a window are left out, since compilation and bulk handoffs are no lasting cost. */
     private static final int OUTLIER_TICKS = 4;
 
     private static final double MIN_FRACTION = 0.2;
@@ -35,8 +38,8 @@ public final class CapacityMeter {
         return Math.max(1, (int) usableCapacity);
     }
 
-    void addCost(long durationNs) {
-        costsNs[tickIndex] += durationNs;
+    void addCost(long cpuTimeNs) {
+        costsNs[tickIndex] += cpuTimeNs;
     }
 
     /** Makes a node that has just been slow a late choice for the next minute. */

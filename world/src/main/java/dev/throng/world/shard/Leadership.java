@@ -199,7 +199,7 @@ public final class Leadership {
         return leader.hasPendingWork() || pump.hasPendingWork() || !redirectsByHomeId.isEmpty();
     }
 
-    void onCommitted(long applyStartNs) {
+    void onCommitted(long applyStartNs, long startCpuTimeNs) {
         Proposal proposal = proposals.remove();
         timer.onCommitted(proposal.inputCount, proposal.proposedNs, applyStartNs, context.nanoTime());
         pump.onCommitted(proposal.batches, context.nanoTime());
@@ -210,12 +210,13 @@ public final class Leadership {
             leader.onInputsCommitted();
         }
         if (!home) {
-            context.getCapacityMeter().addCost(context.nanoTime() - applyStartNs);
+            context.getCapacityMeter().addCost(context.getThreadCpuTimeNs() - startCpuTimeNs);
             context.getMetrics().recordTick(proposal.delayNs + context.nanoTime() - applyStartNs);
         }
     }
 
     private void propose(long nowNs) {
+        long startCpuTimeNs = context.getThreadCpuTimeNs();
         // A shard that has an entry in flight in every background window gets no other opportunity.
         if (unhashedEntryCount >= 2 * HASH_INTERVAL_ENTRIES) {
             prepareStateHash();
@@ -253,7 +254,7 @@ public final class Leadership {
         declinedEntry = replica.propose(entry) ? null : entry;
         proposals.add(new Proposal(planned, batches, inputCount, nowNs, context.nanoTime() - dueNs));
         if (!home) {
-            context.getCapacityMeter().addCost(context.nanoTime() - nowNs);
+            context.getCapacityMeter().addCost(context.getThreadCpuTimeNs() - startCpuTimeNs);
         }
     }
 

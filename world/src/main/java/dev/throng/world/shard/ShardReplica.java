@@ -64,6 +64,7 @@ public final class ShardReplica implements StateMachine {
     @Override
     public void apply(byte[] bytes) {
         lastApplyNs = context.nanoTime();
+        long startCpuTimeNs = leadership == null ? 0 : context.getThreadCpuTimeNs();
         Entry entry = Entry.decode(bytes);
         rules.selectRules(entry.rulesId());
         // A leader applies only its own entries, whose hashes it has computed from this state.
@@ -81,7 +82,7 @@ public final class ShardReplica implements StateMachine {
         state.finishEntry(entry);
         inService = true;
         if (leadership != null) {
-            leadership.onCommitted(lastApplyNs);
+            leadership.onCommitted(lastApplyNs, startCpuTimeNs);
         } else if (leaderTerm != 0) {
             startLeadership();
         }
