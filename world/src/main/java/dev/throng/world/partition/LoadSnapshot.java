@@ -34,8 +34,9 @@ record LoadSnapshot(
      * @param onRouteMs for how long the node has had a leaf to which a crowd is expected back
      * @param tenureMs the time since the node last began to lead a region
      * @param speedRatio the speed of its avatars along x, relative to that along y
+     * @param waitingCount the part of the demand that waits for reservations, and so costs this node nothing
      */
-    record Trend(int earlierPeak, int highMs, int onRouteMs, long tenureMs, double speedRatio) {}
+    record Trend(int earlierPeak, int highMs, int onRouteMs, long tenureMs, double speedRatio, int waitingCount) {}
 
     int getCapacity() {
         return node.usableCapacity();

@@ -105,6 +105,7 @@ public final class Partitioner {
                 highMs,
                 onRouteMs,
                 nodeLoad.getTenureMs(),
-                nodeLoad.getSpeedRatio());
+                nodeLoad.getSpeedRatio(),
+                nodeLoad.countWaiting());
     }
 }

@@ -40,7 +40,7 @@ public final class PlacementConstants {
 
     static final double MAX_SPLIT = 1.1;
 
-    /** Pinned leaves move after all once their demand alone exceeds this. */
+    /** Pinned leaves move after all once their demand alone, without waiting requests, exceeds this. */
     static final double MAX_PINNED = 1.25;
 
     static final int MAX_TARGET_COUNT = 31;

@@ -165,6 +165,7 @@ final class SplitPolicy {
                 && snapshot.trend().highMs() < PlacementConstants.PIN_TIMEOUT_MS
                 && snapshot.node().avatarCount() <= snapshot.getCapacity()
                 && Basis.PRESENT.sumWeights(routeLeaves)
+                                - (idleTarget ? 0 : snapshot.trend().waitingCount())
                         <= snapshot.getCapacity() * (idleTarget ? SPLIT : PlacementConstants.MAX_PINNED);
         return pinned ? routeLeaves : List.of();
     }

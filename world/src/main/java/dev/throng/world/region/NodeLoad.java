@@ -67,6 +67,11 @@ public final class NodeLoad {
         return leaders.values().stream().mapToInt(RegionLeader::countAvatars).sum();
     }
 
+    /** Returns the avatars of other nodes that wait for a reservation here. */
+    public int countWaiting() {
+        return leaders.values().stream().mapToInt(RegionLeader::countWaiting).sum();
+    }
+
     /** Returns the demand in the node's leaves, and in those that it has agreed to take. */
     public int getLoad() {
         return sumLoad(LeafLoad::getDemand, WorldMessage.TransferOffer::demand);

@@ -249,6 +249,10 @@ public final class RegionLeader implements ShardLeader {
         return state.getHints().size();
     }
 
+    int countWaiting() {
+        return ledger.countWaiting();
+    }
+
     int countAdmitted() {
         return state.getEntities().getAvatarCount() + ledger.getReservedCount();
     }

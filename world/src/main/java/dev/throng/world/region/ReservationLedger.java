@@ -64,6 +64,10 @@ final class ReservationLedger {
         return reservedCount;
     }
 
+    int countWaiting() {
+        return waiting.values().stream().mapToInt(claim -> claim.remainingCount).sum();
+    }
+
     boolean hasDeferredRequests() {
         return !deferredRequests.isEmpty();
     }

@@ -35,6 +35,7 @@ class PlannerTest {
     private int earlierPeak;
     private int highMs;
     private int onRouteMs;
+    private int waitingCount;
     private int usableCapacity = CAPACITY;
     private NodeState state = NodeState.ACTIVE;
     private boolean avoided;
@@ -148,6 +149,14 @@ class PlannerTest {
     }
 
     @Test
+    void waitingCrossingsDoNotMoveSettledRoute() {
+        onRouteMs = PlacementConstants.ROUTE_SETTLING_MS;
+        waitingCount = 350;
+        setOtherLoads(200);
+        assertThat(planTransfers(createRouteLoad(WEST, 1_300))).isEmpty();
+    }
+
+    @Test
     void doesNotSplitOntoNodesThatAreNearlyAsFull() {
         setOtherLoads(600);
         assertThat(planTransfers(createLoad(WEST, 800))).isEmpty();
@@ -240,11 +249,21 @@ class PlannerTest {
     private List<Transfer> planTransfers(LeafLoad... leaves) {
         int load = Stream.of(leaves).mapToInt(LeafLoad::getDemand).sum();
         var node = new Advertisement.Node(
-                createDescriptor(1), 1, state, load, getRegionId(1), load, load, load, usableCapacity, avoided);
+                createDescriptor(1),
+                1,
+                state,
+                load,
+                getRegionId(1),
+                load - waitingCount,
+                load,
+                load,
+                usableCapacity,
+                avoided);
         return Planner.planTransfers(new LoadSnapshot(
                 node,
                 List.of(leaves),
-                new LoadSnapshot.Trend(earlierPeak, highMs, onRouteMs, PlacementConstants.MIN_TENURE_MS, 1),
+                new LoadSnapshot.Trend(
+                        earlierPeak, highMs, onRouteMs, PlacementConstants.MIN_TENURE_MS, 1, waitingCount),
                 directory,
                 Set.of(),
                 0,
