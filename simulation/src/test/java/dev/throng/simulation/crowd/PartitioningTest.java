@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitioningTest {
     private static final int CAPACITY = 300;
@@ -65,10 +67,11 @@ class PartitioningTest {
                 .isLessThan(50);
     }
 
-    @Test
-    void slowlyOscillatingCrowdSettlesWithinTwoPeriods() {
+    @ParameterizedTest
+    @ValueSource(longs = {8, 14})
+    void slowlyOscillatingCrowdSettlesWithinTwoPeriods(long seed) {
         var run = new CrowdRun(
-                createScenario(14, 560, population("oscillating", 800, FIELD, 0, 5, oscillate(10, 50, 10, 170))),
+                createScenario(seed, 560, population("oscillating", 800, FIELD, 0, 5, oscillate(10, 50, 10, 170))),
                 10,
                 CAPACITY);
         run.crowd.minStep = 100;

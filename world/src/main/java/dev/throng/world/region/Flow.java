@@ -33,6 +33,17 @@ final class Flow {
     private long sampledNs;
     private double speedRatio = 1;
     private long driftEndNs = Long.MIN_VALUE;
+    private int velocityX;
+    private int velocityY;
+
+    /** Returns the mean velocity along x, in centimetres a second. */
+    int getVelocityX() {
+        return velocityX;
+    }
+
+    int getVelocityY() {
+        return velocityY;
+    }
 
     /** Returns whether the avatars have recently moved in one direction. */
     boolean isDrifting(long nowNs) {
@@ -67,6 +78,8 @@ final class Flow {
                 > MIN_COHERENCE * Math.max(Math.hypot(distanceX, distanceY), SAMPLE_SIZE * BASE_SPEED)) {
             driftEndNs = nowNs + DRIFT_RETENTION_NS;
         }
+        velocityX = (int) (netX / Math.max(1, count));
+        velocityY = (int) (netY / Math.max(1, count));
         double ratio = (distanceX / Math.max(1, count) + BASE_SPEED) / (distanceY / Math.max(1, count) + BASE_SPEED);
         speedRatio = Math.clamp(ratio, 1 / MAX_SPEED_RATIO, MAX_SPEED_RATIO);
         sampledNs = nowNs;

@@ -31,6 +31,9 @@ final class LeafMeters {
     /** A dormant leaf that its last owner has not taken back after this many samples stays here. */
     private static final int RETURN_SAMPLE_COUNT = 10;
 
+    /** A drifting avatar counts in the dormant leaf that it will reach in this time. */
+    private static final int APPROACH_SECONDS = 2;
+
     /** An avatar that is this far outside the leaf of its last sample has teleported. */
     private static final int TELEPORT_DISTANCE = 5_000;
 
@@ -140,7 +143,7 @@ final class LeafMeters {
     }
 
     /** Takes a sample. Call it every {@link Partitioner#INTERVAL_MS}. */
-    void measureLeaves(List<CutPlanner.Point> requests) {
+    void measureLeaves(List<CutPlanner.Point> requests, Flow flow) {
         for (Meter meter : meters) {
             meter.exitCount = (int) meter.avatars.stream()
                     .filter(avatar -> hasExited(avatar, meter.bounds))
@@ -167,7 +170,26 @@ final class LeafMeters {
                 meter.points.add(request);
             }
         }
+        if (flow.isDrifting(context.nanoTime())
+                && meters.stream().anyMatch(meter -> meter.load.history().dormant())) {
+            addApproachingAvatars(flow);
+        }
         meters.forEach(this::finishSample);
+    }
+
+    /** The region's own avatars enter a dormant leaf without a reservation, so it must return before they reach it. */
+    private void addApproachingAvatars(Flow flow) {
+        for (Meter meter : meters) {
+            for (Avatar avatar : meter.load.history().dormant() ? List.<Avatar>of() : meter.avatars) {
+                Meter next = findMeter(
+                        avatar.x() + flow.getVelocityX() * APPROACH_SECONDS,
+                        avatar.y() + flow.getVelocityY() * APPROACH_SECONDS,
+                        0);
+                if (next != null && next.load.history().dormant()) {
+                    next.addPoint(avatar.x(), avatar.y(), 1);
+                }
+            }
+        }
     }
 
     private void finishSample(Meter meter) {

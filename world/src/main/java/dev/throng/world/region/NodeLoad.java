@@ -106,7 +106,7 @@ public final class NodeLoad {
     /** Takes a sample of every leaf. */
     public List<LeafLoad> measureLeaves() {
         expectedTransfers.removeIf(expected -> context.nanoTime() - expected.expiryNs >= 0);
-        leaders.values().forEach(RegionLeader::measureLeaves);
+        leaders.values().forEach(leader -> leader.measureLeaves(flow));
         leaders.values().stream()
                 .max(Comparator.comparingInt(RegionLeader::countAvatars))
                 .ifPresent(busiest -> flow.measure(busiest.getEntities(), context.nanoTime()));

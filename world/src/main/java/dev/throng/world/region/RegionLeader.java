@@ -257,8 +257,8 @@ public final class RegionLeader implements ShardLeader {
         return state.getEntities().getAvatarCount() + ledger.getReservedCount();
     }
 
-    void measureLeaves() {
-        meters.measureLeaves(ledger.listDemand());
+    void measureLeaves(Flow flow) {
+        meters.measureLeaves(ledger.listDemand(), flow);
     }
 
     List<Entity> getEntities() {
