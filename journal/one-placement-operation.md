@@ -64,7 +64,7 @@ peak lasted over 20 s. The timeout is now 45 s.
 | None seen; found by reading | Any idle node lifted the pin, even if another leaf caused the overload | The route stays while it alone is below 70% |
 | 800 avatars with a period of 170 s: 3 of 12 seeds moved 5.6 to 7.9% | The region that held the dormant leaves also held part of the crowd. Its walkers entered them without a reservation, and moved with the return | A leaf returns above 2.5% instead of 5%. The worst of 15 seeds moved 4.6% |
 
-After these changes, `three-crowds` 16 0.5 150 passed in the whole simulator on seeds 64, 65 and 67. Seed 66 was charged 32 moves against a limit of 20, which was not analysed.
+After these changes, `three-crowds` 16 0.5 150 passed in the whole simulator on seeds 64, 65 and 67. Seed 66 was charged 32 moves against a limit of 20, which was [the checker's error](placement-ablation.md).
 Before the edge was pinned, `drift` 20 0.1 600 passed on seed 61, and none of seeds 1 to 100 of `venue-after-partition` missed P7. Thirteen of those missed P3.
 
 ## Bursts
@@ -96,8 +96,8 @@ The goal of less code than at b293177 was missed. These are physical lines of th
 
 | Packages | b293177 | Now |
 | --- | --- | --- |
-| `partition` | 1,486 | 1,769 |
-| `partition` and `region`, which held the old pooling and demand history, and holds the old format's replay | 4,268 | 4,313 |
+| `partition` | 1,486 | 1,772 |
+| `partition` and `region`, which held the old pooling and demand history, and holds the old format's replay | 4,268 | 4,409 |
 
 | Mechanism removed for a trial | Result |
 | --- | --- |
@@ -105,6 +105,8 @@ The goal of less code than at b293177 was missed. These are physical lines of th
 | Loading the planner's classes at startup | The warm-up simulates a split. Removed |
 | Cuts along a crowd's movement | `procession` had 35,322 handoffs instead of 17,646. Kept |
 | Larger parts for growing targets | A flash mob made 53 splits instead of 42. Kept |
+
+[placement-ablation.md](placement-ablation.md) has a trial of most other mechanisms.
 
 ## Tuning the planner
 
