@@ -14,26 +14,37 @@ final class HeapSizer {
     private static final String MAJOR_COLLECTOR_NAME = "ZGC Major Cycles";
     private static final double HEAP_BYTES_PER_LIVE_BYTE = 2.5;
 
+    /** The live heap is overestimated by what a slow collection lets accumulate. A real shortage causes further collections soon. */
+    private static final double MAX_GROWTH_FACTOR = 1.15;
+
     private HeapSizer() {}
 
     /** Sets the soft maximum after each major collection, to at least its present value. With another collector it does nothing. */
     static void startSizing() {
         HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-        long minBytes = Long.parseLong(options.getVMOption(SOFT_MAXIMUM_OPTION).getValue());
+        long minBytes = readSoftMaximum(options);
         for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
             if (collector.getName().equals(MAJOR_COLLECTOR_NAME) && collector instanceof NotificationEmitter emitter) {
                 emitter.addNotificationListener(
-                        (_, _) -> options.setVMOption(SOFT_MAXIMUM_OPTION, Long.toString(computeSoftMaximum(minBytes))),
+                        (_, _) -> options.setVMOption(
+                                SOFT_MAXIMUM_OPTION,
+                                Long.toString(computeSoftMaximum(minBytes, readSoftMaximum(options)))),
                         null,
                         null);
             }
         }
     }
 
+    private static long readSoftMaximum(HotSpotDiagnosticMXBean options) {
+        return Long.parseLong(options.getVMOption(SOFT_MAXIMUM_OPTION).getValue());
+    }
+
     /** A collection needs memory beyond the soft maximum, so a quarter of the hard maximum stays free. */
-    private static long computeSoftMaximum(long minBytes) {
+    private static long computeSoftMaximum(long minBytes, long currentBytes) {
         Runtime runtime = Runtime.getRuntime();
-        long targetBytes = (long) ((runtime.totalMemory() - runtime.freeMemory()) * HEAP_BYTES_PER_LIVE_BYTE);
+        long targetBytes = (long) Math.min(
+                (runtime.totalMemory() - runtime.freeMemory()) * HEAP_BYTES_PER_LIVE_BYTE,
+                currentBytes * MAX_GROWTH_FACTOR);
         return Math.max(minBytes, Math.min(targetBytes, runtime.maxMemory() / 4 * 3));
     }
 }
