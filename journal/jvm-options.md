@@ -122,3 +122,38 @@ An AOT cache with method profiles does not replace the [warm-up](warm-up.md) und
 | With it | 1.74, 2.36, 2.07 s | 0.67, 1.11, 1.02 s |
 
 It removes a quarter of the first execution's extra cost, and the warm-up removes all of it. So a node still runs the simulator at start.
+
+## Each option, measured again
+
+The method is that of [node-profile.md](node-profile.md#flat-rows): nodes with different options in one cluster, on a shared machine. Each comparison is one run unless it says otherwise. Equal nodes differ by up to 7%.
+
+**The fixed soft maximum was a cliff.** With 24,000 avatars the live heap is about 140 MB. In one of the first three runs, a burst brought it near the soft maximum of 272 MiB, and ZGC then ran up to ten collections a second.
+They took 20 ms per tick, and the cluster never recovered. `HeapSizer` now moves the soft maximum toward 2.5 times the heap that a major collection leaves.
+The collection's own `GcInfo` reports about twice that heap, so it reads `Runtime` instead. Without a limit on each step, one slow collection took a node to 900 MiB resident. With it, five nodes are 584 to 660 MiB resident under 24,000 avatars, and 480 to 534 MiB under 11,400.
+
+| Collector, 24,000 avatars | All threads, ms per tick | World thread | Cost |
+| --- | --- | --- | --- |
+| ZGC, before the flat rows | 20.1 | 16.5 | |
+| Serial with huge pages | 13.7 | 11.8 | Pauses of 22 to 31 ms every 1.4 s |
+| Generational Shenandoah with huge pages | 17.2 | 12.9 | 1,000 MiB resident. Its two control threads take 2 ms per tick on a nearly idle node too |
+| ZGC, after the flat rows | 14.9 | 12.2 | Longest pause 3 ms |
+| G1 with huge pages, four settings | 11.1 to 13.6 | 8.6 to 10.6 | Pauses of 11 ms every 2 s, or 6 ms every 0.5 s. The longest were 26 to 64 ms |
+| ZGC, a third run | 14.3 and 14.7 | 10.7 and 10.9 | |
+| Generational Shenandoah with a fixed heap and slower control threads | 14.1 | 9.8 | Experimental options, and a heap that cannot grow |
+| Shenandoah without generations, likewise | 20.2 | 10.5 | |
+
+ZGC stays, since G1's longest pauses would overrun a tick.
+
+| Option | Against the default | Decision |
+| --- | --- | --- |
+| The three inlining limits | C2 takes 3.3 instead of 7.8 ms per tick during logins, and 5.4 instead of 12.1 with 24,000 avatars. The steady world thread takes 4 to 14% more, so the default would win after about five minutes. No single limit has the whole gain | Kept, since a surge is when the CPU is scarce |
+| The two trap limits | The world thread takes 7 to 9% more (two runs). In the 2 s after a node's kill, the compilers take 2.3 instead of 3.7 ms per tick, and the p99 from tick to frame over those 10 s is 12 instead of 19 ms (two pairs of runs) | Removed |
+| `Tier3DelayOn` | No difference | Removed |
+| `-ZProactive` | Saves 0.3 to 0.5 ms per tick | Added |
+| `UseTransparentHugePages`, which under ZGC covers only the code | 0 to 7% in five runs | Not added |
+| C2 thresholds four times higher, or ten times lower | 2 CPU seconds less and a world thread 12% slower; or 3 more and 5% faster | Not added |
+| Compact headers, `ActiveProcessorCount` and `PerfDisableSharedMem`, together | A start takes 21 instead of 25 CPU seconds. No difference when steady | Kept |
+| An AOT cache of 60 MB, trained on a loaded node | 18 CPU seconds to start and 36 in all, both with and without it | Not added |
+| No warm-up | 8 instead of 17 CPU seconds to start, but only 4 fewer after 80 s of load | The [warm-up](warm-up.md) stays, so a node still runs the simulator |
+
+Half of a start's CPU time is compilation. About 40% of C2's time goes to code that a node without a gateway never runs again: views, bots, the class file API and key derivation.

@@ -10,7 +10,8 @@ disagree on who owns an item without any report. This was found by reading the c
 The hash is computed from the snapshot encoding, so a new field is covered as soon as it is stored. Channels are included.
 
 - A region encodes all its entities at every 20th entry. Nearly every avatar changes in every tick, so an incremental hash would
-  encode 20 times as much.
+  encode 20 times as much. That holds only for the fields in an avatar's row. The hash of the others, rosters above all, is cached until the table hands
+  the avatar out for a change, so a region too notices their corruption only then. On a node with 24,000 avatars, hashing fell from 6% of 17.6 ms per tick to 3% of 12.7 ms.
 - A home shard has no bound on its size, and an entry touches few values. Each table keeps the sum of its values' hashes. A sum does not
   depend on iteration order, which differs between a replica that replayed the log and one that read a snapshot.
 - Each value's hash is a CRC-32C, for which processors have an instruction, mixed so that changes to two values do not cancel.

@@ -32,4 +32,4 @@ segment, alternating between new and recycled segments. The virtual machine was 
 | 4 | 0.87 / 7.7 | 0.46 / 3.1 |
 | 5 | 0.94 / 5.3 | 0.42 / 2.7 |
 
-Recycling won every pair and stayed. Filling new segments with zeros was not tried; it doubles the bytes written.
+Recycling won every pair and stayed. While the log grows, no segment is free, so the next one is [filled with zeros](node-profile.md#the-fixed-cost) in advance.

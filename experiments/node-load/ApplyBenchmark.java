@@ -1,0 +1,62 @@
+import dev.throng.gateway.stream.StreamPublisher;
+import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.*;
+import dev.throng.protocol.node.*;
+import dev.throng.rules.GameRules;
+import dev.throng.world.cluster.InitialLayout;
+import dev.throng.world.entity.Avatar;
+import dev.throng.world.region.RegionState;
+import dev.throng.world.shard.*;
+import java.lang.management.ManagementFactory;
+import java.util.*;
+import java.util.stream.*;
+
+/** Applies the ticks of five regions of 4,800 dancers in turn, and prints the thread's CPU time per avatar and replica. */
+public final class ApplyBenchmark {
+    private static final int REGION_COUNT = 5;
+    private static final int AVATAR_COUNT = 4_800;
+    private static final int TICKS_PER_ROUND = 100;
+
+    public static void main(String[] arguments) {
+        var cluster = new ClusterDefinition(1, IntStream.rangeClosed(1, 5)
+                .mapToObj(id -> new NodeDescriptor(id, id, "node-" + id, "", "", "", 8_000)).toList());
+        var streams = new StreamPublisher(new NodeEnvironment(1, System::nanoTime, new Random(1), (_, _, _) -> {}));
+        List<Long> avatarIds = LongStream.rangeClosed(1, AVATAR_COUNT).map(index -> 5 * index).boxed().collect(Collectors.toList());
+        List<RegionState> regions = new ArrayList<>();
+        for (int index = 0; index < REGION_COUNT; index++) {
+            var region = new RegionState(new InitialLayout(cluster), new Outbox(65 + 64 * index, cluster), streams, GameRules.NONE);
+            for (long avatarId : avatarIds) {
+                Avatar avatar = Avatar.create(avatarId, new byte[0]);
+                avatar.spawn(new Position(100_000, 100_000, 0));
+                region.applyMessage(new Directory(cluster, System::nanoTime).getHomeMap().findShardId(avatarId), new ChannelMessage.Handoff(0, 0, avatar.encodeForHandoff()));
+            }
+            regions.add(region);
+        }
+        var random = new Random(1);
+        Collections.shuffle(avatarIds, random);
+        long sequence = 0;
+        for (int round = 0; round < 10; round++) {
+            long cpuTimeNs = 0;
+            for (int tick = 0; tick < TICKS_PER_ROUND; tick++) {
+                sequence++;
+                var records = new ByteWriter();
+                List<Entry.InputBatch> batches = new ArrayList<>();
+                for (int index = 0; index < AVATAR_COUNT; index++) {
+                    var input = new Input(random.nextInt(-9, 10), random.nextInt(-9, 10), 0, random.nextInt(256),
+                            random.nextInt(90) == 0 ? new Action.Emote(1) : null);
+                    InputRecords.write(records, avatarIds.get(index), 0, sequence, input, 0);
+                    if ((index + 1) % (AVATAR_COUNT / 10) == 0) {
+                        batches.add(new Entry.InputBatch(1, records.toByteArray()));
+                        records.clear();
+                    }
+                }
+                var entry = new Entry(Entry.FORMAT_VERSION, 0, 1, 50, 0, List.of(), List.of(), List.of(), batches);
+                cpuTimeNs -= ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+                regions.forEach(region -> region.finishEntry(entry));
+                cpuTimeNs += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            }
+            System.out.print(cpuTimeNs / TICKS_PER_ROUND / REGION_COUNT / AVATAR_COUNT + " ");
+        }
+        System.out.println("ns");
+    }
+}
