@@ -1,3 +1,4 @@
+import dev.throng.loadtest.cluster.*;
 import dev.throng.protocol.codec.*;
 import dev.throng.protocol.game.*;
 import dev.throng.protocol.node.*;
@@ -6,7 +7,6 @@ import dev.throng.rules.GameRules;
 import dev.throng.server.fault.SkewedClock;
 import dev.throng.server.net.*;
 import dev.throng.server.registry.DefinitionFormat;
-import dev.throng.server.security.*;
 import dev.throng.world.cluster.DirectoryTopology;
 import dev.throng.world.entity.*;
 import dev.throng.world.home.HomeState;
@@ -34,6 +34,8 @@ public final class HomeStorage {
         int avatarCount = Integer.parseInt(arguments[1]);
         if (arguments[0].equals("fill")) {
             fillCluster(Path.of(arguments[2]), avatarCount, Integer.parseInt(arguments[3]));
+        } else if (arguments[0].equals("watch")) {
+            watchCluster(Path.of(arguments[2]), Integer.parseInt(arguments[1]));
         } else {
             for (int round = 0; round < 3; round++) {
                 measureShard(avatarCount);
@@ -130,37 +132,66 @@ public final class HomeStorage {
         return (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs) / 1e6;
     }
 
-    /** Sends the rows as a parent would to the only home shard, which must not split meanwhile. A repeated run adds lost batches. */
+    /** Prints the worst node's figures for each 10 s. The disk of node 1 is wiped after three quarters of the time. */
+    private static void watchCluster(Path stateDirectory, int seconds) throws Exception {
+        try (var cluster = LocalCluster.start(ClusterOptions.forLoadTest(stateDirectory, 5, 1_200, null))) {
+            System.out.println(String.join(",", cluster.getClientAddresses()));
+            long maxTickMicros = 0;
+            for (int second = 1; second <= seconds; second++) {
+                Thread.sleep(1_000);
+                var statuses = cluster.fetchStatuses();
+                maxTickMicros = Math.max(maxTickMicros, statuses.stream().mapToLong(status -> status.world().maxTickMicros()).max().orElse(0));
+                if (second % 10 == 0) {
+                    System.out.printf("%d s: maxTickMs=%.1f maxResidentMiB=%d online=%s checkpoints=%d homes=%s%n", second, maxTickMicros / 1e3,
+                            statuses.stream().mapToLong(status -> status.residentBytes() >> 20).max().orElse(0),
+                            statuses.stream().map(status -> status.world().countAvatars()).toList(),
+                            statuses.stream().mapToLong(status -> status.world().counters().get("raftCheckpoints")).sum(),
+                            statuses.stream().flatMap(status -> status.world().shards().stream()).map(WorldStatus.ShardStatus::storage)
+                                    .filter(Objects::nonNull).map(home -> home.avatarCount() + (home.splitting() ? "*" : "")).toList());
+                    maxTickMicros = 0;
+                }
+                if (second == seconds * 3 / 4) {
+                    cluster.wipe(1);
+                    cluster.restart(1);
+                }
+            }
+        }
+    }
+
+    /** Sends the rows as a parent would to the only home shard, which must not split meanwhile. */
     private static void fillCluster(Path stateDirectory, int avatarCount, int port) throws Exception {
+        var nodes = LocalCluster.start(ClusterOptions.forLoadTest(stateDirectory, 5, 1_200, null), List.of("--home-split-bytes=" + Integer.MAX_VALUE));
+        var storedCount = new java.util.concurrent.atomic.AtomicInteger();
         ClusterDefinition cluster = DefinitionFormat.decode(Files.readAllBytes(stateDirectory.resolve("node-1/data/definition.json")));
         var descriptor = new NodeDescriptor(1001, new Random().nextLong(), "fill", "127.0.0.1:" + port, "wss://127.0.0.1:" + port, "https://127.0.0.1:" + port, 0);
         var addresses = new PeerAddresses();
         cluster.founders().forEach(addresses::update);
         var network = new PeerNetwork(descriptor, new InetSocketAddress("127.0.0.1", port),
-                new Sockets(TlsContexts.create(new Credentials(stateDirectory.resolve("credentials"))), null),
+                new Sockets(null, null),
                 addresses, new NetworkCounters(), null, new ComponentLoop("fill", new SkewedClock(), Throwable::printStackTrace));
         network.setIdentity(new ClusterIdentity(cluster.clusterId(), 0));
         network.getGatewayTransport().startComponent(() -> new Component() {
-            int batchIndex;
             long dueNs = System.nanoTime();
 
             public void onMessage(int senderNodeId, Service service, byte[] message) {}
 
             public long poll() {
-                if (System.nanoTime() >= dueNs) {
-                    if (batchIndex == avatarCount / BATCH_SIZE) {
-                        Runtime.getRuntime().halt(0);
-                    }
+                if (System.nanoTime() >= dueNs && storedCount.get() < avatarCount) {
+                    int batchIndex = storedCount.get() / BATCH_SIZE;
                     var batch = new Channels.Batch(ShardIds.of(1001, 1), 3L * batchIndex + 1,
                             createBatch(cluster, batchIndex).stream().map(ChannelMessage.CODEC::encode).toList());
                     byte[] message = WorldMessage.CODEC.encode(new WorldMessage.ChannelBatch(cluster.getHomeShardId(0), batch));
                     cluster.founders().forEach(node -> network.getGatewayTransport().send(node.nodeId(), Service.WORLD, message));
-                    dueNs = System.nanoTime() + (batchIndex++ == 0 ? 3_000_000_000L : 100_000_000L);
+                    dueNs = System.nanoTime() + 100_000_000L;
                 }
                 return dueNs;
             }
         }, _ -> new DirectoryTopology(new Directory(cluster, new SkewedClock()), new SkewedClock()));
         network.startAccepting();
-        Thread.sleep(Long.MAX_VALUE);
+        while (storedCount.get() < avatarCount) {
+            nodes.fetchStatuses().stream().flatMap(status -> status.world().shards().stream()).filter(WorldStatus.ShardStatus::home)
+                    .forEach(home -> storedCount.set(home.storage().avatarCount()));
+        }
+        System.exit(0);
     }
 }
