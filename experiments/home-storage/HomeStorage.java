@@ -3,7 +3,9 @@ import dev.throng.protocol.codec.*;
 import dev.throng.protocol.game.*;
 import dev.throng.protocol.node.*;
 import dev.throng.replication.channel.Channels;
+import dev.throng.replication.storage.*;
 import dev.throng.rules.GameRules;
+import dev.throng.server.SpillFile;
 import dev.throng.server.fault.SkewedClock;
 import dev.throng.server.net.*;
 import dev.throng.server.registry.DefinitionFormat;
@@ -79,10 +81,11 @@ public final class HomeStorage {
 
     private static void measureShard(int avatarCount) {
         var cluster = new ClusterDefinition(1, List.of(new NodeDescriptor(1, 1, "domain", "", "", "", 1)));
+        BlobStore store = Boolean.getBoolean("heap") ? BlobStore.HEAP : SpillFile.open(Path.of(System.getProperty("java.io.tmpdir")));
         var parentOutbox = new Outbox(cluster.getHomeShardId(0), cluster);
         var childOutbox = new Outbox(ShardIds.ofAddedHome(1, 1), cluster);
-        var parent = new HomeState(cluster, parentOutbox, GameRules.NONE, null);
-        var child = new HomeState(cluster, childOutbox, GameRules.NONE, null);
+        var parent = new HomeState(cluster, parentOutbox, GameRules.NONE, null, store);
+        var child = new HomeState(cluster, childOutbox, GameRules.NONE, null, store);
         createBatch(cluster, 0);
         long emptyBytes = measureHeapBytes();
         for (int index = 0; index < avatarCount / BATCH_SIZE; index++) {
@@ -90,8 +93,9 @@ public final class HomeStorage {
         }
         long heapBytes = measureHeapBytes() - emptyBytes;
         var writer = new ByteWriter();
-        List<byte[]> chunks = new ArrayList<>();
-        double snapshotMs = measureCpuMs(() -> chunks.addAll(parent.write(writer)));
+        List<List<byte[]>> snapshots = new ArrayList<>();
+        double snapshotMs = measureCpuMs(() -> snapshots.add(parent.write(writer)));
+        List<byte[]> chunks = List.copyOf(snapshots.getFirst());
         double restoreMs = measureCpuMs(() -> parent.read(new ByteReader(writer.toByteArray()), Entry.FORMAT_VERSION, chunks));
         double[] maxStepMs = new double[2];
         var pump = new dev.throng.replication.channel.ChannelPump(1, parentOutbox.getChannels(), new dev.throng.replication.channel.ChannelPump.Link() {

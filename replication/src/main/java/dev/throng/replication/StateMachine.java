@@ -7,7 +7,7 @@ public interface StateMachine {
     /** Applies the next entry, which is committed and on disk in three failure domains. */
     void apply(byte[] entry);
 
-    /** Returns the state after the last applied entry, as chunks of at most 1 MiB that nobody mutates. */
+    /** Returns the state after the last applied entry, as chunks of at most 1 MiB that nobody mutates. The list is immutable, any thread may read it, and it can be one of {@link LazyChunks}. */
     List<byte[]> takeSnapshot();
 
     void restoreSnapshot(List<byte[]> chunks);

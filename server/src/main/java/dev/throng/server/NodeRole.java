@@ -77,7 +77,8 @@ final class NodeRole implements ServerRole {
                                 storage, ReplicationLimits.DEFAULT, Duration.ofMillis(options.failureTimeoutMs)),
                         new StreamPublisher(environment),
                         rules,
-                        options.createWorldTiming()),
+                        options.createWorldTiming(),
+                        SpillFile.open(options.getDataDirectory())),
                 created -> new DirectoryTopology(created.getDirectory(), context.clock()));
         var decommission = new DecommissionControl(data, isZooKeeperMember());
         var components = new NodeComponents(context, transport, world, gateway, decommission);

@@ -16,6 +16,7 @@ import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.replication.Replica;
 import dev.throng.replication.ShardHost;
 import dev.throng.replication.StateMachine;
+import dev.throng.replication.storage.BlobStore;
 import dev.throng.world.cluster.Advertiser;
 import dev.throng.world.cluster.Gossip;
 import dev.throng.world.cluster.InitialLayout;
@@ -51,6 +52,7 @@ public final class WorldNode implements Component {
     private final NodeContext context;
     private final RegionStreams streams;
     private final VersionedRules rules;
+    private final BlobStore avatarStore;
     private final InitialLayout layout;
     private final LogicalClock clock;
     private final Gossip gossip;
@@ -78,7 +80,9 @@ public final class WorldNode implements Component {
             ShardHost.Factory hostFactory,
             RegionStreams streams,
             VersionedRules rules,
-            WorldTiming timing) {
+            WorldTiming timing,
+            BlobStore avatarStore) {
+        this.avatarStore = avatarStore;
         this.context = new NodeContext(environment, node, cluster, timing);
         this.nodeLoad = new NodeLoad(context);
         this.streams = streams;
@@ -315,7 +319,7 @@ public final class WorldNode implements Component {
         var outbox = new Outbox(replica.getShardId(), context.getCluster());
         var listener = new LeadershipListener();
         if (ShardIds.isHome(replica.getShardId())) {
-            var home = new HomeState(context.getCluster(), outbox, rules, context.getMetrics());
+            var home = new HomeState(context.getCluster(), outbox, rules, context.getMetrics(), avatarStore);
             return new ShardReplica(
                     context, replica, outbox, home, rules, () -> new HomeLeader(context, home), listener);
         }

@@ -2,6 +2,7 @@ package dev.throng.replication.log;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.RecordCodec;
+import dev.throng.replication.LazyChunks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,16 +31,15 @@ record Checkpoint(long lsn, long term, boolean established, Snapshot snapshot, L
     List<byte[]> encode() {
         ByteBuffer header =
                 ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putInt(0).putInt(VERSION);
-        List<byte[]> parts = new ArrayList<>();
         List<Integer> chunkLengths =
                 snapshot.chunks().stream().map(chunk -> chunk.length).toList();
-        parts.add(METADATA_CODEC.encode(new Metadata(withChunks(List.of()), chunkLengths)));
-        parts.addAll(snapshot.chunks());
+        byte[] metadata = METADATA_CODEC.encode(new Metadata(withChunks(List.of()), chunkLengths));
         var checksum = new CRC32C();
         checksum.update(header.array(), VERSION_OFFSET, HEADER_BYTES - VERSION_OFFSET);
-        parts.forEach(checksum::update);
-        parts.addFirst(header.putInt(CHECKSUM_OFFSET, (int) checksum.getValue()).array());
-        return parts;
+        checksum.update(metadata);
+        snapshot.chunks().forEach(checksum::update);
+        header.putInt(CHECKSUM_OFFSET, (int) checksum.getValue());
+        return LazyChunks.concatenateLists(List.of(header.array(), metadata), snapshot.chunks());
     }
 
     /** Returns the checkpoint in {@code file}, or null if it is corrupt. */

@@ -91,7 +91,7 @@ final class Applier {
     /** Returns the applied state. Call it after {@link #applyEntries} in the same poll. */
     Snapshot takeSnapshot() {
         RaftLog log = store.getLog();
-        List<byte[]> chunks = appliedIndex == 0 ? List.of() : List.copyOf(stateMachine.takeSnapshot());
+        List<byte[]> chunks = appliedIndex == 0 ? List.of() : stateMachine.takeSnapshot();
         return new Snapshot(appliedIndex, log.getTerm(appliedIndex), log.getMembershipAt(appliedIndex), chunks);
     }
 

@@ -12,7 +12,9 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -270,15 +272,16 @@ public final class FileStorage implements Storage, AutoCloseable {
     private void replaceFile(Path file, List<byte[]> parts) throws IOException {
         Path temporary = directory.resolve(TEMPORARY_FILE);
         try (FileChannel channel = FileChannel.open(temporary, CREATE, WRITE, TRUNCATE_EXISTING)) {
-            int endIndex = 0;
+            Iterator<byte[]> remainingParts = parts.iterator();
             do {
-                int startIndex = endIndex;
-                for (long byteCount = 0; endIndex < parts.size() && byteCount < CHECKPOINT_SYNC_BYTES; endIndex++) {
-                    byteCount += parts.get(endIndex).length;
+                List<byte[]> batch = new ArrayList<>();
+                for (long byteCount = 0; remainingParts.hasNext() && byteCount < CHECKPOINT_SYNC_BYTES; ) {
+                    batch.add(remainingParts.next());
+                    byteCount += batch.getLast().length;
                 }
-                writeParts(channel, checkpointBuffer, parts.subList(startIndex, endIndex));
+                writeParts(channel, checkpointBuffer, batch);
                 channel.force(false);
-            } while (endIndex < parts.size());
+            } while (remainingParts.hasNext());
         }
         Files.move(temporary, file, ATOMIC_MOVE);
         syncPath(directory);

@@ -19,6 +19,7 @@ import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.protocol.telemetry.Telemetry;
 import dev.throng.replication.ShardHost;
 import dev.throng.replication.ShardHosts;
+import dev.throng.replication.storage.BlobStore;
 import dev.throng.simulation.invariant.DurableCopies;
 import dev.throng.simulation.network.GatewayPort;
 import dev.throng.simulation.network.PeerNetwork;
@@ -193,7 +194,8 @@ public final class SimulatedProcess {
                 cluster.getLogAgreement().observeHosts(hosts),
                 cluster.getSingleOwnership().observeStreams(new StreamPublisher(environment)),
                 VersionedRules.createWithoutJar(),
-                cluster.getProfile().worldTiming());
+                cluster.getProfile().worldTiming(),
+                BlobStore.HEAP);
         startComponent(false, created, created.getDirectory(), router);
         return created;
     }

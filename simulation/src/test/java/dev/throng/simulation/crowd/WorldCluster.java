@@ -18,6 +18,7 @@ import dev.throng.protocol.node.WorldNotice;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.ReplicationLimits;
 import dev.throng.replication.ShardHosts;
+import dev.throng.replication.storage.BlobStore;
 import dev.throng.replication.storage.MemoryStorage;
 import dev.throng.rules.GameRules;
 import dev.throng.simulation.network.PeerNetwork;
@@ -200,7 +201,8 @@ final class WorldCluster {
                     ShardHosts.createFactory(storage, REPLICATION_LIMITS),
                     new TickObserver(),
                     new VersionedRules(VersionedRules.NO_RULES_ID, _ -> this::applyAction),
-                    timing);
+                    timing,
+                    BlobStore.HEAP);
             thread = new SimulatedThread("nodeId=" + nodeId, loop, clock, this, () -> Long.MAX_VALUE);
             running = true;
         }

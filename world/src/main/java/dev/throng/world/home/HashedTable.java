@@ -3,9 +3,8 @@ package dev.throng.world.home;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.RecordCodec;
-import dev.throng.world.shard.Snapshots;
+import dev.throng.replication.storage.BlobStore;
 import dev.throng.world.shard.StateHash;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -33,7 +32,7 @@ final class HashedTable<V> {
 
     private static final int MEAN_BUCKET_SIZE = 48;
 
-    private final List<Bucket> buckets = new ArrayList<>(List.of(Bucket.EMPTY));
+    private final BucketList buckets;
     private final ByteWriter encoding = new ByteWriter();
     private final StateHash hasher = new StateHash();
     private final ToLongFunction<V> keyExtractor;
@@ -44,15 +43,21 @@ final class HashedTable<V> {
     private long hash;
     private LongConsumer changeListener = _ -> {};
 
-    HashedTable(ToLongFunction<V> keyExtractor, BiConsumer<ByteWriter, V> encoder, Function<ByteReader, V> decoder) {
+    HashedTable(
+            BlobStore store,
+            ToLongFunction<V> keyExtractor,
+            BiConsumer<ByteWriter, V> encoder,
+            Function<ByteReader, V> decoder) {
         this.keyExtractor = keyExtractor;
         this.encoder = encoder;
         this.decoder = decoder;
+        this.buckets = new BucketList(store);
+        buckets.add(Bucket.EMPTY);
     }
 
     static <V> HashedTable<V> of(Class<V> recordType, ToLongFunction<V> keyExtractor) {
         RecordCodec<V> codec = RecordCodec.of(recordType);
-        return new HashedTable<>(keyExtractor, codec::write, codec::read);
+        return new HashedTable<>(BlobStore.HEAP, keyExtractor, codec::write, codec::read);
     }
 
     @Nullable
@@ -150,21 +155,20 @@ final class HashedTable<V> {
         return hash;
     }
 
-    /** Writes the lengths of the buckets, and adds the buckets themselves to {@code chunks}. */
-    void write(ByteWriter writer, List<byte[]> chunks) {
-        writer.writeVarint(buckets.size());
-        for (Bucket bucket : buckets) {
-            writer.writeVarint(bucket.getBytes().length);
-            Snapshots.appendChunks(bucket.getBytes(), chunks);
-        }
+    /** Hands the changed buckets to the store. */
+    void flushChanges() {
+        buckets.flushChanges();
+    }
+
+    void write(ByteWriter writer, List<BlobStore.Blob> chunks) {
+        buckets.write(writer, chunks);
     }
 
     void read(ByteReader reader, Iterator<byte[]> chunks) {
         clear();
-        buckets.clear();
-        for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-            var bucket = new Bucket(Snapshots.takeChunks(reader.readBounded(Integer.MAX_VALUE), chunks));
-            buckets.add(bucket);
+        buckets.read(reader, chunks);
+        for (int bucketIndex = 0; bucketIndex < buckets.size(); bucketIndex++) {
+            Bucket bucket = buckets.get(bucketIndex);
             for (int index = 0; index < bucket.size(); index++) {
                 updateTotals(bucket, index, 1);
             }

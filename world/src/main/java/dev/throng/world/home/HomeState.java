@@ -9,6 +9,7 @@ import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.HomeRange;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.ShardDefinition;
+import dev.throng.replication.storage.BlobStore;
 import dev.throng.rules.GameRules;
 import dev.throng.world.entity.Actions;
 import dev.throng.world.entity.Avatar;
@@ -22,6 +23,7 @@ import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.Outbox;
 import dev.throng.world.shard.ShardState;
+import dev.throng.world.shard.Snapshots;
 import dev.throng.world.shard.StateHash;
 import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldMetrics;
@@ -59,10 +61,10 @@ public final class HomeState implements ShardState {
     private final Interactions interactions;
     private final Groups groups;
     private final GroupVerdicts verdicts = new GroupVerdicts();
-    private final HashedTable<Avatar> offlineAvatars = new HashedTable<>(
-            Avatar::id, (writer, avatar) -> avatar.write(writer), reader -> (Avatar) Entity.read(reader));
+    private final HashedTable<Avatar> offlineAvatars;
     private final HashedTable<Location> locations = HashedTable.of(Location.class, Location::avatarId);
-    private final HashedTable<Grant> grants = new HashedTable<>(Grant::itemId, Grant::write, Grant::read);
+    private final HashedTable<Grant> grants =
+            new HashedTable<>(BlobStore.HEAP, Grant::itemId, Grant::write, Grant::read);
 
     /** The newest shard defined for each node. Only the first home shard has any. */
     private final HashedTable<ShardDefinition> definitionByNodeId =
@@ -76,7 +78,11 @@ public final class HomeState implements ShardState {
     /** The shards whose messages were rejected since {@link #takeRedirects}. Not replicated. */
     private final Set<Integer> rejectedSourceIds = new TreeSet<>();
 
-    public HomeState(ClusterDefinition cluster, Outbox outbox, GameRules rules, WorldMetrics metrics) {
+    public HomeState(
+            ClusterDefinition cluster, Outbox outbox, GameRules rules, WorldMetrics metrics, BlobStore avatarStore) {
+        this.offlineAvatars =
+                new HashedTable<>(avatarStore, Avatar::id, (writer, avatar) -> avatar.write(writer), reader ->
+                        (Avatar) Entity.read(reader));
         this.outbox = outbox;
         this.rules = rules;
         this.metrics = metrics;
@@ -172,6 +178,7 @@ public final class HomeState implements ShardState {
             }
         }
         split.finishEntry();
+        tables.forEach(HashedTable::flushChanges);
     }
 
     @Override
@@ -190,10 +197,10 @@ public final class HomeState implements ShardState {
 
     @Override
     public List<byte[]> write(ByteWriter writer) {
-        List<byte[]> chunks = new ArrayList<>();
+        List<BlobStore.Blob> chunks = new ArrayList<>();
         split.write(writer);
         tables.forEach(table -> table.write(writer, chunks));
-        return chunks;
+        return Snapshots.createLazyList(chunks);
     }
 
     @Override
@@ -207,6 +214,7 @@ public final class HomeState implements ShardState {
             Iterator<byte[]> remainingChunks = chunks.iterator();
             tables.forEach(table -> table.read(reader, remainingChunks));
         }
+        tables.forEach(HashedTable::flushChanges);
     }
 
     /** The tables can hold outdated rows of other identifiers, which nothing may read. */

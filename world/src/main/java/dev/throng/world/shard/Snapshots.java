@@ -2,10 +2,13 @@ package dev.throng.world.shard;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.replication.LazyChunks;
+import dev.throng.replication.storage.BlobStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The snapshot format: a header chunk (version, state chunk count), the state in chunks, then the shard's own chunks. */
 public final class Snapshots {
@@ -13,15 +16,19 @@ public final class Snapshots {
 
     private Snapshots() {}
 
-    /** Appends {@code bytes}, which nobody mutates afterwards, to {@code chunks}. It is copied only if it exceeds one chunk. */
-    public static void appendChunks(byte[] bytes, List<byte[]> chunks) {
-        if (bytes.length <= MAX_CHUNK_BYTES) {
-            chunks.add(bytes);
+    /** Appends {@code blob}, which has {@code byteCount} bytes, to {@code chunks}, in parts if it exceeds one chunk. */
+    public static void appendChunks(BlobStore.Blob blob, int byteCount, List<BlobStore.Blob> chunks) {
+        if (byteCount <= MAX_CHUNK_BYTES) {
+            chunks.add(blob);
             return;
         }
-        for (int offset = 0; offset < bytes.length; offset += MAX_CHUNK_BYTES) {
-            chunks.add(Arrays.copyOfRange(bytes, offset, Math.min(bytes.length, offset + MAX_CHUNK_BYTES)));
-        }
+        IntStream.iterate(0, offset -> offset < byteCount, offset -> offset + MAX_CHUNK_BYTES)
+                .forEach(offset -> chunks.add(() ->
+                        Arrays.copyOfRange(blob.readBytes(), offset, Math.min(byteCount, offset + MAX_CHUNK_BYTES))));
+    }
+
+    public static List<byte[]> createLazyList(List<BlobStore.Blob> chunks) {
+        return LazyChunks.createList(chunks.size(), index -> chunks.get(index).readBytes());
     }
 
     /** Returns the array of {@code byteCount} bytes that {@link #appendChunks} made the next of {@code chunks}. */
@@ -41,15 +48,14 @@ public final class Snapshots {
         var writer = new ByteWriter(1 << 12);
         outbox.write(writer);
         List<byte[]> extraChunks = state.write(writer);
-        List<byte[]> stateChunks = new ArrayList<>();
-        appendChunks(writer.toByteArray(), stateChunks);
+        List<BlobStore.Blob> stateChunks = new ArrayList<>();
+        appendChunks(BlobStore.HEAP.storeBytes(writer.toByteArray()), writer.size(), stateChunks);
         var header = new ByteWriter();
         header.writeSigned(Entry.FORMAT_VERSION);
         header.writeVarint(stateChunks.size());
         List<byte[]> chunks = new ArrayList<>(List.of(header.toByteArray()));
-        chunks.addAll(stateChunks);
-        chunks.addAll(extraChunks);
-        return chunks;
+        chunks.addAll(createLazyList(stateChunks));
+        return LazyChunks.concatenateLists(chunks, extraChunks);
     }
 
     static void read(List<byte[]> chunks, Outbox outbox, ShardState state) {

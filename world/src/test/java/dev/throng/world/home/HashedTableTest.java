@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.replication.storage.BlobStore;
+import dev.throng.world.shard.Snapshots;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -110,10 +112,10 @@ class HashedTableTest {
 
     private List<byte[]> takeSnapshot() {
         var writer = new ByteWriter();
-        List<byte[]> chunks = new ArrayList<>();
+        List<BlobStore.Blob> chunks = new ArrayList<>();
         table.write(writer, chunks);
-        chunks.addFirst(writer.toByteArray());
-        return chunks;
+        chunks.addFirst(writer::toByteArray);
+        return Snapshots.createLazyList(chunks);
     }
 
     private void restoreSnapshot(List<byte[]> snapshot) {

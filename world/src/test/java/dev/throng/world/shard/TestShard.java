@@ -14,6 +14,7 @@ import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.Replica;
 import dev.throng.replication.channel.ChannelPump;
 import dev.throng.replication.channel.Channels;
+import dev.throng.replication.storage.BlobStore;
 import dev.throng.rules.GameRules;
 import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Avatar;
@@ -163,7 +164,7 @@ final class TestShard {
 
         TestReplica() {
             state = ShardIds.isHome(shardId)
-                    ? new HomeState(context.getCluster(), outbox, GameRules.NONE, context.getMetrics())
+                    ? new HomeState(context.getCluster(), outbox, GameRules.NONE, context.getMetrics(), BlobStore.HEAP)
                     : new RegionState(LAYOUT, outbox, new UnretainedStreams(this::createListener), GameRules.NONE);
             machine = new ShardReplica(
                     context,
