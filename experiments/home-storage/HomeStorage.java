@@ -90,6 +90,7 @@ public final class HomeStorage {
         long emptyBytes = measureHeapBytes();
         for (int index = 0; index < avatarCount / BATCH_SIZE; index++) {
             createBatch(cluster, index).forEach(message -> parent.applyMessage(0, message));
+            applyCommand(parent, new Command.AdvanceSplit());
         }
         long heapBytes = measureHeapBytes() - emptyBytes;
         var writer = new ByteWriter();
@@ -136,7 +137,7 @@ public final class HomeStorage {
         return (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs) / 1e6;
     }
 
-    /** Prints the worst node's figures for each 10 s. The disk of node 1 is wiped after three quarters of the time. */
+    /** Prints the nodes' figures for each 10 s. The disk of node 1 is wiped after three quarters of the time. */
     private static void watchCluster(Path stateDirectory, int seconds) throws Exception {
         try (var cluster = LocalCluster.start(ClusterOptions.forLoadTest(stateDirectory, 5, 1_200, null))) {
             System.out.println(String.join(",", cluster.getClientAddresses()));
@@ -146,8 +147,8 @@ public final class HomeStorage {
                 var statuses = cluster.fetchStatuses();
                 maxTickMicros = Math.max(maxTickMicros, statuses.stream().mapToLong(status -> status.world().maxTickMicros()).max().orElse(0));
                 if (second % 10 == 0) {
-                    System.out.printf("%d s: maxTickMs=%.1f maxResidentMiB=%d online=%s checkpoints=%d homes=%s%n", second, maxTickMicros / 1e3,
-                            statuses.stream().mapToLong(status -> status.residentBytes() >> 20).max().orElse(0),
+                    System.out.printf("%d s: maxTickMs=%.1f residentMiB=%s online=%s checkpoints=%d homes=%s%n", second, maxTickMicros / 1e3,
+                            statuses.stream().map(status -> status.residentBytes() >> 20).toList(),
                             statuses.stream().map(status -> status.world().countAvatars()).toList(),
                             statuses.stream().mapToLong(status -> status.world().counters().get("raftCheckpoints")).sum(),
                             statuses.stream().flatMap(status -> status.world().shards().stream()).map(WorldStatus.ShardStatus::storage)
