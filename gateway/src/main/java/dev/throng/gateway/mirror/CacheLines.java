@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** Addresses a {@code long[]} that has one cache line for each handle. */
 final class CacheLines {
-    static final int LINE_LENGTH = 8;
+    private static final int LINE_LENGTH = 8;
 
     /** Completes the line of the array's 16-byte header. ZGC aligns an array of over 256 KiB to a page, so the lines are aligned. */
     private static final int PADDING_LENGTH = 6;

@@ -16,7 +16,7 @@ public final class EntityTable {
         Storage grow(int capacity) {
             return new Storage(
                     CacheLines.grow(rows, capacity),
-                    CacheLines.grow(history, capacity),
+                    HeadHistory.grow(history, capacity),
                     CacheLines.grow(attributes, capacity),
                     Arrays.copyOf(customStates, capacity));
         }

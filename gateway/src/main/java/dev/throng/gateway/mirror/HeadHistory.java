@@ -2,13 +2,14 @@ package dev.throng.gateway.mirror;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 
 /**
- * The layout of each entity's latest heads ({@link EntityRows}): a ring by version in one of the {@link CacheLines}. From it a late view copies a version as cheaply as a
- * punctual one, so that an overloaded thread can catch up.
+ * The layout of each entity's latest heads ({@link EntityRows}): a ring by version. From it a late view copies a version without reading
+ * a frame, so that an overloaded thread can catch up.
  */
 public final class HeadHistory {
-    public static final int HEAD_COUNT = CacheLines.LINE_LENGTH;
+    public static final int HEAD_COUNT = 16;
 
     private static final VarHandle HEADS = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -29,7 +30,12 @@ public final class HeadHistory {
         }
     }
 
+    /** Returns a copy of {@code history} for {@code capacity} handles. */
+    static long[] grow(long[] history, int capacity) {
+        return Arrays.copyOf(history, capacity * HEAD_COUNT);
+    }
+
     private static int getOffset(int handle, int versionBits) {
-        return CacheLines.getOffset(handle) + (versionBits & (HEAD_COUNT - 1));
+        return handle * HEAD_COUNT + (versionBits & (HEAD_COUNT - 1));
     }
 }

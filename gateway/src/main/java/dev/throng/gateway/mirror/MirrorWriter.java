@@ -150,7 +150,7 @@ final class MirrorWriter {
         long checksum = 0;
         for (long mask = frame.getMask(block); mask != 0; mask &= mask - 1) {
             int handle = handles[block * Long.SIZE + Long.numberOfTrailingZeros(mask)];
-            checksum += EntityRows.getHead(rows, handle) + HeadHistory.getHead(history, handle, 0);
+            checksum += EntityRows.getHead(rows, handle);
         }
         prefetchChecksum = checksum;
         int wordIndex = firstWordIndex;

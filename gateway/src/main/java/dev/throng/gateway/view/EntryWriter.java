@@ -51,12 +51,15 @@ final class EntryWriter {
         return remainingBytes > 0 ? HeadHistory.HEAD_COUNT : SHORT_RUN_LENGTH;
     }
 
-    /** Loads each entry's {@link HeadHistory} into the cache. */
-    void prefetchEarlierHeads(EntryList list) {
+    /** Loads each entry's next {@code gap} heads into the cache. */
+    void prefetchEarlierHeads(EntryList list, int gap) {
         long[] history = table.getHeadHistory();
         long checksum = 0;
         for (int index = 0; index < list.size; index++) {
-            checksum += HeadHistory.getHead(history, list.getHandle(index), 0);
+            int handle = list.getHandle(index);
+            int version = list.getSentVersion(index);
+            checksum += HeadHistory.getHead(history, handle, version + 1)
+                    + HeadHistory.getHead(history, handle, version + gap);
         }
         prefetchChecksum = checksum;
     }

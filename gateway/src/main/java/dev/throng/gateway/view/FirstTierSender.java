@@ -77,8 +77,9 @@ final class FirstTierSender {
         hasUnresolvedEntry = false;
         hasFlaggedEntry = false;
         truncated = false;
-        if ((int) own.version - list.getSentVersion(0) > 1) {
-            context.entries.prefetchEarlierHeads(list);
+        int ownGap = (int) own.version - list.getSentVersion(0);
+        if (ownGap > 1) {
+            context.entries.prefetchEarlierHeads(list, ownGap);
         }
         if (!tryWriteOwnStep(own)) {
             writeEntry(0, nowMs);
