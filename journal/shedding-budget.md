@@ -32,6 +32,17 @@ Without the lasting cost the cluster never saturates for good, so the old mechan
 
 Halving all gateways' CPUs moves no session in either version. Two slow gateways are empty within 4 s, also during a suspension.
 
+## Real processes
+
+On a shared machine, three gateways had two CPUs, five nodes one and the bots two, over UDP. `taskset` left the gateways one CPU from 76 to 106 s. Both runs are void, since the bots fell behind too.
+
+| Bots | The gateways' CPUs before | Worst-window p99 | Afterwards |
+| --- | --- | --- | --- |
+| 720 | 57% busy | 1,444 ms | The last missed deadline was in second 108. Later windows had a p99 of up to 116 ms |
+| 900, on a later commit | 90% busy, with a window p99 of 414 ms | 4,211 ms | The p99 was 274 ms in second 110. Deadlines were missed before the halving and until the end, so the run proves no recovery |
+
+During the halving, 4 and 234 resets hit clients that had been away for under 5 s, which breaks P3. That was not analysed.
+
 ## Options
 
 | Option | Result |
