@@ -74,15 +74,17 @@ final class ServerCommandLine {
     private static List<String> listGatewayArguments(
             ClusterOptions options, ClusterManifest manifest, NodeProcess process) throws IOException {
         int cpuCount = options.getCpuCount() * 3 / 4;
-        List<String> arguments = readJvmOptions(
-                "gateway",
-                cpuCount >= manifest.gatewayCount()
-                        ? List.of()
-                        : List.of(C1_ONLY, "-Xms256m", "-XX:SoftMaxHeapSize=256m"));
+        int threadCount = Math.max(1, Math.ceilDiv(cpuCount, manifest.gatewayCount()));
+        // A JVM sizes its compiler threads by the CPUs that it sees, and at a restart they would starve other servers.
+        List<String> localOptions = new ArrayList<>(List.of("-XX:ActiveProcessorCount=" + (threadCount + 1)));
+        if (cpuCount < manifest.gatewayCount()) {
+            localOptions.addAll(List.of(C1_ONLY, "-Xms256m", "-XX:SoftMaxHeapSize=256m"));
+        }
+        List<String> arguments = readJvmOptions("gateway", localOptions);
         arguments.addAll(List.of(
                 process.getIdentifyingArgument(),
                 GatewayCommand.class.getName(),
-                "--session-threads=" + Math.max(1, Math.ceilDiv(cpuCount, manifest.gatewayCount())),
+                "--session-threads=" + threadCount,
                 "--session-capacity=" + computeSessionCapacity(manifest.gatewayCount())));
         return arguments;
     }
