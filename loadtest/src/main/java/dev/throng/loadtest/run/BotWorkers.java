@@ -183,6 +183,9 @@ final class BotWorkers implements AutoCloseable {
                 "-XX:+AlwaysPreTouch",
                 "-XX:+UseTransparentHugePages",
                 "-XX:Tier3DelayOn=1",
+                // A failover causes recompilation, which would take CPUs from the bots when they need them most.
+                "-XX:ThreadPriorityPolicy=1",
+                "-XX:CompilerThreadPriority=19",
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+PerfDisableSharedMem",
