@@ -18,3 +18,18 @@ mostly compiles the servers and the simulator. It never runs the sockets, and it
 | Play against the cluster under test | Rejected: it would change the world and warm up the servers |
 | Servers within the bot process | Not built: C2 would compile them too, with shared Netty profiles |
 | 250 bots per process play for 20 s against a temporary cluster, which loses a node | Chosen, for processes with at least 700 bots and 250 per thread |
+
+## Result
+
+Each figure is one run.
+
+| Load | Measure | Simulated warm-up | Temporary cluster |
+| --- | --- | --- | --- |
+| 919 bots on 3 cores, warm servers | Latency p99 per 2 s, in the first 12 s | 61 to 92 ms | 40 to 73 ms |
+| The same | The worst 2 s of the first 20 | 287 ms | 129 ms |
+| 1,200 bots on 2 cores | The bots' worst lag p99 | 5.6 s | 0.3 s; **4.6 s** in a second run, with a load average of 46 |
+
+**Two busy cores are not enough:** the temporary nodes take the time that C2 needs, and both of those runs were void. A punctual start at full size is not confirmed.
+
+The bots were ready after 53 s on three cores, and after 110 s on two. The temporary nodes skip their own simulation (`--skip-warm-up`). Only the second
+run on two cores had that option, and it was ready after 110 s against 113, so the option's gain is not shown.

@@ -159,11 +159,27 @@ One run of f72f5d5 on the shared Xeon machine cost 46 µs per bot-tick, with the
 System calls and encryption take 11 µs, which is the floor with one socket per bot and these calls. A cost of 28 µs therefore needs the other 35 µs halved.
 No method has more than 4% of the samples by itself. The two loops that prefetch rows and observations take only 5.6%, so smaller rows alone would gain little.
 
+## Sockets, timers and the second tier
+
+Two variants ran at the same time against one cluster, each with one thread and about 700 dancers, TLS, and the sampling of 24,000 avatars. The machine was
+a shared EPYC with a load average of 30 to 45 on 32 CPUs. Figures are the bot thread's µs per bot-tick, in three 8 s windows of one run.
+Other threads add 2 to 10. **The goals of 28 µs over UDP and 40 over WebSocket were not reached there.**
+
+| Change | Before | After |
+| --- | --- | --- |
+| The UDP socket is registered with epoll, without a channel | 46.7, 44.8, 46.9 | 43.0, 42.9, 43.4 |
+| A thread sleeps until a timer that is due within 1 ms, instead of waiting in epoll | 40.3, 37.6, 38.2 | 40.0, 37.4, 39.0 |
+| The same with three threads; wake-ups per bot-tick fell from 0.27 to 0.16 | 45.3, 42.6, 45.3 | 43.4, 42.1, 43.5 |
+| Together: polls at deadlines, second-tier updates audited in the batch, voice without boxing | 39.9, 37.9, 39.8 | 37.7, 36.8, 37.0 |
+| 3dac82e against 4cc722b, which has all of these, over UDP | 50.4, 49.6, 49.8 | 44.2, 44.4, 44.6 |
+| The same over WebSocket | 56.1, 56.5, 56.2 | 53.9, 53.8, 52.9 |
+| Not kept: one loop touches a bot's 113 objects before each input and frame | 42.4, 41.0, 42.3 | 41.8, 40.4, 42.5 |
+
+The sleep delays a frame by up to 1 ms. Prefetching the objects was the wrong guess: that loop took about 8% of the profile, and saved as much.
+
 ## Not tried
 
 - Storing the versions around a change of owner by column. Every process that sees a handoff records them.
 - Prefetching across the bots of a wheel slot.
-- Auditing a batch by column. `ViewAudit.onUpdates` takes 15.8%, more than the 11.3% of decoding the same updates. It reads each field through the cursor,
-  and passes each followed second-tier update to the general `onUpdate` (3.8%).
-- Polling a session at its next deadline instead of in every tick (2.1%).
-- A count of the local first-tier avatars instead of a scan per latency probe (1.7%), and a primitive map in `VoiceFilter` (1.4%).
+- Auditing a batch by column. `ViewAudit.onUpdates` takes 15.8%, more than the 11.3% of decoding the same updates. It reads each field through the cursor.
+- A count of the local first-tier avatars instead of a scan per latency probe (1.7%).
