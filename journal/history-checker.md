@@ -98,3 +98,20 @@ The lookahead is now 5 to 5.05 s instead of 5 s. Findings arrive in any order, s
 With a radix selection instead of a sort for neighbour ranks, fewer streams and the parallel collector, the main thread has 305 profile samples instead of 1,473.
 Elapsed time fell from 42 to 16 s, in single runs on a machine with two to three runnable threads per core, so only the samples are comparable.
 Learning is still sequential, and is bound by cache misses on each avatar's logins.
+
+## 459,000 avatars
+
+A real history of 1,370 dancers was copied 306 times into 102 histories of 48 s, which gives 420,000 avatars of a planned 459,000. Each history got generated version batches
+of 321,000 entities, since a process sees most of them. Its view samples were twice as large as such a run's, and all of its avatars stood in dense crowds.
+
+**On five shared cores the check did not finish within 135 s**, so 420 s of such a run would take over 20 minutes (extrapolated). One thread compared all batches, in one hash table.
+`SightingCheck` now divides the entities into concurrent partitions. One run each, both stopped at 135 s:
+
+| | Before | After |
+| --- | --- | --- |
+| Cores in use | 2.0 | 2.8 |
+| Comparing versions, CPU seconds | 60 | 34 |
+| Views and crowd summaries, CPU seconds; their code is the same, so this shows the progress | 68 | 168 |
+| Heap after the last young collection | 7.4 GB | 4.1 GB |
+
+Views and crowd summaries are now the largest parts. Both are already parallel.

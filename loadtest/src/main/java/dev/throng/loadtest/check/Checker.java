@@ -43,6 +43,7 @@ public final class Checker {
                 load,
                 arrivals,
                 stages,
+                new SightingCheck(run),
                 new OwnershipCheck(run),
                 items,
                 new ViewCheck(run, latency),

@@ -78,7 +78,7 @@ final class ClockAlignment {
             for (HistoryRecord record; (record = reader.readRecord()) != null; ) {
                 hasServerRecords |= record instanceof HistoryRecord.ServerSample;
                 if (record instanceof HistoryRecord.VersionSeen seen) {
-                    keysAndTimes.addLong(OwnershipCheck.toKey(seen));
+                    keysAndTimes.addLong(SightingCheck.toKey(seen));
                     keysAndTimes.addLong(reader.getTimeUs());
                     if (keysAndTimes.size() >= 2 * maxCount
                             || reader.getTimeUs() - keysAndTimes.getLong(1) > SCANNED_US) {

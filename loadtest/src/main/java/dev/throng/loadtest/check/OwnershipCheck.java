@@ -2,29 +2,17 @@ package dev.throng.loadtest.check;
 
 import dev.throng.loadtest.check.Avatar.Login;
 import dev.throng.loadtest.history.HistoryRecord;
-import dev.throng.loadtest.history.HistoryRecord.VersionSeen;
 import dev.throng.loadtest.history.Promise;
-import dev.throng.loadtest.history.VersionColumns;
 import dev.throng.protocol.game.AvatarState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.agrona.collections.Long2LongHashMap;
 
-/** Compares versions between processes (P1), and each login with the avatar's earlier sessions (P1, P2). */
+/** Reports the bots' own findings, and compares each login with the avatar's earlier sessions (P1, P2). */
 final class OwnershipCheck implements Check {
-    /** Sightings are kept for one to two periods, which is longer than any client may lag. */
-    private static final long PERIOD_SLOTS = 15 * HistoryRecord.Activity.SLOTS_PER_SECOND;
-
-    private static final long ABSENT = -1;
 
     private final Run run;
-    /** The owner and digest of each version's first sighting, by {@link #toKey}. */
-    private Long2LongHashMap recentSightings = new Long2LongHashMap(ABSENT);
-
-    private Long2LongHashMap olderSightings = new Long2LongHashMap(ABSENT);
-    private long comparisonCount;
 
     /** By avatar: the final state of each ended session, and the state of the latest login. */
     private final Map<Long, List<LoginState>> endedSessions = new HashMap<>();
@@ -37,17 +25,9 @@ final class OwnershipCheck implements Check {
         this.run = run;
     }
 
-    static long toKey(VersionSeen seen) {
-        return seen.entityId() * 0x9E3779B97F4A7C15L + seen.version();
-    }
-
     @Override
     public void onEntry(Entry entry) {
         switch (entry.record()) {
-            case VersionSeen seen -> compareSighting(toKey(seen), seen, entry.timeUs());
-            // Their digests are shorter, so they have keys of their own.
-            case HistoryRecord.VersionBatch batch ->
-                VersionColumns.decodeBatch(batch, seen -> compareSighting(~toKey(seen), seen, entry.timeUs()));
             case HistoryRecord.Violation violation ->
                 run.findings.reportSafety(violation.promise(), violation.count(), entry.timeUs(), violation.message());
             case HistoryRecord.LoggedIn loggedIn ->
@@ -55,44 +35,6 @@ final class OwnershipCheck implements Check {
             case HistoryRecord.SessionEnded ended ->
                 onSessionEnded(run.avatars.getLogin(entry, ended.sessionId()), ended);
             default -> {}
-        }
-    }
-
-    @Override
-    public void onSlot(Snapshot snapshot) {
-        if (snapshot.slot % PERIOD_SLOTS == 0) {
-            Long2LongHashMap expired = olderSightings;
-            expired.clear();
-            olderSightings = recentSightings;
-            recentSightings = expired;
-        }
-    }
-
-    @Override
-    public void finish() {
-        if (comparisonCount > 0) {
-            run.countEvidence("versionsComparedBetweenProcesses", comparisonCount);
-        }
-    }
-
-    private void compareSighting(long key, VersionSeen seen, long timeUs) {
-        long value = (long) seen.ownerNodeId() << Integer.SIZE | Integer.toUnsignedLong(seen.digest());
-        long first = recentSightings.get(key);
-        first = first == ABSENT ? olderSightings.get(key) : first;
-        if (first == ABSENT) {
-            recentSightings.put(key, value);
-            return;
-        }
-        comparisonCount++;
-        if (first != value) {
-            run.findings.reportSafety(
-                    Promise.P1,
-                    timeUs,
-                    "two bot processes saw different owners or values of entity %d version %d, from nodes %d and %d",
-                    seen.entityId(),
-                    seen.version(),
-                    first >> Integer.SIZE,
-                    seen.ownerNodeId());
         }
     }
 
