@@ -7,7 +7,7 @@ one at a time. A bug counts as caught only if the failing seed passes without it
 
 ## Results
 
-The simulator catches all 21. These are from commit `da20640`, except the two `vote-after` bugs, which are from `89670f5`;
+The simulator catches all 21, last at commit `8a901bd`. The rows are from commit `da20640`, except the two `vote-after` bugs, which are from `89670f5`;
 seeds differ between commits. The first 16 ran with `WORKLOAD=OVERLOAD`, and the five of the gateway with all workloads.
 
 | Bug | First failing seed | Caught by |

@@ -1,0 +1,42 @@
+# Losing and restarting gateways under load
+
+## Problem
+
+`field-faults.json` at scale 0.1, cut off at 265 s, ran with 12 nodes and 6 gateways on an idle 32-core machine, at a8b8b1b with seeds 7611 to 7613.
+Cut links, a slow network and two killed nodes recovered within 250 ms. Three things failed:
+
+| Event | Result |
+| --- | --- |
+| Two gateways are killed, with a third of all sessions | Recovery p99 of 978 to 1,110 ms |
+| They restart | Six seconds later, the p99 is 776 to 2,306 ms |
+| `slowCpu` on a gateway | Recovery p99 of 759 and 885 ms in two runs |
+
+## Causes
+
+- **The restart.** The first guess was that balancing fills a cold gateway too fast. But the delays began before it served. Each JVM sized its compiler threads
+  for all 16 server CPUs, and the gateways' C2 threads took up to five cores.
+- **The kill.** The surviving gateways build frames within 35 ms (p99), while the bots read theirs 400 to 570 ms late. A resume costs a bot about 1.2 ms, four fifths of it for
+  the large frames that bring a new second tier. Each bot thread has 150 resumes and is already 45% busy, and recompilation competes with it.
+- **The slow gateway.** A late view cost three times as much per tick as a punctual one ([view-cache-misses.md](view-cache-misses.md)), and its clients' pings added
+  to that ([gateway-cpu.md](gateway-cpu.md)).
+
+## Changes
+
+`benchmarks/short-gateway-faults.json --nodes 10 --gateways 6 --scale 0.115`, with seeds 7621 to 7623. Rows 1 and 2 ran alternately, and so did rows 3 and 4.
+In a starred run the CPUs waited over 140 s for their host. No run passed, and all but one were void.
+
+| | Change | Kill: recovery p99, ms | Restart: worst second's p99, ms | `slowCpu`: longest recovery, ms |
+| --- | --- | --- | --- | --- |
+| 1 | `ActiveProcessorCount` for local gateways, on top of their inlining limits | 1,108; 1,098; 1,416 | 93; 97; 120 | 802; 752; 1,347 |
+| 2 | 1, and no ping after a close | 949; 1,145; 1,933* | 80; 97; 722* | 262; 661; 799* |
+| 3 | 1, and the four changes below | 1,679*; 621; 622 | 765*; 87; 93 | 509*; 396; 283 |
+| 4 | 3, and no ping after a close | 1,136; 582; 567 | 94; 87; 93 | 287; 1,269; 202 |
+
+Row 3 is the product. It defers second tiers in a burst of failovers, acknowledges inputs before a client checks its path, warms the bots up with a gateway's loss,
+and runs their compilers at nice 19. With 2,160 avatars and one of three gateways killed, single runs gave 690 ms with that warm-up, 786 ms with the deferral too, and 443 ms with the
+priority too. Only the first two had a profiler attached, so no change's own gain is established. Skipping the ping is in [experiments](../experiments/failover-without-ping).
+
+## What remains
+
+P5 is still missed when a third of 6,900 sessions fail over on one machine. A resume re-enters about 1,000 entities that the client already has.
+Continuing its second tier from the cursor would remove most of the cost at both ends, and needs a new view format.
