@@ -309,3 +309,10 @@ These figures are extrapolated from the runs above. No cluster of this size has 
 - Regions split at 70% of capacity and aim at 50%, so plan 500 to 700 avatars a node at capacity 1,000. Entries into a hotspot stop at 85% of the cluster.
 - A 60,000 field then takes 86 to 120 nodes. An evening of 460,000 fills 600 nodes to 77%, above the split threshold; 750 nodes leave the usual slack.
 - A client in the field receives about 193 kbit/s, voice aside, so a full node sends about 200 Mbit/s to its clients.
+
+## Early runs of stationary gateways
+
+- `field.json` at scale 0.1 failed at 2ac8256, with up to 19% steal: six observations in the login ramp lacked a stale mark. It passed at 3dac82e, at 79 ms.
+- Single shortened runs passed before the current placement and UDP: a flash mob at 96 ms, drift at 78 ms, and the market with faults at 84 ms.
+- At 2cfeaee, seeds 34814, 35514, 36409 and 37014 of 816 missed P5 with two slow servers, at 513 to 563 ms.
+- At 3dac82e, 7,200 avatars on ten cores failed three runs with a p99 of 3 s or more. Each of the five gateways had one session thread, which was saturated.
