@@ -316,3 +316,4 @@ These figures are extrapolated from the runs above. No cluster of this size has 
 - Single shortened runs passed before the current placement and UDP: a flash mob at 96 ms, drift at 78 ms, and the market with faults at 84 ms.
 - At 2cfeaee, seeds 34814, 35514, 36409 and 37014 of 816 missed P5 with two slow servers, at 513 to 563 ms.
 - At 3dac82e, 7,200 avatars on ten cores failed three runs with a p99 of 3 s or more. Each of the five gateways had one session thread, which was saturated.
+- The campaign passed 8,320 seeds with 101.4 million handoffs at 241d2bd, before this design, and 1,024 seeds at 3dac82e.
