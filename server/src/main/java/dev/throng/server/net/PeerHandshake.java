@@ -19,7 +19,7 @@ record PeerHandshake(
         long connectionNumber,
         long connectedSinceMs) {
     /** The version of the framing and of every message between nodes. */
-    static final int VERSION = 7;
+    static final int VERSION = 8;
 
     static final int HEADER_BYTES = 5;
     static final int DUPLICATE_NOTICE_BYTES = 2 * Long.BYTES;

@@ -29,7 +29,7 @@ public record Entry(
      * The version of entries and snapshots, and of the messages and entities within them. A restart replays entries, so a
      * change to what applying one does needs a new version too.
      */
-    public static final int FORMAT_VERSION = 4;
+    public static final int FORMAT_VERSION = 5;
 
     static final int MIN_FORMAT_VERSION = 2;
 
