@@ -1,4 +1,4 @@
-# Grants can enlarge one inventory beyond the message limits (open)
+# Grants could enlarge one inventory beyond the message limits
 
 **Found by** a fixer, a model, while looking for the mistake of [the oversized handoff](bug-pending-calls-exceed-entry-limit.md) elsewhere.
 
@@ -10,15 +10,24 @@
 | About 520,000 | Gateway message, 4 MiB | The client rejects `Attached`, so the avatar cannot log in |
 | About 1,050,000, in any handoff, login, logout or home split | Log entry, 8 MiB | Each leader of the target halts |
 
-Inputs and other messages share the entry, so a loaded shard halts sooner. The limit of a peer message, 16 MiB, comes last.
+**Cause.** The item's home shard acknowledged a grant without knowing the inventory, so it had to fit. An avatar travels as one message.
 
-**Cause.** Granted items always fit, and an avatar travels as one message.
+**Fix.** From world format 5 on, the home shard stores the grant as pending and offers it to the avatar. The avatar's owner accepts it below 65,536 items, and
+the admin API answers only after the home shard has committed that outcome. A full inventory is 512 KiB, an eighth of the smallest limit.
 
-**Designs that were examined.** None was implemented.
+A refused item can be granted later, to any avatar. Its row counts the refusals, and a request takes effect only with the current count, so a delayed copy cannot
+grant an item after its refusal. Grants of earlier formats were acknowledged, and still always fit.
 
-- Refusing grants above a maximum is the only complete fix, since the released client protocol carries the whole inventory in one message. It withdraws the promise
-  that grants fit. It also needs a new exchange: the item's home shard confirms a grant without knowing the inventory.
-- Returning the grant from a full avatar would revoke a confirmed grant.
-- Sending an avatar in parts would prevent the halts, but not the failed login. The receiver would need replicated partial messages, which a home split's redirect must move.
+**Rejected.** Returning an acknowledged grant would revoke it. Sending an avatar in parts would not help the login, since the released client protocol has the inventory in one message.
+A query before the grant would let concurrent grants exceed the limit.
 
-**Test.** The two expected failures of `LargeInventoryTest`, for 530,000 and 1,150,000 items.
+**The same mistake elsewhere.** Reading found no other unlimited part of an avatar. Trades, invitations, results, ended sessions, pending rules calls and custom state have maximums, and roster changes and chat notices expire.
+Pickups and gifts stop at 256 items, and returned offers exceed a limit by 96 at most. Ground objects are [unlimited in a region](bug-object-transfer-elections.md), but travel singly.
+The messages that a home shard parks for an avatar grow only while the report of its handoff is delayed.
+
+**Tests.** `ItemGrantTest` fills an inventory through five simulated nodes, logs in with it, and restarts each node during grants. `LargeInventoryTest` covers concurrent grants, delayed copies and
+a grant that spans the upgrade. `RandomInterleavingTest` sends the new grants through home splits.
+
+**Cost.** The promise that grants always fit now ends at 65,536 items. A grant takes two or three more commits, and gets a 503 while the avatar's shards are unavailable. A refused item keeps a row.
+
+**Still open.** An avatar that an earlier release has filled beyond the table's counts is unchanged, since its grants were acknowledged (the two expected failures of `LargeInventoryTest`).

@@ -11,6 +11,7 @@ import dev.throng.server.admin.ProcessIdentity;
 import dev.throng.server.net.ComponentLoop;
 import dev.throng.server.registry.NodeRegistry;
 import dev.throng.server.registry.RegistryEntry;
+import dev.throng.world.GrantResult;
 import dev.throng.world.cluster.ShardAvailability;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +67,7 @@ abstract class Components implements NodeRegistry.Member {
 
     abstract void requestDecommission(boolean decommissioning);
 
-    abstract boolean grantItem(long avatarId, long itemId);
+    abstract GrantResult grantItem(long avatarId, long itemId);
 
     int getNodeId() {
         return context.descriptor().nodeId();

@@ -4,6 +4,7 @@ import dev.throng.gateway.Gateway;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.admin.ApiException;
+import dev.throng.world.GrantResult;
 import dev.throng.world.cluster.ShardAvailability;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +91,7 @@ final class GatewayComponents extends Components {
     }
 
     @Override
-    boolean grantItem(long avatarId, long itemId) {
+    GrantResult grantItem(long avatarId, long itemId) {
         throw new ApiException(
                 ApiException.BAD_REQUEST, "nodeId=%d is a gateway; send the grant to a node".formatted(getNodeId()));
     }

@@ -4,6 +4,7 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.server.net.PeerTransport;
+import dev.throng.world.GrantResult;
 import dev.throng.world.WorldNode;
 import dev.throng.world.cluster.ShardAvailability;
 import java.time.Duration;
@@ -85,10 +86,14 @@ final class NodeComponents extends Components {
     }
 
     @Override
-    boolean grantItem(long avatarId, long itemId) {
-        var result = new CompletableFuture<Boolean>();
-        directoryLoop.execute(() -> world.grantItem(avatarId, itemId, result::complete));
-        return LoopCalls.waitForResult(result, GRANT_TIMEOUT, "the grant");
+    GrantResult grantItem(long avatarId, long itemId) {
+        var result = new CompletableFuture<GrantResult>();
+        directoryLoop.execute(() -> world.grantItem(avatarId, itemId, result));
+        try {
+            return LoopCalls.waitForResult(result, GRANT_TIMEOUT, "the grant");
+        } finally {
+            result.cancel(false);
+        }
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.throng.server.fault.NetworkPartition;
 import dev.throng.server.net.NetworkCounters;
 import dev.throng.server.net.PeerAddresses;
 import dev.throng.server.registry.Coordination;
+import dev.throng.world.GrantResult;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -109,7 +110,7 @@ record RunningNodeControl(
     }
 
     @Override
-    public boolean grantItem(long avatarId, long itemId) {
+    public GrantResult grantItem(long avatarId, long itemId) {
         return requireStarted().grantItem(avatarId, itemId);
     }
 

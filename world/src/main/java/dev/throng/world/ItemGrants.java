@@ -1,52 +1,71 @@
 package dev.throng.world;
 
-import dev.throng.protocol.game.Ids;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
-/** The item grants that this node's admin API has accepted, repeated until the item's home shard answers. */
+/**
+ * The item grants that this node's admin API has accepted, repeated until the item's home shard answers.
+ *
+ * <p>A request takes effect only if it has the item's current {@code refusalCount}, so no delayed copy can undo a refusal. The first
+ * request assumes 0. If that is refused, it may have been outdated, so only the refusal of a second request is final.
+ */
 final class ItemGrants {
     private static final int REPEAT_INTERVAL_TICKS = 5;
-    private static final int TIMEOUT_TICKS = 600;
 
-    private record Grant(long avatarId, long itemId, Consumer<Boolean> done, long startTick) {}
+    private record Grant(long avatarId, long itemId, int refusalCount, CompletableFuture<GrantResult> result) {}
 
     private final NodeContext context;
-    private final List<Grant> grants = new ArrayList<>();
+    private final Map<Long, Grant> grantsByRequestId = new LinkedHashMap<>();
     private long tickCount;
 
     ItemGrants(NodeContext context) {
         this.context = context;
     }
 
-    void add(long avatarId, long itemId, Consumer<Boolean> done) {
-        if (!Ids.isAvatar(avatarId) || itemId < Ids.MIN_GRANTED_ITEM_ID || itemId >= Ids.MIN_ALLOCATED_ID) {
-            done.accept(false);
-            return;
-        }
-        grants.add(new Grant(avatarId, itemId, done, tickCount));
-        send(grants.getLast());
+    void add(long avatarId, long itemId, CompletableFuture<GrantResult> result) {
+        startRequest(new Grant(avatarId, itemId, 0, result));
     }
 
     void onReply(WorldMessage.GrantReply reply) {
-        List<Grant> answered =
-                grants.stream().filter(grant -> grant.itemId == reply.itemId()).toList();
-        grants.removeAll(answered);
-        answered.forEach(grant -> grant.done.accept(grant.avatarId == reply.avatarId()));
+        Grant grant = grantsByRequestId.remove(reply.requestId());
+        if (grant == null) {
+            return;
+        }
+        boolean sameAvatar = reply.avatarId() == grant.avatarId;
+        if (reply.refusalCount() == 0) {
+            grant.result.complete(sameAvatar ? GrantResult.GRANTED : GrantResult.GRANTED_TO_ANOTHER_AVATAR);
+        } else if (sameAvatar && grant.refusalCount != 0) {
+            grant.result.complete(GrantResult.INVENTORY_FULL);
+        } else {
+            startRequest(new Grant(grant.avatarId, grant.itemId, reply.refusalCount(), grant.result));
+        }
     }
 
     void onTick() {
         if (++tickCount % REPEAT_INTERVAL_TICKS == 0) {
-            grants.removeIf(grant -> tickCount - grant.startTick > TIMEOUT_TICKS);
-            grants.forEach(this::send);
+            grantsByRequestId.values().removeIf(grant -> grant.result.isDone());
+            grantsByRequestId.forEach(this::send);
         }
     }
 
-    private void send(Grant grant) {
+    /** A caller that has timed out gets no new request, which could take effect after the refusal of its next call. */
+    private void startRequest(Grant grant) {
+        if (!grant.result.isDone()) {
+            long requestId = context.getRandom().nextLong();
+            grantsByRequestId.put(requestId, grant);
+            send(requestId, grant);
+        }
+    }
+
+    private void send(long requestId, Grant grant) {
         context.sendToShard(new WorldMessage.GrantRequest(
-                context.getDirectory().getHomeMap().findShardId(grant.itemId), grant.avatarId, grant.itemId));
+                context.getDirectory().getHomeMap().findShardId(grant.itemId),
+                requestId,
+                grant.avatarId,
+                grant.itemId,
+                grant.refusalCount));
     }
 }

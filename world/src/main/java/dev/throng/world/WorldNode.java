@@ -45,7 +45,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
 
 /** The world component of one node: its replicas, the shards that it leads, gossip and the tick. */
 public final class WorldNode implements Component {
@@ -250,12 +250,11 @@ public final class WorldNode implements Component {
     }
 
     /**
-     * Gives an avatar a new item, exactly once however often it is called. {@code done} gets false if an identifier is
-     * outside its range in {@link Ids} or the item was granted to another avatar. It is not called if the item's home
-     * shard has not answered within 30 s.
+     * Gives an avatar a new item, exactly once however often it is called. Both identifiers must be in their ranges in {@link Ids}.
+     * The request is repeated until {@code result} is done, so a caller that stops waiting must cancel it.
      */
-    public void grantItem(long avatarId, long itemId, Consumer<Boolean> done) {
-        itemGrants.add(avatarId, itemId, done);
+    public void grantItem(long avatarId, long itemId, CompletableFuture<GrantResult> result) {
+        itemGrants.add(avatarId, itemId, result);
     }
 
     /** Returns the counters and gauges of the world and of replication. */

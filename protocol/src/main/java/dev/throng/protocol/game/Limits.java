@@ -35,8 +35,11 @@ public final class Limits {
     /** The most offers that one avatar holds in escrow. */
     public static final int MAX_OPEN_OFFERS = 32;
 
-    /** At this size an inventory refuses pickups and gifts; returned and granted items always fit. */
+    /** At this size an inventory refuses pickups and gifts; returned and granted items fit beyond it. */
     public static final int MAX_INVENTORY_SIZE = 256;
+
+    /** At this size an inventory refuses grants too, since an avatar travels in one message. Returned items always fit. */
+    public static final int MAX_GRANTED_INVENTORY_SIZE = 65_536;
 
     public static final int MAX_CHAT_BYTES = 256;
     public static final int MAX_CUSTOM_BYTES = 256;

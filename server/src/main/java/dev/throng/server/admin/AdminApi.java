@@ -99,9 +99,16 @@ public final class AdminApi {
     private void grantItem(AdminMessages.ItemGrant grant) {
         Limits.requireRange("avatarId", grant.avatarId(), 1, Ids.MAX_STUDIO_ID);
         Limits.requireRange("itemId", grant.itemId(), Ids.MIN_GRANTED_ITEM_ID, Ids.MIN_ALLOCATED_ID - 1);
-        if (!node.grantItem(grant.avatarId(), grant.itemId())) {
-            throw new ApiException(
-                    ApiException.CONFLICT, "itemId=%d was granted to another avatar".formatted(grant.itemId()));
+        switch (node.grantItem(grant.avatarId(), grant.itemId())) {
+            case GRANTED -> {}
+            case GRANTED_TO_ANOTHER_AVATAR ->
+                throw new ApiException(
+                        ApiException.CONFLICT, "itemId=%d was granted to another avatar".formatted(grant.itemId()));
+            case INVENTORY_FULL ->
+                throw new ApiException(
+                        ApiException.CONFLICT,
+                        "itemId=%d was not granted: the inventory of avatarId=%d has reached the limit of %d items"
+                                .formatted(grant.itemId(), grant.avatarId(), Limits.MAX_GRANTED_INVENTORY_SIZE));
         }
     }
 

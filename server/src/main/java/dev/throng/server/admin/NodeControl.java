@@ -2,6 +2,7 @@ package dev.throng.server.admin;
 
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.UnavailableShard;
+import dev.throng.world.GrantResult;
 import java.util.List;
 
 /** What the admin API does to its node. A method throws {@link ApiException} while the node cannot answer. */
@@ -35,8 +36,8 @@ public interface NodeControl {
 
     void setDecommissioning(boolean decommissioning);
 
-    /** Returns whether the grant is committed, by this call or an earlier one. */
-    boolean grantItem(long avatarId, long itemId);
+    /** Waits until the avatar's answer to the grant is committed. */
+    GrantResult grantItem(long avatarId, long itemId);
 
     void setPartition(AdminMessages.Partition request);
 

@@ -16,6 +16,7 @@ import dev.throng.server.FreePorts;
 import dev.throng.server.Json;
 import dev.throng.server.security.Credentials;
 import dev.throng.server.security.TlsContexts;
+import dev.throng.world.GrantResult;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -58,6 +59,7 @@ class AdminApiTest {
         volatile List<NodeDescriptor> knownNodes = List.of();
         volatile List<NodeDescriptor> gateways = List.of(NODE);
         volatile boolean draining;
+        volatile GrantResult grantResult = GrantResult.GRANTED;
         volatile GossipView view = new GossipView(List.of(), List.of(), List.of());
         volatile boolean serving = true;
         volatile long clusterId = 42;
@@ -132,8 +134,9 @@ class AdminApiTest {
         }
 
         @Override
-        public boolean grantItem(long avatarId, long itemId) {
-            return calls.add("grant " + avatarId);
+        public GrantResult grantItem(long avatarId, long itemId) {
+            calls.add("grant " + avatarId);
+            return grantResult;
         }
 
         @Override
@@ -354,6 +357,16 @@ class AdminApiTest {
         assertThat(sendAsAdmin("POST /api/items", " ".repeat(5000)).statusCode())
                 .isEqualTo(413);
         assertThat(control.calls).isEmpty();
+    }
+
+    @Test
+    void refusalOfGrantNamesInventoryLimit() throws Exception {
+        control.grantResult = GrantResult.INVENTORY_FULL;
+
+        var response = sendAsAdmin("POST /api/items", "{\"avatarId\":1,\"itemId\":17592186044416}");
+
+        assertThat(response.statusCode()).isEqualTo(409);
+        assertThat(response.body()).contains("was not granted", "avatarId=1", "65536 items");
     }
 
     @Test

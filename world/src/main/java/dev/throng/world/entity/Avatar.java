@@ -425,6 +425,15 @@ public final class Avatar extends Entity {
         }
     }
 
+    /** Adds the item, or returns false if the inventory has {@link Limits#MAX_GRANTED_INVENTORY_SIZE} items. */
+    boolean tryAddGrantedItem(long itemId) {
+        boolean fits = itemIds.size() < Limits.MAX_GRANTED_INVENTORY_SIZE;
+        if (fits) {
+            addItem(itemId);
+        }
+        return fits;
+    }
+
     /** Removes the item, or returns false if the inventory lacks it. */
     public boolean removeItem(long itemId) {
         if (!itemIds.removeLong(itemId)) {

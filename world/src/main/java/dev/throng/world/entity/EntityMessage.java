@@ -56,8 +56,13 @@ public sealed interface EntityMessage {
     @Tag(10)
     record RosterChanged(Roster roster) implements EntityMessage {}
 
+    /** A grant of formats 2 to 4. It has been acknowledged, so it always fits. */
     @Tag(11)
     record ItemGrant(long itemId) implements EntityMessage {}
+
+    /** A grant that is acknowledged only after the avatar has accepted it. */
+    @Tag(75)
+    record GrantOffer(long itemId) implements EntityMessage {}
 
     /** Carries the offered item into escrow. */
     @Tag(12)

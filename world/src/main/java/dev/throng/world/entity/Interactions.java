@@ -80,6 +80,9 @@ public final class Interactions {
             case EntityMessage.TradeOutcome outcome -> trades.onOutcome(requireAvatar(entity, message), outcome);
             case EntityMessage.GroupReply reply -> memberships.onReply(requireAvatar(entity, message), reply);
             case EntityMessage.ItemGrant grant -> requireAvatar(entity, message).addItem(grant.itemId());
+            case EntityMessage.GrantOffer offer ->
+                sender.sendGrantOutcome(
+                        offer.itemId(), requireAvatar(entity, message).tryAddGrantedItem(offer.itemId()));
         }
     }
 

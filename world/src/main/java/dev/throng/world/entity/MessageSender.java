@@ -9,4 +9,6 @@ public interface MessageSender {
     void sendToEntity(long entityId, int regionHint, EntityMessage message);
 
     void sendToGroup(GroupMessage message);
+
+    void sendGrantOutcome(long itemId, boolean accepted);
 }

@@ -17,15 +17,19 @@ import dev.throng.world.shard.ShardLeader;
 import dev.throng.world.shard.WorldMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 
 /** The leader of a home shard: it decides logins, grants items, drives splits, and on the first home shard defines new regions. */
 public final class HomeLeader implements ShardLeader {
     private static final int MAX_PENDING_REPLIES = 16_384;
     private static final int MAX_UPGRADE_CHECKS_PER_TICK = 200;
+
+    private record GrantRequester(int nodeId, long requestId, long itemId) {}
 
     private final NodeContext context;
     private final HomeState state;
@@ -37,6 +41,7 @@ public final class HomeLeader implements ShardLeader {
     private final List<Command> pendingCommands = new ArrayList<>();
     private final List<Runnable> pendingReplies = new ArrayList<>();
     private final List<Runnable> proposedReplies = new ArrayList<>();
+    private final Set<GrantRequester> grantRequesters = new LinkedHashSet<>();
 
     /** The active groups that may be parties of an earlier format. Any other party is upgraded when it is next used. */
     private final Queue<Long> uncheckedGroupIds = new ArrayDeque<>();
@@ -141,6 +146,7 @@ public final class HomeLeader implements ShardLeader {
         }
         proposedReplies.forEach(Runnable::run);
         proposedReplies.clear();
+        grantRequesters.removeIf(this::tryAnswerGrant);
         advanceLogins();
     }
 
@@ -273,12 +279,21 @@ public final class HomeLeader implements ShardLeader {
     }
 
     private void onGrantRequest(int senderNodeId, WorldMessage.GrantRequest request) {
-        pendingCommands.add(new Command.GrantItem(request.avatarId(), request.itemId()));
+        pendingCommands.add(new Command.StartGrant(request.avatarId(), request.itemId(), request.refusalCount()));
         replyAfterCommit(
                 request.itemId(),
-                () -> context.sendToNode(
-                        senderNodeId,
-                        new WorldMessage.GrantReply(request.itemId(), state.findGrantee(request.itemId()))));
+                () -> grantRequesters.add(new GrantRequester(senderNodeId, request.requestId(), request.itemId())));
+    }
+
+    /** Returns false while the grant is pending. A requester whose item a split has moved repeats its request at the child. */
+    private boolean tryAnswerGrant(GrantRequester requester) {
+        Grants.Grant grant = state.ownsId(requester.itemId) ? state.getGrants().findGrant(requester.itemId) : null;
+        if (grant != null && !grant.pending()) {
+            context.sendToNode(
+                    requester.nodeId,
+                    new WorldMessage.GrantReply(requester.requestId, grant.avatarId(), grant.refusalCount()));
+        }
+        return grant == null || !grant.pending();
     }
 
     /** Commits a definition before any replica is created, so an identifier never has two memberships. */

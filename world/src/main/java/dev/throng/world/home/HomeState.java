@@ -50,17 +50,6 @@ public final class HomeState implements ShardState {
     /** {@code parked} messages have followed a newer epoch than this one, and wait until it is reported. */
     record Location(long avatarId, int regionId, long ownershipEpoch, List<ChannelMessage.ToEntity> parked) {}
 
-    private record Grant(long itemId, long avatarId) {
-        static Grant read(ByteReader reader) {
-            return new Grant(reader.readVarint(), reader.readVarint());
-        }
-
-        static void write(ByteWriter writer, Grant grant) {
-            writer.writeVarint(grant.itemId);
-            writer.writeVarint(grant.avatarId);
-        }
-    }
-
     private final Outbox outbox;
     private final GameRules rules;
     private final WorldMetrics metrics;
@@ -70,8 +59,7 @@ public final class HomeState implements ShardState {
     private final ActiveGroups activeGroups;
     private final HashedTable<Avatar> offlineAvatars;
     private final HashedTable<Location> locations = HashedTable.of(Location.class, Location::avatarId);
-    private final HashedTable<Grant> grants =
-            new HashedTable<>(BlobStore.HEAP, Grant::itemId, Grant::write, Grant::read);
+    private final Grants grants;
 
     /** The newest shard defined for each node. Only the first home shard has any. */
     private final HashedTable<ShardDefinition> definitionByNodeId =
@@ -100,10 +88,16 @@ public final class HomeState implements ShardState {
         this.rules = rules;
         this.metrics = metrics;
         this.interactions = new Interactions(outbox);
+        this.grants = new Grants(outbox);
         this.groups = new Groups(outbox);
         this.activeGroups = new ActiveGroups(groups, verdicts);
         List<HashedTable<?>> partitionedTables = List.of(
-                offlineAvatars, locations, grants, groups.getGroupTable(), groups.getPartyTable(), verdicts.getTable());
+                offlineAvatars,
+                locations,
+                grants.getTable(),
+                groups.getGroupTable(),
+                groups.getPartyTable(),
+                verdicts.getTable());
         this.split = new HomeSplit(cluster, outbox, partitionedTables);
         this.tables = new ArrayList<>(partitionedTables);
         tables.addAll(List.of(definitionByNodeId, split.getChangedRowTable()));
@@ -150,6 +144,7 @@ public final class HomeState implements ShardState {
             }
             case ChannelMessage.ToEntity routed -> route(routed);
             case ChannelMessage.ToGroup toGroup -> applyGroupMessage(sourceShardId, toGroup.message());
+            case ChannelMessage.GrantOutcome outcome -> grants.applyOutcome(outcome);
             case ChannelMessage.ForChildHome fromParent -> split.applyMessage(fromParent);
             case ChannelMessage.ObjectRemoved _,
                     ChannelMessage.HandoffCredit _,
@@ -198,7 +193,8 @@ public final class HomeState implements ShardState {
                                     groups.listUnadmittedIds(refuse.groupId()).contains(refuse.avatarId())));
                 case Command.ForgetVerdict forget ->
                     changeGroup(forget.groupId(), () -> verdicts.forget(forget.groupId()));
-                case Command.GrantItem grant -> grantItem(grant);
+                case Command.GrantItem grant -> grants.grantWithoutLimit(grant);
+                case Command.StartGrant start -> grants.startGrant(start);
                 case Command.DefineShard define -> defineShard(define.definition());
                 case Command.Redirect redirect -> split.applyRedirect(redirect);
                 case Command.ForSplit step -> split.applyCommand(step);
@@ -227,7 +223,11 @@ public final class HomeState implements ShardState {
 
     @Override
     public long computeFormat2Hash() {
-        return Objects.hash(offlineAvatars.size(), locations.size(), groups.size(), grants.size());
+        return Objects.hash(
+                offlineAvatars.size(),
+                locations.size(),
+                groups.size(),
+                grants.getTable().size());
     }
 
     @Override
@@ -242,7 +242,13 @@ public final class HomeState implements ShardState {
     public void read(ByteReader reader, int formatVersion, List<byte[]> chunks) {
         if (formatVersion == 2) {
             tables.forEach(HashedTable::clear);
-            List.of(offlineAvatars, locations, grants, definitionByNodeId, groups.getGroupTable(), verdicts.getTable())
+            List.of(
+                            offlineAvatars,
+                            locations,
+                            grants.getTable(),
+                            definitionByNodeId,
+                            groups.getGroupTable(),
+                            verdicts.getTable())
                     .forEach(table -> table.readFormat2(reader));
         } else {
             split.read(reader);
@@ -370,10 +376,8 @@ public final class HomeState implements ShardState {
                 : null;
     }
 
-    /** Returns the avatar that was granted the item, or 0. */
-    long findGrantee(long itemId) {
-        Grant grant = grants.get(itemId);
-        return grant == null ? 0 : grant.avatarId;
+    Grants getGrants() {
+        return grants;
     }
 
     @Nullable
@@ -393,6 +397,7 @@ public final class HomeState implements ShardState {
             case Command.RefuseGroup refuse -> !ownsId(refuse.groupId());
             case Command.ForgetVerdict forget -> !ownsId(forget.groupId());
             case Command.GrantItem grant -> !ownsId(grant.itemId());
+            case Command.StartGrant start -> !ownsId(start.itemId());
             default -> false;
         };
     }
@@ -495,7 +500,8 @@ public final class HomeState implements ShardState {
     private void route(ChannelMessage.ToEntity routed) {
         Location location = locations.get(routed.entityId());
         if (location == null) {
-            boolean creates = routed.message() instanceof EntityMessage.ItemGrant;
+            boolean creates = routed.message() instanceof EntityMessage.ItemGrant
+                    || routed.message() instanceof EntityMessage.GrantOffer;
             Avatar avatar =
                     creates ? removeOrCreateAvatar(routed.entityId()) : offlineAvatars.remove(routed.entityId());
             interactions.receive(avatar, routed.message(), routed.replyHint());
@@ -509,13 +515,6 @@ public final class HomeState implements ShardState {
             parked.add(routed);
             locations.put(new Location(location.avatarId, location.regionId, location.ownershipEpoch, parked));
             metrics.increment("messagesParked");
-        }
-    }
-
-    private void grantItem(Command.GrantItem grant) {
-        if (grants.get(grant.itemId()) == null) {
-            grants.put(new Grant(grant.itemId(), grant.avatarId()));
-            outbox.sendToEntity(grant.avatarId(), 0, new EntityMessage.ItemGrant(grant.itemId()));
         }
     }
 

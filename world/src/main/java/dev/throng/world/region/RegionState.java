@@ -94,7 +94,10 @@ public final class RegionState implements ShardState {
             case ChannelMessage.Format2Assign assign -> format2Area.onAssign(sourceShardId, assign.bounds());
             case ChannelMessage.Format2Recall recall -> format2Area.onRecall(sourceShardId, recall.bounds());
             case ChannelMessage.Format2Return returned -> format2Area.onReturn(sourceShardId, returned.bounds());
-            case ChannelMessage.Installed _, ChannelMessage.ToGroup _, ChannelMessage.ForChildHome _ ->
+            case ChannelMessage.Installed _,
+                    ChannelMessage.ToGroup _,
+                    ChannelMessage.GrantOutcome _,
+                    ChannelMessage.ForChildHome _ ->
                 throw new IllegalStateException("regionId=%d received message=%s".formatted(regionId, message));
         }
     }

@@ -68,6 +68,15 @@ public sealed interface ChannelMessage {
         }
     }
 
+    /** An avatar's answer to {@link EntityMessage.GrantOffer}, for the item's home shard. */
+    @Tag(75)
+    record GrantOutcome(long itemId, boolean accepted) implements Addressed {
+        @Override
+        public long getSubjectId() {
+            return itemId;
+        }
+    }
+
     /** This and the next two are the area protocol of format 2, which only a replay sends. */
     @Tag(5)
     record Format2Assign(Rectangle bounds, int mergeWindowMs) implements ChannelMessage {}

@@ -87,8 +87,13 @@ public sealed interface Command {
     @Tag(8)
     record AdmitGroup(Roster roster) implements ForHome {}
 
+    /** A grant of formats 2 to 4, which no avatar can refuse. */
     @Tag(9)
     record GrantItem(long avatarId, long itemId) implements ForHome {}
+
+    /** Offers the item to the avatar, if the item is new, or its latest grant was refusal number {@code refusalCount}. */
+    @Tag(75)
+    record StartGrant(long avatarId, long itemId, int refusalCount) implements ForHome {}
 
     @Tag(10)
     record DefineShard(ShardDefinition definition) implements ForHome {}

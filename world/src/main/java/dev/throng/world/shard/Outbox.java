@@ -102,6 +102,11 @@ public final class Outbox implements MessageSender {
         send(findHomeShardId(message.groupId()), new ChannelMessage.ToGroup(message));
     }
 
+    @Override
+    public void sendGrantOutcome(long itemId, boolean accepted) {
+        send(findHomeShardId(itemId), new ChannelMessage.GrantOutcome(itemId, accepted));
+    }
+
     public Channels getChannels() {
         return channels;
     }

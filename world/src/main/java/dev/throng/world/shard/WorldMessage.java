@@ -122,9 +122,10 @@ public sealed interface WorldMessage {
     record CreateShard(ShardDefinition definition) implements WorldMessage {}
 
     @Tag(12)
-    record GrantRequest(int shardId, long avatarId, long itemId) implements ForShard {}
+    record GrantRequest(int shardId, long requestId, long avatarId, long itemId, int refusalCount)
+            implements ForShard {}
 
-    /** The item has been granted, now or earlier, to {@code avatarId}. */
+    /** The latest grant of the item was for {@code avatarId}, which has accepted it if {@code refusalCount} is 0, and otherwise refused it. */
     @Tag(13)
-    record GrantReply(long itemId, long avatarId) implements WorldMessage {}
+    record GrantReply(long requestId, long avatarId, int refusalCount) implements WorldMessage {}
 }

@@ -8,6 +8,7 @@ import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.HomeRange;
 import dev.throng.testing.ExpectedFailure;
 import dev.throng.world.entity.Avatar;
@@ -17,10 +18,15 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Grants enlarge an inventory without a limit, while log entries and messages have one. */
+/** An inventory travels in one message, so grants must not enlarge it without a limit. Those of formats 2 to 4 did. */
 class LargeInventoryTest {
     private static final int SPLIT_STEP_COUNT = 5;
+
+    private static final long ITEM_ID = Ids.MIN_GRANTED_ITEM_ID;
+    private static final int MAX_ADDED_COUNT = Limits.MAX_GRANTED_INVENTORY_SIZE - Ids.STARTER_ITEM_COUNT;
 
     private final TestWorld world = new TestWorld();
 
@@ -51,9 +57,67 @@ class LargeInventoryTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void concurrentGrantsStopAtLimit(boolean online) {
+        logInWithItems(1, MAX_ADDED_COUNT - 2);
+        if (!online) {
+            world.runAction(1, new Action.Logout());
+        }
+
+        LongStream.range(ITEM_ID, ITEM_ID + 10).forEach(itemId -> startGrant(1, itemId, 0));
+        world.settle();
+        world.logIn(1, REGION_A);
+        world.startHandoff(1, REGION_B);
+        world.settle();
+
+        assertThat(world.findRegionId(1)).isEqualTo(REGION_B);
+        assertThat(world.getState(1).itemIds()).hasSize(Limits.MAX_GRANTED_INVENTORY_SIZE);
+        assertThat(GatewayMessage.CODEC.encode(new GatewayMessage.Attached(1, world.getState(1))).length)
+                .isLessThanOrEqualTo(SessionLimits.MAX_GATEWAY_MESSAGE_BYTES);
+    }
+
+    @Test
+    void refusedItemIsGrantedByNewRequestButNotByDelayedCopy() {
+        logInWithItems(1, MAX_ADDED_COUNT);
+        startGrant(1, ITEM_ID, 0);
+        world.getShard(world.findHomeShardId(ITEM_ID)).replaceLeader();
+        world.settle();
+        world.getShard(world.findHomeShardId(ITEM_ID)).replaceLeader();
+        world.runAction(1, new Action.Drop(Ids.getStarterItemId(1, 0)));
+        world.runAction(1, new Action.Drop(Ids.getStarterItemId(1, 1)));
+
+        startGrant(1, ITEM_ID, 0);
+        world.settle();
+        assertThat(world.getState(1).itemIds().contains(ITEM_ID)).isFalse();
+
+        for (int refusalCount : new int[] {1, 1, 0, 2}) {
+            startGrant(1, ITEM_ID, refusalCount);
+            startGrant(1, ITEM_ID, refusalCount);
+            world.settle();
+        }
+        assertThat(world.getState(1).itemIds().stream().filter(itemId -> itemId == ITEM_ID))
+                .hasSize(1);
+    }
+
+    @Test
+    void acknowledgedGrantOfEarlierFormatFitsBeyondLimitOnce() {
+        world.setFormatVersion(4);
+        logInWithItems(1, MAX_ADDED_COUNT);
+        world.commitCommand(world.findHomeShardId(ITEM_ID), new Command.GrantItem(1, ITEM_ID));
+
+        world.setFormatVersion(Entry.FORMAT_VERSION);
+        world.logIn(2, REGION_B);
+        startGrant(2, ITEM_ID, 0);
+        world.settle();
+
+        assertThat(world.getState(1).itemIds().getLast()).isEqualTo(ITEM_ID);
+        assertThat(world.getState(2).itemIds()).doesNotContain(ITEM_ID);
+    }
+
     @Test
     @ExpectedFailure("bytes of Attached")
-    void grantedItemsFitInGatewayMessage() {
+    void itemsThatEarlierFormatGrantedFitInGatewayMessage() {
         logInWithItems(1, 530_000);
 
         assertThat(GatewayMessage.CODEC.encode(new GatewayMessage.Attached(1, world.getState(1))).length)
@@ -63,13 +127,17 @@ class LargeInventoryTest {
 
     @Test
     @ExpectedFailure("entryBytes of shardId")
-    void grantedItemsFitInHandoff() {
+    void itemsThatEarlierFormatGrantedFitInHandoff() {
         logInWithItems(1, 1_150_000);
 
         world.startHandoff(1, REGION_B);
         world.settle();
 
         assertThat(world.findRegionId(1)).isEqualTo(REGION_B);
+    }
+
+    private void startGrant(long avatarId, long itemId, int refusalCount) {
+        world.commitCommand(world.findHomeShardId(itemId), new Command.StartGrant(avatarId, itemId, refusalCount));
     }
 
     /** Adds random items to both replicas as their grants would, which is much faster than committing the grants. */

@@ -80,7 +80,7 @@ class RandomInterleavingTest {
         grantedItemIds.forEach((avatarId, expectedIds) -> {
             // A repeated grant finds its record in whichever shard now owns the item.
             expectedIds.forEach(
-                    id -> world.commitCommand(world.findHomeShardId(id), new Command.GrantItem(avatarId, id)));
+                    id -> world.commitCommand(world.findHomeShardId(id), new Command.StartGrant(avatarId, id, 0)));
             world.logIn(avatarId, drawElement(REGION_IDS));
             assertThat(world.getState(avatarId).itemIds().stream().skip(Ids.STARTER_ITEM_COUNT))
                     .containsExactlyElementsOf(expectedIds);
@@ -164,7 +164,7 @@ class RandomInterleavingTest {
 
     private void grantItem(long avatarId, long itemId) {
         int homeId = world.findHomeShardId(itemId);
-        world.commitCommand(homeId, new Command.GrantItem(avatarId, itemId));
+        world.commitCommand(homeId, new Command.StartGrant(avatarId, itemId, 0));
         if (world.getRange(homeId).contains(itemId)) {
             grantedItemIds.computeIfAbsent(avatarId, _ -> new ArrayList<>()).add(itemId);
         }
