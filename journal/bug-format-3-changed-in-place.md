@@ -16,4 +16,5 @@ after its checkpoint is not checked. The refusal comes after `node.json` has bee
 
 ## Test and cost
 
-`StateHashTest.refusesFormat3EntryThatReplaysToAnotherState`, its variant with a rules jar, and two cases that must still open. No cost for a world that replays correctly.
+`StateHashTest.refusesFormat3EntryThatReplaysToAnotherState`, its variant with a rules jar, and two cases that must still open.
+`refusesFormat3InventoryDifferenceAfterCallOfRules` is an expected failure. No cost for a world that replays correctly.

@@ -12,6 +12,7 @@ A lost child then stayed listed as unavailable, which kept the cluster unhealthy
 
 **Test.** `HomeSplitAbortTest`, which failed before.
 
-**Cost.** An abandoned child keeps its rows. A copy that format 3 started has no list of candidates, so it cannot be aborted.
+**Cost.** An abandoned child keeps its rows. A copy that format 3 started has no list of candidates, so it cannot be aborted
+(`HomeSplitTest.abortEndsCopyOfEarlierFormatToLostChild`, an expected failure). Aborting it anyway was rejected: the next candidate could reuse the identifier of a forgotten one, which would give one shard two memberships.
 
 **Return of the child.** A reviewer, a model, doubted that a child may return after the abort. It stays idle, and the next candidate gets the range (`childThatReturnsAfterAbortReceivesNoRange`).

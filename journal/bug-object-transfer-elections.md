@@ -25,7 +25,8 @@ cached hash with that of a restored table, and `FormatVersionTest` shows that th
 
 Five nodes on three shared CPUs, with default options, then moved 142,400 objects in about 35 s during a drain. The longest acknowledgement gap was 311 ms.
 Before that drain, while the 160,000 objects were created and 60 players logged in, leadership had still changed, with one gap of 1,945 ms. Its cause was not
-isolated. A checkpoint still encodes all objects of a region in one step on the world thread.
+isolated. A checkpoint still encodes all objects of a region in one step on the world thread
+(`ObjectMoverTest.snapshotEncodesBoundedPartOfManyObjectsInOneStep`, an expected failure). Encoding them later needs copy-on-write rows, but every tick changes the rows in place; that was not built.
 
 ## Cost
 

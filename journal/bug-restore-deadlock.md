@@ -19,7 +19,12 @@ Random nonces cannot tell that case from archives of several backups (`JoinPolic
 
 **Also open,** found by the operations tester, a model: of eight founders, nodes 4 to 8 ran, and then nodes 1 to 5, before the backup. If 1 to 5 start the restored world first, 6 to 8 match only two of five members,
 and no member proves that it knows all last runs, since a started node omits the nonces of members. They wait for every shard, which needs them; where it does not, their replicas are rebuilt. Starting all nodes together avoids it
-(`JoinPolicyTest.lateNodeJoinsAfterOverlappingPartialRestarts`). No fix was tried: publishing every nonce would make each entry grow with the cluster, and accepting one match would admit archives of another backup.
+(`JoinPolicyTest.lateNodeJoinsAfterOverlappingPartialRestarts`). Accepting one match would admit archives of another backup.
+
+Publishing every nonce until all shards are available was built, let the late node join, and was withdrawn as unsafe. A late node sees some members that know its last run, and some that know another.
+If that other run is earlier, its archive belongs to the backup. If it is later, the archive is a rolled-back disk. Random nonces have no order, so the two cases differ only by a renaming, and any rule accepts both or neither.
+The majority rule therefore already admits an earlier archive if most members never heard of the node's later run (`lateNodeOfEarlierBackupWaitsAfterOverlappingPartialRestarts`, an expected failure, not tried on real processes).
+All three cases need ordered runs, which existing archives lack, and which would change the formats of `peers.json` and the registry.
 
 ## Tests and cost
 

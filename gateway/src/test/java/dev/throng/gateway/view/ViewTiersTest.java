@@ -19,11 +19,14 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -464,6 +467,28 @@ class ViewTiersTest {
         assertThat(client.countEntities(Tier.FIRST)).isGreaterThan(100);
         assertThat(client.decoder.getEntities().size()).isGreaterThan(1_000);
         client.assertNearestVisible();
+    }
+
+    /** The next selection and the paced entries, of which each frame has 64, take over 1 s together. */
+    @Test
+    @ExpectedFailure("missing avatars 1 s after the arrival")
+    void manyViewsFillWithinOneSecondAfterCrowdArrives() {
+        var field = new Rectangle(FAR_X - 3_000, Y - 3_000, FAR_X + 3_000, Y + 3_000);
+        List<CheckedClient> clients = world.addCrowd(1_300, field).stream()
+                .map(avatar -> world.connectClient(avatar, 1))
+                .toList();
+        world.runFor(1_000);
+
+        world.addCrowd(9_000, field);
+        List<CheckedClient> sampledClients = clients.subList(0, 40);
+        Map<CheckedClient, List<FakeEntity>> nearestByClient = sampledClients.stream()
+                .collect(Collectors.toMap(client -> client, client -> client.listNearestAvatars(900)));
+        world.runFor(1_000);
+
+        long missingCount = sampledClients.stream()
+                .flatMap(client -> nearestByClient.get(client).stream().filter(other -> client.findTier(other) == null))
+                .count();
+        assertThat(missingCount).as("missing avatars 1 s after the arrival").isZero();
     }
 
     @Test

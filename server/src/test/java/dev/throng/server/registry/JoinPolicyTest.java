@@ -283,6 +283,25 @@ class JoinPolicyTest {
     void lateNodeJoinsAfterOverlappingPartialRestarts() throws Exception {
         backupNodeIds = List.of(1, 2, 3, 4, 5, 6, 7, 8);
         backupNonces = Map.of(1, 11L, 2, 20L, 3, 30L, 4, 40L, 5, 51L, 6, 61L, 7, 71L, 8, 81L);
+        registerMembersAfterOverlappingRestarts();
+        assertThat(decide(BACKUP, RESTORED))
+                .as("decision of a late node of the same backup")
+                .isEqualTo(new Prepare(RESTORED));
+    }
+
+    /** As in the previous test, but the archive of node 1 is from a backup before its run with nodes 5 to 8, of which 2 to 4 never heard. */
+    @Test
+    @ExpectedFailure("decision of a late node of an earlier backup")
+    void lateNodeOfEarlierBackupWaitsAfterOverlappingPartialRestarts() throws Exception {
+        backupNodeIds = List.of(1, 2, 3, 4, 5, 6, 7, 8);
+        backupNonces = Map.of(1, 10L, 2, 20L, 3, 30L, 4, 40L, 5, 50L, 6, 60L, 7, 70L, 8, 80L);
+        registerMembersAfterOverlappingRestarts();
+        assertThat(decide(BACKUP, RESTORED))
+                .as("decision of a late node of an earlier backup")
+                .isInstanceOf(Wait.class);
+    }
+
+    private void registerMembersAfterOverlappingRestarts() {
         memberIds = Set.of(2, 3, 4, 5, 6);
         for (int nodeId : memberIds) {
             register(
@@ -292,9 +311,6 @@ class JoinPolicyTest {
                     nodeId,
                     Map.of(nodeId, 10L * nodeId + 2, 1, nodeId >= 5 ? 11L : 10L));
         }
-        assertThat(decide(BACKUP, RESTORED))
-                .as("decision of a late node of the same backup")
-                .isEqualTo(new Prepare(RESTORED));
     }
 
     /** Nodes 2 and 3 come from another backup, but neither backup has boot nonces. */

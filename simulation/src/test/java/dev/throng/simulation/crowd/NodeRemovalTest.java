@@ -7,8 +7,10 @@ import static dev.throng.simulation.crowd.Populations.rectangle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.NodeState;
 import dev.throng.protocol.node.UnavailableShard;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -117,6 +119,33 @@ class NodeRemovalTest {
         runSeconds(3);
 
         assertThat(run.cluster.listStatuses()).noneMatch(WorldStatus::ready);
+    }
+
+    /** Like those of 0.2.0, the nodes of this cluster store no removal. */
+    @Test
+    @ExpectedFailure("removed nodes after the restart")
+    void removalOfFounderThatNoNodeHasStoredSurvivesRestartOfAllNodes() {
+        startCluster(1);
+        WorldCluster.Node founder = run.cluster.getNode(5);
+        founder.setDecommissioning(true);
+        deleteNodesWhenDecommissioned(List.of(founder));
+        runSeconds(1);
+        assertThat(listRemovedNodeIds()).containsExactly(founder.nodeId);
+
+        List<WorldCluster.Node> remainingNodes = run.cluster.listRunningNodes();
+        remainingNodes.forEach(WorldCluster.Node::kill);
+        remainingNodes.forEach(WorldCluster.Node::restart);
+        runSeconds(10);
+
+        assertThat(run.cluster.listStatuses()).allMatch(WorldStatus::ready);
+        assertThat(listRemovedNodeIds()).as("removed nodes after the restart").containsExactly(founder.nodeId);
+    }
+
+    private List<Integer> listRemovedNodeIds() {
+        return run.cluster.getNode(1).getWorld().getDirectory().listNodes().stream()
+                .filter(node -> node.state() == NodeState.DECOMMISSIONED)
+                .map(node -> node.descriptor().nodeId())
+                .toList();
     }
 
     private void startCluster(long seed) {

@@ -2,6 +2,7 @@ package dev.throng.world.region;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
@@ -15,6 +16,7 @@ import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.UnretainedStreams;
 import dev.throng.rules.GameRules;
+import dev.throng.testing.ExpectedFailure;
 import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.GroundObject;
@@ -120,6 +122,22 @@ class ObjectMoverTest {
                         .map(object -> object.x() < BORDER_X)
                         .distinct())
                 .containsExactly(true);
+    }
+
+    /** The world thread takes a snapshot between two ticks. Its chunks may be encoded later, but the bytes of the writer may not. */
+    @Test
+    @ExpectedFailure("bytes that one step of a snapshot encodes")
+    void snapshotEncodesBoundedPartOfManyObjectsInOneStep() {
+        for (int index = OBJECT_COUNT + 1; index <= 160_000; index++) {
+            state.getEntities().add(new GroundObject(Ids.createAllocatedId(REGION_ID, index), index));
+        }
+        var writer = new ByteWriter();
+
+        var _ = state.write(writer);
+
+        assertThat(writer.size())
+                .as("bytes that one step of a snapshot encodes")
+                .isLessThanOrEqualTo(1 << 20);
     }
 
     private void advertiseLeaf(int regionId, Rectangle bounds) {

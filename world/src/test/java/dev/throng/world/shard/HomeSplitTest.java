@@ -9,6 +9,10 @@ import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.HomeRange;
+import dev.throng.protocol.node.ShardIds;
+import dev.throng.replication.ShardDefinition;
+import dev.throng.testing.ExpectedFailure;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +81,35 @@ class HomeSplitTest {
 
         assertThat(world.findRegionId(friendId)).isEqualTo(REGION_B);
         assertThat(world.getState(friendId).itemIds()).hasSize(Ids.STARTER_ITEM_COUNT - 1);
+    }
+
+    @Test
+    void abortEndsCopyToLostChild() {
+        assertAbortEndsCopy(Entry.FORMAT_VERSION);
+    }
+
+    @Test
+    @ExpectedFailure("range of the second child")
+    void abortEndsCopyOfEarlierFormatToLostChild() {
+        assertAbortEndsCopy(3);
+    }
+
+    /** The parent shows that it is idle by starting a copy to another child, which then gets the range. */
+    private void assertAbortEndsCopy(int formatVersion) {
+        int lostChildId = ShardIds.ofAddedHome(2, movedRange.index());
+        world.setFormatVersion(formatVersion);
+        world.commitCommand(parentId, new Command.DefineChild(new ShardDefinition(lostChildId, List.of())));
+        world.commitCommand(parentId, new Command.StartSplit(lostChildId));
+        world.setFormatVersion(Entry.FORMAT_VERSION);
+        world.blockLink(parentId, lostChildId);
+
+        world.commitCommand(parentId, new Command.AbortSplit(lostChildId));
+        int childId = world.startSplit(parentId);
+        for (int step = 0; step <= SLICE_COUNT; step++) {
+            advanceSplit();
+        }
+
+        assertThat(world.getRange(childId)).as("range of the second child").isEqualTo(movedRange);
     }
 
     private void copyAllSlices() {

@@ -4,6 +4,7 @@ import static dev.throng.world.shard.TestWorld.REGION_A;
 import static dev.throng.world.shard.TestWorld.REGION_B;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Action;
@@ -12,6 +13,7 @@ import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.InputRecords;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,6 +63,27 @@ class StateHashTest {
     /** The difference could come from rules that are not deterministic, and such a world must open. */
     @Test
     void acceptsFormat3DifferenceAfterCallOfRules() {
+        callRulesOnFollowerAlone();
+
+        world.getShard(REGION_B).compareFollower(1);
+        world.getShard(REGION_B).compareFollower(VersionedRules.NO_RULES_ID);
+
+        assertThat(world.getCounter(WorldStatus.STATE_DIVERGENCES)).isEqualTo(2);
+    }
+
+    /** No rules can change an inventory, but the hash does not show which part of the state differs. */
+    @Test
+    @ExpectedFailure("refusal of the unreleased build's entry")
+    void refusesFormat3InventoryDifferenceAfterCallOfRules() {
+        callRulesOnFollowerAlone();
+        world.getShard(REGION_B).getFollowerAvatar(2).addItem(8);
+
+        assertThat(catchThrowable(() -> world.getShard(REGION_B).compareFollower(1)))
+                .as("refusal of the unreleased build's entry")
+                .hasMessageContaining("cannot interpret");
+    }
+
+    private void callRulesOnFollowerAlone() {
         world.setFormatVersion(3);
         var records = new ByteWriter();
         InputRecords.write(
@@ -71,11 +94,6 @@ class StateHashTest {
                 new Input(0, 0, 0, 0, new Action.Custom(new byte[1])),
                 0);
         world.getShard(REGION_B).compareFollower(1, new Entry.InputBatch(1, records.toByteArray()));
-
-        world.getShard(REGION_B).compareFollower(1);
-        world.getShard(REGION_B).compareFollower(VersionedRules.NO_RULES_ID);
-
-        assertThat(world.getCounter(WorldStatus.STATE_DIVERGENCES)).isEqualTo(2);
     }
 
     @Test
