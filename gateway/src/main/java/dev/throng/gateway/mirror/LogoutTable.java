@@ -20,7 +20,10 @@ public final class LogoutTable {
     /** What a home shard last answered about an avatar. {@code lastVersion} is that of its last logout, if it is offline. */
     public record HomeAnswer(boolean offline, long lastVersion, long receivedMs, long runningNs) {}
 
+    private record LogoutTime(long timeMs, long runningNs) {}
+
     private final Map<Key, Logout> logouts = new ConcurrentHashMap<>();
+    private final Map<Key, LogoutTime> logoutTimes = new ConcurrentHashMap<>();
     private final Map<Long, HomeAnswer> homeAnswersByAvatarId = new ConcurrentHashMap<>();
     private final RegionTable regions;
 
@@ -48,6 +51,12 @@ public final class LogoutTable {
         return region == null || region.progress.confirmedMs() < logout.reportedMs;
     }
 
+    /** Returns when the home shard applied the logout, or {@link Mirror#NEVER_MS} if no report has dated it. */
+    public long findLogoutTimeMs(long avatarId, long version) {
+        LogoutTime time = logoutTimes.get(new Key(avatarId, version));
+        return time == null ? Mirror.NEVER_MS : time.timeMs;
+    }
+
     public @Nullable HomeAnswer findHomeAnswer(long avatarId) {
         return homeAnswersByAvatarId.get(avatarId);
     }
@@ -65,15 +74,17 @@ public final class LogoutTable {
 
     /** Returns whether the mirror lacks the logout's version. */
     boolean addReport(WorldNotice.LoggedOut report, long nowMs, long runningNs) {
-        return logouts.computeIfAbsent(
-                                new Key(report.avatarId(), report.version()),
-                                _ -> new Logout(report.regionId(), null, 0, nowMs, runningNs))
-                        .state
+        var key = new Key(report.avatarId(), report.version());
+        if (report.ageMs() != WorldNotice.LoggedOut.UNKNOWN_AGE_MS) {
+            logoutTimes.put(key, new LogoutTime(nowMs - report.ageMs(), runningNs));
+        }
+        return logouts.computeIfAbsent(key, _ -> new Logout(report.regionId(), null, 0, nowMs, runningNs)).state
                 == null;
     }
 
     void removeLogoutsBefore(long runningNs) {
         logouts.values().removeIf(logout -> logout.runningNs < runningNs);
+        logoutTimes.values().removeIf(time -> time.runningNs < runningNs);
         homeAnswersByAvatarId.values().removeIf(answer -> answer.runningNs < runningNs);
     }
 }

@@ -109,7 +109,7 @@ public final class ClientView {
         servedMs = nowMs;
         schedulerIndex = context.scheduler.addView(this, nowMs);
         marks = new FirstTierMarks(context, lists.first, schedulerIndex, nowMs);
-        selection = new TierSelection(context, lists, interests);
+        selection = new TierSelection(context, lists, interests, owedChats);
         secondTier = new SecondTierSchedule(context.secondTierPhase);
         for (ViewCursor.Entry entry : cursor) {
             boolean stranger = entry.entityId() != avatarId && !interests.isRelated(entry.entityId());

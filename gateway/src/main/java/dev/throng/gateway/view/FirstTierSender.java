@@ -226,7 +226,9 @@ final class FirstTierSender {
      */
     private void rejectClaim(int index, long nowMs) {
         boolean searched = verifier.searchOwnAreas(nowMs);
-        if (verifier.hasOwnPositions() && ownHistory.tryLoad() && searched) {
+        boolean leadsToChat = (owedChats.hasUnreadPassedNotices() && list.hasFlag(index, FirstTierList.MARKED))
+                || owedChats.tryDeferPassedNotices(list.entityIds[index]);
+        if (verifier.hasOwnPositions() && ownHistory.tryLoad() && searched && !leadsToChat) {
             resetRequired |= !ownHistory.isCursorRecent();
             flagEntry(index, FirstTierList.ENDED);
         } else {

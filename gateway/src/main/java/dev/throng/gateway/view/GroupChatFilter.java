@@ -37,6 +37,10 @@ final class GroupChatFilter {
         return groupId;
     }
 
+    long getSinceMs() {
+        return sinceMs;
+    }
+
     void setGroup(long newGroupId, long newSinceMs) {
         groupId = newGroupId;
         sinceMs = newSinceMs;

@@ -6,6 +6,8 @@ import dev.throng.gateway.mirror.EntityTable;
 import dev.throng.gateway.mirror.LogoutTable;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.stream.EntityState;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.ChatNotice;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +34,9 @@ final class MemberEntries {
 
     /** Only after so long a wait for a member's region can its frames from the time of the wait have expired. */
     private static final long MIN_EXPIRY_WAIT_MS = 5_000;
+
+    /** The notice of an older chat has arrived, unless a fault has delayed it. A late one causes a reset. */
+    private static final long NOTICE_TIMEOUT_MS = 2 * ChatNotice.Key.INTERVAL_MS + ChatNotice.Key.DELAY_MS;
 
     private final ViewContext context;
     private final ViewLists lists;
@@ -81,7 +86,7 @@ final class MemberEntries {
         this.interests = interests;
         this.ownHistory = ownHistory;
         this.owedChats = owedChats;
-        unreadSessions = new UnreadSessions(context.mirror.logouts, owedChats);
+        unreadSessions = new UnreadSessions(context.mirror.logouts, owedChats, ownHistory, resumed);
         this.resumed = resumed;
         openedMs = nowMs;
         sinceMs = Math.max(startMs, nowMs - MAX_ANSWER_DELAY_MS);
@@ -203,7 +208,9 @@ final class MemberEntries {
                 createNoticeFilter(latest, member));
         boolean needsOwnHistory = resumed
                 && !ownHistory.isLoaded()
-                && (firstUnreadVersion != 0 || (search.entryState != null && search.chatTimeMs < openedMs));
+                && (firstUnreadVersion != 0
+                        || search.hasUnlistedChat
+                        || (search.entryState != null && search.chatTimeMs < openedMs));
         boolean formerMember = interests.isFormerMember(avatarId);
         boolean lastChatAwaited = interests.isLastChatAwaited(latest);
         if (lastChatAwaited) {
@@ -215,7 +222,8 @@ final class MemberEntries {
         if (search.pending
                 || (noticed && owedChatTimeMs == Long.MAX_VALUE)
                 || (needsOwnHistory && !ownHistory.tryLoad())
-                || isLogoutReportDue(search, avatarId, nowMs)) {
+                || isLogoutReportDue(search, avatarId, nowMs)
+                || (search.undatedVersion != 0 && isLogoutTimeAwaited(latest))) {
             waiting = true;
             if (shownVersion != 0) {
                 shownVersionsById.put(avatarId, shownVersion);
@@ -238,7 +246,10 @@ final class MemberEntries {
                 && latest.isInWorld()
                 && (firstUnreadVersion != 0
                         || nowMs - startTimesMsById.getOrDefault(avatarId, nowMs) > MIN_EXPIRY_WAIT_MS);
-        if (skipsVersions || search.owedVersion <= shownVersion || (noticed && entryState == null)) {
+        if (skipsVersions
+                || mayOweUndatedChat(search, latest, searchSinceMs)
+                || search.owedVersion <= shownVersion
+                || (noticed && entryState == null)) {
             resetRequired = true;
         } else if (entryState != null) {
             context.snapshot.setState(entryState, EntityStatus.LIVE, 0);
@@ -262,13 +273,34 @@ final class MemberEntries {
         long minVersion = owedChats.findFirstVersion(speaker.base.id);
         long datedSinceMs = ownHistory.isLoginUndated() ? openedMs : Mirror.NEVER_MS;
         if (!speaker.isInWorld()) {
-            return new MissedChatSearch.NoticeFilter(minVersion, datedSinceMs, 0);
+            return new MissedChatSearch.NoticeFilter(minVersion, datedSinceMs, 0, Long.MAX_VALUE);
         }
         // An entry at the latest version would pass a chat whose notice is on its way.
         boolean mayEnter = member || interests.isVisible(speaker.base, speaker.position);
-        return ownHistory.isLoginUndated() && !mayEnter
-                ? new MissedChatSearch.NoticeFilter(minVersion, datedSinceMs, interests.getGroupId())
+        long exemptSinceMs = mayEnter ? openedMs - NOTICE_TIMEOUT_MS : Long.MAX_VALUE;
+        return ownHistory.isLoginUndated()
+                ? new MissedChatSearch.NoticeFilter(minVersion, datedSinceMs, interests.getGroupId(), exemptSinceMs)
                 : MissedChatSearch.NoticeFilter.NONE;
+    }
+
+    /** Asks for the report of an offline speaker's logout, until the home shard's answer has that version. */
+    private boolean isLogoutTimeAwaited(EntitySnapshot speaker) {
+        LogoutTable.HomeAnswer answer = context.mirror.logouts.findHomeAnswer(speaker.base.id);
+        if (speaker.isInWorld() || (answer != null && answer.lastVersion() >= speaker.version)) {
+            return false;
+        }
+        context.demand.addAbsentAvatar(speaker.base.id, false);
+        return true;
+    }
+
+    /**
+     * Returns whether the home shard's time of the speaker's logout allows the search's undated chat to lie within the client's
+     * membership. That time is only a bound, so the chat is not sent.
+     */
+    private boolean mayOweUndatedChat(MissedChatSearch search, EntitySnapshot speaker, long searchSinceMs) {
+        long latestTimeMs = context.mirror.logouts.findLogoutTimeMs(speaker.base.id, speaker.version)
+                - (speaker.version - search.undatedVersion) * Limits.TICK_MS;
+        return search.undatedVersion != 0 && latestTimeMs >= Math.max(searchSinceMs, interests.chatFilter.getSinceMs());
     }
 
     /** The previous session can be in a region that only the home shard knows. */

@@ -33,30 +33,31 @@ final class MissedChatSearch {
     /** The last version of the session before that login, or 0. */
     long missingLogoutVersion;
 
+    /** The newest replayed or restored chat that it has ignored although no notice will come for it, or 0. */
+    long undatedVersion;
+
+    /** Whether it has found a group chat whose roster lacks the client. Only the own versions tell whether that is owed. */
+    boolean hasUnlistedChat;
+
     private final NoticeFilter noticeFilter;
 
     /**
      * Ignores a chat before {@code minVersion} whose frame was replayed or restored, and so can have any age. It also ignores one that
-     * can precede {@code datedSinceMs}, if its speaker has sent the client a notice for it. It ignores no chat to {@code exemptGroupId}.
+     * can precede {@code datedSinceMs}, if its speaker has sent the client a notice for it. It ignores no chat to {@code exemptGroupId},
+     * and none that is dated at or after {@code exemptSinceMs}.
      */
-    record NoticeFilter(long minVersion, long datedSinceMs, long exemptGroupId) {
-        static final NoticeFilter NONE = new NoticeFilter(0, 0, 0);
+    record NoticeFilter(long minVersion, long datedSinceMs, long exemptGroupId, long exemptSinceMs) {
+        static final NoticeFilter NONE = new NoticeFilter(0, 0, 0, 0);
 
         boolean ignoresChat(HistoryReader history, int age, long version, long groupId, long avatarId) {
-            if (groupId == exemptGroupId) {
+            if (groupId == exemptGroupId || history.getTimeMs(age) >= exemptSinceMs) {
                 return false;
             }
             long earliestTimeMs = history.getEarliestTimeMs(age);
             if (version >= minVersion || earliestTimeMs == Mirror.NEVER_MS) {
                 return version < minVersion;
             }
-            if (earliestTimeMs >= datedSinceMs) {
-                return false;
-            }
-            VersionRecord record = history.findRecord(age);
-            return record != null
-                    && record.groupChat != null
-                    && record.groupChat.memberIds().contains(avatarId);
+            return earliestTimeMs < datedSinceMs && !isUnlisted(history, age, avatarId);
         }
     }
 
@@ -107,12 +108,18 @@ final class MissedChatSearch {
         for (int age = 0; age < versionCount; age++) {
             long timeMs = history.getTimeMs(age);
             long groupId = timeMs >= sinceMs ? VersionWriter.findChatGroupId(interests.chatFilter, history, age) : 0;
-            EntityState previous = groupId == 0
-                            || interests.sentChats.containsVersion(end.base.id, end.version - age)
-                            || noticeFilter.ignoresChat(
-                                    history, age, end.version - age, groupId, interests.getAvatarId())
-                    ? null
-                    : findPreviousState(history, age);
+            boolean unlisted = timeMs >= sinceMs && isUnlisted(history, age, interests.getAvatarId());
+            hasUnlistedChat |= unlisted;
+            if (groupId == 0 || interests.sentChats.containsVersion(end.base.id, end.version - age)) {
+                continue;
+            }
+            if (noticeFilter.ignoresChat(history, age, end.version - age, groupId, interests.getAvatarId())) {
+                if (unlisted) {
+                    undatedVersion = Math.max(undatedVersion, end.version - age);
+                }
+                continue;
+            }
+            EntityState previous = findPreviousState(history, age);
             if (previous != null) {
                 entryState = previous;
                 chatTimeMs = timeMs;
@@ -121,6 +128,14 @@ final class MissedChatSearch {
                 }
             }
         }
+    }
+
+    /** Returns whether a found version has a group chat whose roster lacks the avatar, which then gets no notice. */
+    private static boolean isUnlisted(HistoryReader history, int age, long avatarId) {
+        VersionRecord record = history.findRecord(age);
+        return record != null
+                && record.groupChat != null
+                && !record.groupChat.memberIds().contains(avatarId);
     }
 
     private static @Nullable EntityState findPreviousState(HistoryReader history, int age) {

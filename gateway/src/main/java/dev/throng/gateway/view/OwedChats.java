@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,9 @@ final class OwedChats {
 
         /** Whether only the speaker's roster had the client as a member. No later search may then take the chat for a missed one. */
         boolean outsideMembership;
+
+        /** Whether its first version is only a bound, so that a search may end at a login. */
+        boolean startUnknown;
 
         OpenNotice(ChatNotice notice, long ownVersion, long readMs) {
             this.notice = notice;
@@ -134,6 +138,16 @@ final class OwedChats {
             open.sinceMs = findFirstUnreadVersion(speakerId) == 0 ? ownHistory.getSessionStartMs() : Mirror.NEVER_MS;
             openNotices.add(open);
         }
+    }
+
+    /** Opens a notice for the chats since {@code sinceMs} of an ended session whose first version is unknown. */
+    void openUnreadSession(long speakerId, long lastVersion, long sinceMs) {
+        long firstVersion = Math.max(1, lastVersion - StreamRequest.RETAINED_FRAME_COUNT);
+        var notice = new ChatNotice(speakerId, firstVersion, lastVersion, ChatNotice.NO_FRAME);
+        var open = new OpenNotice(notice, NO_VERSION, context.mirror.getNowMs());
+        open.sinceMs = sinceMs;
+        open.startUnknown = true;
+        openNotices.add(open);
     }
 
     /** Returns the first version of the speaker's unbounded notices, or 0. */
@@ -342,6 +356,25 @@ final class OwedChats {
         return false;
     }
 
+    /** Returns whether the speaker's entry alone leads a cursor to a chat. It may be removed once the requested deferrals are committed. */
+    boolean tryDeferPassedNotices(long speakerId) {
+        List<OpenNotice> passedNotices =
+                streamBoundedNotices(speakerId).filter(this::isPassed).toList();
+        passedNotices.forEach(open -> requests.requestStatus(open.notice, Status.DEFERRED));
+        return !passedNotices.isEmpty();
+    }
+
+    /** Adds the handles of the former members whose entries must stay until {@link #tryDeferPassedNotices} has taken effect. */
+    void retainFormerMembers(IntArrayList requiredHandles) {
+        for (OpenNotice open : openNotices) {
+            long speakerId = open.notice.speakerId();
+            int index = interests.members.contains(speakerId) ? -1 : firstTier.findEntityIndex(speakerId);
+            if (index >= 0 && firstTier.getHandle(index) != EntityTable.NO_HANDLE && tryDeferPassedNotices(speakerId)) {
+                requiredHandles.addInt(firstTier.getHandle(index));
+            }
+        }
+    }
+
     /** Returns whether a notice of any speaker may name an unsent chat, even if no own version waits for it. */
     boolean hasOpenNotice() {
         return passedNoticesUnread || openNotices.stream().anyMatch(open -> !open.notice.isUnbounded());
@@ -433,7 +466,9 @@ final class OwedChats {
         if (resumed && !ownHistory.tryLoad()) {
             return false;
         }
-        long sinceMs = resumed ? Math.max(open.sinceMs, ownHistory.getLoginMs()) : openedMs;
+        long loginMs = resumed ? ownHistory.getLoginMs() : openedMs;
+        boolean loginTimeUnreliable = ownHistory.mayFollowLogin(notice);
+        long sinceMs = loginTimeUnreliable ? open.sinceMs : resumed ? Math.max(open.sinceMs, loginMs) : loginMs;
         long latestChatTimeMs = context.history.findLatestTimeMs(notice.lastFrame());
         if (latestChatTimeMs < sinceMs) {
             return true;
@@ -444,14 +479,16 @@ final class OwedChats {
             long checkedVersion = open.entryEndVersion != 0 ? open.entryEndVersion : notice.firstVersion() - 1;
             var search = new MissedChatSearch(
                     context, interests, speaker, checkedVersion, sinceMs, MissedChatSearch.NoticeFilter.NONE);
+            boolean complete = search.complete || (open.startUnknown && search.missingLogoutVersion != 0);
             if (search.pending) {
                 return false;
-            } else if (search.complete && search.owedVersion > notice.lastVersion()) {
+            } else if (complete && search.owedVersion > notice.lastVersion()) {
                 open.outsideMembership =
                         search.entryState != null && search.entryState.version() < notice.lastVersion();
                 return true;
-            } else if (search.complete) {
+            } else if (complete) {
                 open.chatTimeMs = search.chatTimeMs;
+                resetRequired |= loginTimeUnreliable && search.chatTimeMs < loginMs;
                 resetRequired |= open.entryEndVersion == 0 && firstTier.containsEntity(notice.speakerId());
                 interests.addFormerMember(notice.speakerId());
                 return false;

@@ -7,7 +7,10 @@ import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.stream.VersionRecord;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.ChatNotice;
 import dev.throng.protocol.node.MembershipChange;
+import java.util.HashMap;
+import java.util.Map;
 
 /** What a resumed view learns from its own avatar's versions before the resume, since a cursor has no times. */
 final class OwnHistory {
@@ -18,6 +21,14 @@ final class OwnHistory {
     private final Interests interests;
     private final long cursorVersion;
     private final long openedMs;
+
+    /** The notices that the region's leader applied as a follower, with its times for them. */
+    private final Map<ChatNotice, Long> followerTimesMsByNotice = new HashMap<>(0);
+
+    /** The same replica's time for the login, if it applied that as a follower at the tick rate. */
+    private long followerLoginMs = Long.MAX_VALUE;
+
+    private long cursorMs = Mirror.NEVER_MS;
     private boolean loaded;
     private long loginMs = Mirror.NEVER_MS;
     private boolean loginUndated;
@@ -65,6 +76,12 @@ final class OwnHistory {
                 record.chatNotices.forEach(interests.sentChats::addPassedNotice);
             }
             long timeMs = history.getTimeMs(age);
+            if (own.version - age == cursorVersion) {
+                cursorMs = history.getEarliestTimeMs(age);
+            }
+            if (record != null && !history.isTimeExact(age)) {
+                record.chatNotices.forEach(notice -> followerTimesMsByNotice.put(notice, timeMs));
+            }
             boolean changesRoster = hasEvent(history, age, EntityEvent.GroupChanged.class);
             if (changesRoster && history.isTimeExact(age)) {
                 interests.membership.setChangeTime(own.version - age, timeMs);
@@ -74,6 +91,7 @@ final class OwnHistory {
             if (hasEvent(history, age, EntityEvent.SessionStarted.class)) {
                 loginMs = history.getEarliestTimeMs(age);
                 loginUndated = loginMs == Mirror.NEVER_MS;
+                followerLoginMs = loginUndated || history.isTimeExact(age) ? Long.MAX_VALUE : timeMs;
                 break;
             }
         }
@@ -99,6 +117,20 @@ final class OwnHistory {
     /** Returns whether the session can have started at any time of the lookback, because the region's leader has replayed or restored its frames. */
     boolean isLoginUndated() {
         return loginUndated;
+    }
+
+    /**
+     * Returns whether the notice's chat can follow the login although {@link #getLoginMs} is later than the chat. A follower's lag
+     * delays its times for the login and the notice alike, so their difference is right.
+     */
+    boolean mayFollowLogin(ChatNotice notice) {
+        return followerTimesMsByNotice.getOrDefault(notice, Mirror.NEVER_MS) - ChatNotice.Key.DELAY_MS
+                >= followerLoginMs;
+    }
+
+    /** Returns the earliest time of the cursor's own version, or {@link Mirror#NEVER_MS} if that precedes the lookback or was replayed. */
+    long getCursorMs() {
+        return cursorMs;
     }
 
     boolean isLoaded() {

@@ -9,11 +9,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Opens a notice for the sessions of a member that one view has not read. Their own notices can be late, and a speaker whose roster
  * lacks the client sends none. The evidence is a change in the home shard's answers: the member is online, or its last version has grown.
- * The notice of an online member is unbounded and has no timeout. It makes a later view search from the same version.
+ * The notice of an online member is unbounded and has no timeout. It makes a later view search from the same version. For a session that ended
+ * before a resumed view's first answer, the evidence is the home shard's time of the logout.
  */
 final class UnreadSessions {
     /** A view normally reads a session, and the session's own notices arrive, within this time after its start or end. */
     private static final long READ_TIMEOUT_MS = 1_000;
+
+    /** The previous view has stored a notice for any unread session that ended this long before its cursor. */
+    private static final long NOTICE_STORAGE_DELAY_MS = 2 * READ_TIMEOUT_MS;
 
     private static final long NO_TIME_MS = Long.MAX_VALUE;
 
@@ -25,13 +29,22 @@ final class UnreadSessions {
         boolean versionKnown;
 
         long unreadSinceMs = NO_TIME_MS;
+
+        /** The logout in a resumed view's first answer, until it has been checked, and otherwise 0. */
+        long firstLogoutVersion;
+
+        long firstAnswerMs;
     }
 
     private final LogoutTable logouts;
     private final OwedChats owedChats;
+    private final OwnHistory ownHistory;
+    private final boolean resumed;
     private final Map<Long, Member> membersById = new HashMap<>(0);
 
-    UnreadSessions(LogoutTable logouts, OwedChats owedChats) {
+    UnreadSessions(LogoutTable logouts, OwedChats owedChats, OwnHistory ownHistory, boolean resumed) {
+        this.ownHistory = ownHistory;
+        this.resumed = resumed;
         this.logouts = logouts;
         this.owedChats = owedChats;
     }
@@ -55,7 +68,12 @@ final class UnreadSessions {
         if (member == null) {
             member = new Member();
             member.knownVersion = answer.lastVersion();
+            member.firstLogoutVersion = resumed ? answer.lastVersion() : 0;
+            member.firstAnswerMs = nowMs;
             membersById.put(avatarId, member);
+        }
+        if (member.firstLogoutVersion > checkedVersion && nowMs - member.firstAnswerMs >= READ_TIMEOUT_MS) {
+            checkFirstLogout(avatarId, member);
         }
         long readVersion = Math.max(member.knownVersion, checkedVersion);
         if (answer.offline() && answer.lastVersion() <= readVersion) {
@@ -84,6 +102,21 @@ final class UnreadSessions {
     void removeMember(long avatarId) {
         membersById.remove(avatarId);
         owedChats.closeUnboundedNotices(avatarId);
+    }
+
+    /** Opens a notice if the session of the first answer can have ended in the client's absence, and its region is silent. */
+    private void checkFirstLogout(long avatarId, Member member) {
+        long version = member.firstLogoutVersion;
+        if (logouts.isAwaited(avatarId, version) && !owedChats.hasOpenNotice(avatarId)) {
+            if (!ownHistory.tryLoad()) {
+                return;
+            }
+            long sinceMs = Math.max(ownHistory.getSessionStartMs(), ownHistory.getCursorMs() - NOTICE_STORAGE_DELAY_MS);
+            if (!ownHistory.isLoginUndated() && logouts.findLogoutTimeMs(avatarId, version) >= sinceMs) {
+                owedChats.openUnreadSession(avatarId, version, sinceMs);
+            }
+        }
+        member.firstLogoutVersion = 0;
     }
 
     /** An earlier view's notice replaces the first answer. */

@@ -86,22 +86,53 @@ class EarlierGroupChatTest {
     }
 
     @Test
-    @ExpectedFailure("chats before the login")
     void withholdsChatOfEarlierSessionFromNearbyFormerMember() {
         assertNoChat(resumeAfterLeavingGroup(2_000, false));
     }
 
     @Test
-    @ExpectedFailure("chats before the login")
     void withholdsChatOfEarlierSessionFromMemberOfLaterGroup() {
         assertNoChat(resumeAfterLeavingGroup(2_000_000, true));
     }
 
-    /** The listener logs in 2 s after the chat, and leaves the group while the speaker is offline. */
+    @Test
+    @ExpectedFailure("chats before the login")
+    void withholdsChatJustBeforeLoginFromNearbyFormerMember() {
+        world.chatNoticeDelayMs = 1_500;
+        assertNoChat(resumeAfterLeavingGroup(2_000, false, 500));
+    }
+
+    @Test
+    void resetsListenerIfNoticeOfNearbyFormerMemberIsLate() {
+        world.chatNoticeDelayMs = 4_000;
+        listener.addEvent(new EntityEvent.SessionStarted(1));
+        speaker.x = 2_000;
+        speaker.forcedShardId = world.getHomeId();
+        world.runFor(100);
+        CheckedClient client = connectListener();
+        client.disconnect();
+        restoreListenerRegion();
+        world.logIn(speaker);
+        world.runFor(100);
+        sendChat();
+        listener.addEvent(new EntityEvent.GroupChanged(Roster.NONE));
+        world.runFor(3_000);
+
+        client.connect(2);
+        world.runFor(3_000);
+
+        assertThat(client.resetCount).isOne();
+    }
+
     private CheckedClient resumeAfterLeavingGroup(int speakerX, boolean joinsLaterGroup) {
+        return resumeAfterLeavingGroup(speakerX, joinsLaterGroup, 2_000);
+    }
+
+    /** The listener logs in {@code loginDelayMs} after the chat, and leaves the group while the speaker is offline. */
+    private CheckedClient resumeAfterLeavingGroup(int speakerX, boolean joinsLaterGroup, int loginDelayMs) {
         sendChat();
         speaker.forcedShardId = world.getHomeId();
-        world.runFor(2_000);
+        world.runFor(loginDelayMs);
         listener.forcedShardId = world.getHomeId();
         world.runFor(100);
         listener.addEvent(new EntityEvent.SessionStarted(2));

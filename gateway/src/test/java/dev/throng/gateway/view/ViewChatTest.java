@@ -813,12 +813,98 @@ class ViewChatTest {
 
     /** The first view of the member's session ends before it has opened a notice, and the second has no earlier answer to compare. */
     @Test
-    @ExpectedFailure("neither the chat nor a reset")
     void reportsExpiredChatWithoutNoticeOfSessionWithinDisconnection() {
+        assertExpiredSessionWithinDisconnectionIsReported(false);
+    }
+
+    @Test
+    @ExpectedFailure("neither the chat nor a reset")
+    void reportsExpiredChatWithoutNoticeOfSessionBeforeHomeFailover() {
+        assertExpiredSessionWithinDisconnectionIsReported(true);
+    }
+
+    /** The speaker has had an earlier session, whose logout is no longer reported. */
+    @ParameterizedTest
+    @CsvSource({"0, 200", "1, 200", "0, 3000", "1, 3000"})
+    void sessionWithinDisconnectionCausesNoResetIfItsRegionAnswersLate(int chatCount, int absenceMs) {
+        logInSpeaker(FARTHER_X);
+        logOutSpeaker();
+        world.runFor(13_000);
+        speaker.removeLogoutReports();
+        CheckedClient client = connectListener();
+        client.disconnect();
+        world.network.blocked = (senderId, _) -> senderId == 2;
+        logInSpeaker(FAR_X);
+        speaker.roster = new Roster(7, 1, List.of(2L));
+        sendChats(chatCount);
+        logOutSpeaker();
+        world.runFor(absenceMs);
+        client.connect(1);
+        world.runFor(3_000);
+        world.network.blocked = (_, _) -> false;
+        world.runFor(12_000);
+        assertReceivedAll(client);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void deliversChatWithoutNoticeOfSessionWithinDisconnection(int nodeId) {
+        CheckedClient client = connectListener();
+        client.disconnect();
+        logInSpeaker(FAR_X);
+        speaker.roster = new Roster(7, 1, List.of(2L));
+        sendChats(1);
+        logOutSpeaker();
+        world.runFor(4_000);
+        client.connect(nodeId);
+        assertReceivedAll(client);
+    }
+
+    @Test
+    void unreachableRegionOfSessionBeforeDisconnectionCausesNoReset() {
+        logInSpeaker(FAR_X);
+        CheckedClient client = world.connectClient(listener, 2);
+        world.runFor(1_000);
+        sendChats(1);
+        logOutSpeaker();
+        world.runFor(3_000);
+        world.network.blocked = (senderId, _) -> senderId == 2;
+        client.connect(1);
+        world.runFor(12_000);
+        assertReceivedAll(client);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaveCausesNoResetWhileNoticeOfStaleSpeakerIsOpen(boolean reconnects) {
+        logInSpeaker(FAR_X);
+        CheckedClient client = connectListener();
+        world.network.blocked = (senderId, _) -> senderId == 2;
+        world.runFor(1_000);
+        sendChats(1);
+        world.runFor(3_000);
+        changeRosters(Roster.NONE, new Roster(7, 3, List.of(2L)));
+        if (reconnects) {
+            client.connect(1);
+        }
+        world.runFor(1_000);
+        speaker.addEvent(new EntityEvent.Teleported(2, 0, FARTHER_X, 0, 0));
+        world.runFor(1_500);
+        world.network.blocked = (_, _) -> false;
+
+        assertReceivedAll(client);
+        assertThat(client.findTier(speaker)).isNull();
+        assertThat(client.maxSeenX).isLessThan(FARTHER_X);
+    }
+
+    private void assertExpiredSessionWithinDisconnectionIsReported(boolean changesHomeLeader) {
         CheckedClient client = connectListener();
         client.disconnect();
         sendChatOfUnreachableSession(new Roster(7, 1, List.of(2L)));
         world.runFor(500);
+        if (changesHomeLeader) {
+            world.changeHomeLeader();
+        }
         client.connect(1);
         world.runFor(11_000);
         world.network.blocked = (_, _) -> false;
@@ -899,17 +985,22 @@ class ViewChatTest {
 
     @Test
     void deliversChatWithoutNoticeOfOfflineSpeakerAfterLeaderChange() {
-        assertReceivedAll(resumeAfterChatWithoutNotice(false));
+        assertReceivedAll(resumeAfterChatWithoutNotice(false, false));
+    }
+
+    @Test
+    void deliversRestoredChatWithoutNoticeOfOfflineSpeaker() {
+        assertChatOrReset(resumeAfterChatWithoutNotice(true, false));
     }
 
     @Test
     @ExpectedFailure("neither the chat nor a reset")
-    void deliversRestoredChatWithoutNoticeOfOfflineSpeaker() {
-        assertChatOrReset(resumeAfterChatWithoutNotice(true));
+    void deliversRestoredChatWithoutNoticeOfOfflineSpeakerAfterHomeFailover() {
+        assertChatOrReset(resumeAfterChatWithoutNotice(true, true));
     }
 
     /** The speaker's roster does not list the listener yet. If {@code restoresFrames}, the new leader has the chat from a snapshot. */
-    private CheckedClient resumeAfterChatWithoutNotice(boolean restoresFrames) {
+    private CheckedClient resumeAfterChatWithoutNotice(boolean restoresFrames, boolean changesHomeLeader) {
         CheckedClient client = connectListener();
         client.disconnect();
         logInSpeaker(FAR_X);
@@ -917,6 +1008,9 @@ class ViewChatTest {
         sendChats(1);
         logOutSpeaker();
         changeLeaderOfSpeakerRegion(restoresFrames);
+        if (changesHomeLeader) {
+            world.changeHomeLeader();
+        }
         world.runFor(100);
         client.connect(1);
         return client;
@@ -1079,13 +1173,18 @@ class ViewChatTest {
 
     @Test
     void deliversChatAfterLoginThatFollowerAppliedWithin250Ms() {
-        assertChatOrReset(resumeAfterLaggingFollowerTakesOver(200));
+        assertChatOrReset(resumeAfterLaggingFollowerTakesOver(200, 2_000));
+    }
+
+    @Test
+    void deliversChatAfterLoginThatLaggingFollowerHasDatedLate() {
+        assertChatOrReset(resumeAfterLaggingFollowerTakesOver(700, 2_000));
     }
 
     @Test
     @ExpectedFailure("neither the chat nor a reset")
-    void deliversChatAfterLoginThatLaggingFollowerHasDatedLate() {
-        assertChatOrReset(resumeAfterLaggingFollowerTakesOver(700));
+    void deliversChatAfterLoginIfLaggingFollowerTakesOverBeforeNotice() {
+        assertChatOrReset(resumeAfterLaggingFollowerTakesOver(700, 800));
     }
 
     /** The cursor lacks the speaker, and precedes the notice. */
@@ -1127,7 +1226,7 @@ class ViewChatTest {
     }
 
     /** The listener disconnects just after its login, and a member then logs in, chats and logs out. */
-    private CheckedClient resumeAfterLaggingFollowerTakesOver(int lagMs) {
+    private CheckedClient resumeAfterLaggingFollowerTakesOver(int lagMs, int failoverDelayMs) {
         FakeRegion ownRegion = world.regions.getFirst();
         ownRegion.followerLagMs = lagMs;
         world.runFor(1_000);
@@ -1139,7 +1238,7 @@ class ViewChatTest {
         logInSpeaker(FAR_X);
         sendChats(1);
         logOutSpeaker();
-        world.runFor(2_000);
+        world.runFor(failoverDelayMs);
         ownRegion.followerLagMs = 0;
         ownRegion.changeLeader(2);
         world.runFor(100);

@@ -73,9 +73,23 @@ public sealed interface WorldNotice {
     @Tag(21)
     record LogoutApplied(long sessionId, int regionId, AvatarState state) implements WorldNotice {}
 
-    /** A recent session of the avatar ended with {@code version} in {@code regionId}. It precedes the home shard's {@link Located}. */
+    /**
+     * A recent session of the avatar ended with {@code version} in {@code regionId}. It precedes the home shard's {@link Located}.
+     *
+     * @param ageMs the time since the home shard's leader applied the logout, or {@link #UNKNOWN_AGE_MS} if an earlier leader did
+     */
     @Tag(20)
-    record LoggedOut(long avatarId, int regionId, long version) implements WorldNotice {}
+    record LoggedOut(long avatarId, int regionId, long version, int ageMs) implements WorldNotice {
+        public static final int UNKNOWN_AGE_MS = Integer.MAX_VALUE;
+
+        public LoggedOut(long avatarId, int regionId, long version) {
+            this(avatarId, regionId, version, UNKNOWN_AGE_MS);
+        }
+
+        public LoggedOut withAge(int newAgeMs) {
+            return new LoggedOut(avatarId, regionId, version, newAgeMs);
+        }
+    }
 
     /** Asks the gateway to repeat a login with {@code challenge}, if the client still awaits it. */
     @Tag(40)
