@@ -21,10 +21,15 @@ A replayed or restored login has no usable time. The view then takes an offline 
 After such a resume, an offline speaker's chat waits up to 1.5 s for its notice. The log has no commit times, so two cases remain, each with an expected failure in `ViewChatTest`:
 
 - The notice of a chat up to 1.5 s before the login arrives after it, and after the cursor if the client disconnects at once (`deliversNoChatJustBeforeLoginThatNewLeaderHasRestored`). An online speaker outside the cursor is not filtered, since its entry would pass a chat whose notice is on its way.
-- A follower that steadily lags by over 250 ms dates the login too late, and a resumed view skips the unsent chat of that time (`deliversChatAfterLoginThatLaggingFollowerHasDatedLate`, with 700 ms; 200 ms passes).
+- A follower that steadily lags by over 250 ms dates the login too late, and a resumed view skips the unsent chat of that time, if that follower became the leader before the chat's notice arrived (`deliversChatAfterLoginIfLaggingFollowerTakesOverBeforeNotice`).
+
+If the follower has applied the notice too, its lag cancels in the interval between the two. A notice at least 1 s after the login can be of a later chat, so the view resets the session instead of skipping it
+(`deliversChatAfterLoginThatLaggingFollowerHasDatedLate`, a former expected failure). The reset is needless for a chat from 250 to 500 ms before the login, whose notice falls between a disconnection and a later failover.
 
 | Option | Why it was not built |
 | --- | --- |
 | Log each entry's logical time | That clock omits stalls and starts again with the cluster |
+| Apply the 1 s rule to a notice after the failover too | The outage delays that notice, so an ordinary failover would reset listeners |
+| Log the leader's wall clock | A skew between two nodes would lose chat without any failover |
 | Distrust every follower's time | Each ordinary failover would deliver chat from up to 1.5 s before a login |
 | Give the notice the chat's age, and let the member's region drop it if the session is younger | It needs a session age that survives outages and handoffs. It is the next thing to try, and would replace the followers' times |

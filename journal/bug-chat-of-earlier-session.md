@@ -23,5 +23,13 @@ The search of the former member, who was online, found chats from before the log
 
 **Cost.** Such a chat of the present session waits for its notice. It is skipped if the notice is missing, and causes a reset if the speaker enters the view first.
 
-**Open.** A speaker that is in range, or is a member of the listener's new group, enters at once and would pass a chat whose notice is on its way.
-Its chat needs no notice, so it can still precede the login. Two tests of the class are expected failures for that.
+## A nearby speaker, or a member of the new group
+
+Such a speaker enters at once, and would pass a chat whose notice is on its way, so its chat needed no notice.
+
+**Fix.** It needs one once it is 2 s old. A notice that is later than that causes a reset.
+
+**Tests.** `withholdsChatOfEarlierSessionFromNearbyFormerMember` and `withholdsChatOfEarlierSessionFromMemberOfLaterGroup`, which were expected failures, and `resetsListenerIfNoticeOfNearbyFormerMemberIsLate`.
+
+**Open.** A younger chat, or one that a replay has dated late, can still precede the login. Its notice reaches the new session, so waiting for that would not exclude it.
+`withholdsChatJustBeforeLoginFromNearbyFormerMember` is the expected failure.

@@ -26,4 +26,19 @@ In `ViewChatTest`, the former expected failures `reportsExpiredChatOfEarlierSess
 
 A home shard reads an offline avatar's row for each answer, which was not timed. A listener is reset if a member's ended session stays unreadable for 10 s, even if it had no chat.
 
-A view's first answer is its baseline, so a session within a disconnection leaves no evidence. `reportsExpiredChatWithoutNoticeOfSessionWithinDisconnection` is the expected failure.
+## A session within a disconnection
+
+A view's first answer was its baseline, so such a session left no evidence. A home shard's leader now reports the age of each logout that it has applied itself, which peer protocol 8 carries.
+A resumed view opens a notice if that logout can lie in its client's absence and the region is silent for 1 s. The session's first version is unknown, so that notice's search may end at a login.
+
+A new test showed a second loss, which needed no fault: after an absence of 4 s, the view rejected a chat whose roster lacked the listener, because it had not yet loaded the own versions that prove the membership. It now loads them first.
+
+The tests are `reportsExpiredChatWithoutNoticeOfSessionWithinDisconnection` and `deliversChatWithoutNoticeOfSessionWithinDisconnection`, which both failed before. `sessionWithinDisconnectionCausesNoResetIfItsRegionAnswersLate`
+and `unreachableRegionOfSessionBeforeDisconnectionCausesNoReset` require that no reset is needless.
+
+## Open
+
+| Case | Attempt | Expected failure |
+| --- | --- | --- |
+| The home shard's leader has changed since the logout | An inherited logout can have any age, and its region may no longer have the departure, so taking it as evidence would reset listeners after an ordinary failover | `reportsExpiredChatWithoutNoticeOfSessionBeforeHomeFailover` |
+| The speaker is still online, and the client resumes again | An unbounded notice needs the session's first version, which no answer has. With version 1 instead, the next view would reset after any failover of over 1 s | `reportsExpiredChatWithoutNoticeOfOnlineSessionAfterTwoResumes` |

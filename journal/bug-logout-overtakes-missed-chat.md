@@ -14,7 +14,7 @@ On real processes, 20 of 20 listeners got the chat without a reset in both varia
 **Cost.** The result of a group member's `Logout` that follows a resume at once waits for that search, and for 1 s and a reset if a member's region or home shard does not answer.
 The last version does not wait for strangers in other regions.
 
-## Three faults that remained
+## Faults that remained
 
 **Found by** the chat tester, a model. The fixes have unit tests in `ViewChatTest`, each seen to fail before. They were not run on real processes.
 
@@ -22,6 +22,5 @@ The last version does not wait for strangers in other regions.
 |---|---|---|---|
 | Needless resets while a party of 50 logs out | The gate needed one frame in which all members were read, and each logout made one unread | Each member must be read once | `doesNotResetResumedListenerThatLogsOutWhileOtherMembersLogOut` |
 | A logout passed the notice of a stale speaker silently | The gate counted only deferred notices | It counts every bounded notice, and passed ones that are still unread | `resetsListenerThatLogsOutWhileNoticeOfStaleSpeakerIsOpen` |
-| `LeaveGroup` and `Logout` before a resume lost chat silently | An attachment after the logout lists no former members | The session is reset | `deliversChatOrResetsListenerWhoseLogoutPrecedesResume` |
 
-**Cost.** The last reset also happens if nobody chatted. Delivery would need the membership changes in `LogoutApplied`.
+A resume after the logout also [lacked the former members](bug-resume-after-logout-lacks-members.md).

@@ -12,6 +12,12 @@ If an offline speaker's frame was replayed or restored, its chat needs a notice,
 
 ## Cost and what remains
 
-Such a chat waits up to 1.5 s for its notice. It is skipped if the speaker's roster did not list the listener yet and the view had opened no notice itself. An online speaker is not filtered: if its region has no leader during a member's login, the restore dates the chat after that login.
-The expected failures are `deliversRestoredChatWithoutNoticeOfOfflineSpeaker` and `deliversNoOldChatOfOnlineSpeakerThatRegionHasRestored`. Both cases pass if the new leader has applied the frames on time.
-The second did not fail with a login after the restore.
+Such a chat waits up to 1.5 s for its notice. If the speaker's roster did not list the listener yet, none comes, and the chat was skipped silently. The session is now reset if the
+[age of the logout](bug-chat-without-notice.md), less a tick for each later version, puts the chat within the membership. That is only a bound, so sending the chat could show a later member what preceded its join.
+The test is `deliversRestoredChatWithoutNoticeOfOfflineSpeaker`, which was an expected failure.
+
+Two expected failures remain. Both cases pass if the new leader has applied the frames on time.
+
+- `deliversRestoredChatWithoutNoticeOfOfflineSpeakerAfterHomeFailover`: the logout has no age.
+- `deliversNoOldChatOfOnlineSpeakerThatRegionHasRestored`: the speaker's region has no leader during a member's login, and the restore dates the chat after that login. The chat's notice is no evidence,
+  since the region sends it after the outage. No committed fact orders the two. A reset was considered and not built: after a power cut it would hit the members whose chat does follow their login too.

@@ -19,10 +19,8 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.InputRecords;
 import dev.throng.protocol.node.ShardIds;
-import dev.throng.protocol.node.TrackedChatNotices;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntHashSet;
@@ -233,16 +231,8 @@ final class Session implements ViewOwner {
         }
 
         if (state == State.RESUMING && cursor.length > 0) {
-            if (logout.regionId() != 0) {
-                // A resumed view takes the owner from the frames.
-                startStreaming(new WorldNotice.Attached(
-                        logout.regionId(),
-                        0,
-                        sessionId,
-                        sessionEpoch,
-                        logout.state(),
-                        List.of(),
-                        TrackedChatNotices.NONE));
+            if (logout.end().regionId() != 0) {
+                startStreaming(logout.createAttachment(sessionEpoch));
                 return;
             }
 

@@ -377,7 +377,6 @@ public final class ClientView {
         if (firstTier.isResetRequired()
                 || memberEntries.isResetRequired()
                 || owedChats.isResetRequired()
-                || interests.isFormerGroupUnknown()
                 || lastVersionGate.checkTimeout(firstTier.isTruncated(), nowMs)) {
             return false;
         }

@@ -48,9 +48,6 @@ final class Interests {
     /** The version as of which the initial roster and trades are current. */
     private final long attachedVersion;
 
-    /** Whether the attachment follows the logout. It then has no owner, and lists no membership changes. */
-    private final boolean attachedAfterLogout;
-
     /** The open trades. One that precedes the view has {@link Mirror#NEVER_MS}. */
     private final Map<Trade, Long> openingTimesMsByTrade = new LinkedHashMap<>(0);
 
@@ -71,7 +68,6 @@ final class Interests {
     private long appliedVersion;
     private long viewerPosition;
     private boolean rosterChanged;
-    private boolean formerGroupUnknown;
     private int startedSessionEpoch;
     private boolean changed = true;
 
@@ -80,7 +76,6 @@ final class Interests {
         AvatarState state = attached.state();
         avatarId = state.avatarId();
         attachedVersion = state.version();
-        attachedAfterLogout = attached.ownerNodeId() == 0;
         Roster roster = state.roster();
         roster.memberIds().forEach(this::addEntryCandidate);
         members = new GroupMembers(context, avatarId, roster);
@@ -150,11 +145,6 @@ final class Interests {
         return isGroupMember(entity) || (!searchedIds.isEmpty() && searchedIds.contains(entity.id));
     }
 
-    /** Returns whether the client may be owed chat of a group that it has left, and whose members the attachment does not list. */
-    boolean isFormerGroupUnknown() {
-        return formerGroupUnknown;
-    }
-
     boolean hasEntryCandidate() {
         return !entryCandidates.isEmpty();
     }
@@ -196,9 +186,7 @@ final class Interests {
     }
 
     private void onOwnEvent(long version, EntityEvent event, long committedMs) {
-        if (event instanceof EntityEvent.GroupChanged change) {
-            long groupId = change.roster().groupId();
-            formerGroupUnknown |= attachedAfterLogout && (groupId == 0 || groupId != getGroupId());
+        if (event instanceof EntityEvent.GroupChanged) {
             membership.setChangeTime(version, committedMs);
         } else if (event instanceof EntityEvent.TradeOpened opened) {
             openingTimesMsByTrade.replace(opened.trade(), committedMs);

@@ -96,8 +96,7 @@ final class OwnHistory {
             }
         }
         interests.chatFilter.extendMembership(findRosterUnchangedSinceMs());
-        // An attachment that follows the logout lists no membership changes.
-        if (own.isInWorld() && !loginUndated && !interests.membership.hasChanges()) {
+        if (!loginUndated && !interests.membership.hasChanges()) {
             long unchangedSinceMs = openedMs - (long) MembershipChange.RETAINED_VERSION_COUNT * Limits.TICK_MS;
             interests.chatFilter.extendMembership(Math.max(loginMs, unchangedSinceMs));
         }

@@ -8,16 +8,12 @@ import dev.throng.gateway.view.fixture.FakeRegion;
 import dev.throng.gateway.view.fixture.FakeWorld;
 import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.game.ActionStatus;
-import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.RosterVersions;
 import dev.throng.protocol.game.Trade;
 import dev.throng.protocol.node.Rectangle;
-import dev.throng.protocol.node.TrackedChatNotices;
-import dev.throng.protocol.node.WorldNotice;
 import dev.throng.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
@@ -206,43 +202,62 @@ class ViewChatTest {
 
     /** After 2 s the chat has its notice. */
     @ParameterizedTest
-    @CsvSource({"true, 100", "true, 2000", "false, 100", "false, 2000"})
-    void deliversChatOrResetsListenerWhoseLogoutPrecedesResume(boolean leavesGroup, int delayMs) {
+    @CsvSource({"nobody, 100", "nobody, 2000", "listener, 100", "listener, 2000", "speaker, 100", "speaker, 2000"})
+    void deliversChatToListenerWhoseLogoutPrecedesResume(String leaver, int delayMs) {
+        CheckedClient client = connectListener();
+        client.disconnect();
+        logInSpeaker(FAR_X);
+        sendChats(1);
+        world.runFor(delayMs);
+        if (leaver.equals("listener")) {
+            changeRosters(Roster.NONE, new Roster(7, 3, List.of(2L)));
+        } else if (leaver.equals("speaker")) {
+            changeRosters(new Roster(7, 3, List.of(1L)), Roster.NONE);
+        }
+        logOutListenerAndResume(client);
+
+        assertReceivedAll(client);
+        assertThat(client.reportedRegionIds).contains(world.getHomeId());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void deliversChatOfVisibleSpeakerToListenerWhoseLeaveAndLogoutPrecedeResume(int chatCount) {
         logInSpeaker(FAR_X);
         CheckedClient client = connectListener();
         client.disconnect();
-        sendChats(1);
-        world.runFor(delayMs);
-        if (leavesGroup) {
-            changeRosters(Roster.NONE, new Roster(7, 3, List.of(2L)));
-        }
-        int regionId = listener.getRegionId();
+        sendChats(chatCount);
+        changeRosters(Roster.NONE, new Roster(7, 3, List.of(2L)));
+        logOutListenerAndResume(client);
+
+        assertReceivedAll(client);
+        assertThat(client.reportedRegionIds).contains(world.getHomeId());
+    }
+
+    /** The chat precedes the lookback of the resume. */
+    @Test
+    void deliversChatOfDeferredNoticeToListenerWhoseLogoutPrecedesResume() {
+        CheckedClient client = connectListener();
+        sendChatOfUnreachableSession(BOTH);
+        world.runFor(8_000);
+        client.disconnect();
+        world.network.blocked = (_, _) -> false;
+        logOutListenerAndResume(client);
+
+        assertReceivedAll(client);
+    }
+
+    /** Closes the view at the last version, as a session does. */
+    private void logOutListenerAndResume(CheckedClient client) {
         listener.forcedShardId = world.getHomeId();
         world.runFor(300);
-        var state = new AvatarState(
-                1,
-                listener.version(),
-                0,
-                new Position(1_000, 1_000, 0),
-                0,
-                listener.roster,
-                List.of(),
-                List.of(),
-                List.of(),
-                new byte[0]);
-        client.connect(2, new WorldNotice.Attached(regionId, 0, 1, 1, state, List.of(), TrackedChatNotices.NONE));
+        client.connect(2, world.attachAfterLogout(listener));
         for (int elapsedMs = 0;
                 elapsedMs < 900 && client.resetCount == 0 && !client.reportedRegionIds.contains(world.getHomeId());
                 elapsedMs++) {
             world.runFor(1);
         }
         client.disconnect();
-
-        if (leavesGroup) {
-            assertChatOrReset(client);
-        } else {
-            assertReceivedAll(client);
-        }
     }
 
     @Test
@@ -821,6 +836,22 @@ class ViewChatTest {
     @ExpectedFailure("neither the chat nor a reset")
     void reportsExpiredChatWithoutNoticeOfSessionBeforeHomeFailover() {
         assertExpiredSessionWithinDisconnectionIsReported(true);
+    }
+
+    @Test
+    @ExpectedFailure("neither the chat nor a reset")
+    void reportsExpiredChatWithoutNoticeOfOnlineSessionAfterTwoResumes() {
+        CheckedClient client = connectListener();
+        client.disconnect();
+        world.network.blocked = (senderId, _) -> senderId == 2;
+        logInSpeaker(FAR_X);
+        speaker.roster = new Roster(7, 1, List.of(2L));
+        sendChats(1);
+        client.connect(1);
+        world.runFor(11_000);
+        client.connect(1);
+        world.network.blocked = (_, _) -> false;
+        assertChatOrReset(client);
     }
 
     /** The speaker has had an earlier session, whose logout is no longer reported. */

@@ -65,13 +65,26 @@ public sealed interface WorldNotice {
     @Tag(8)
     record Offline(long avatarId, long sessionId) implements WorldNotice {}
 
-    /**
-     * Replaces {@link Offline} if the logout of {@code sessionId} was applied, and no session has had the avatar since.
-     *
-     * @param regionId the region that retains the frames of the last versions, or 0
-     */
+    /** Replaces {@link Offline} if the logout of {@code sessionId} was applied, and no session has had the avatar since. */
     @Tag(21)
-    record LogoutApplied(long sessionId, int regionId, AvatarState state) implements WorldNotice {}
+    record LogoutApplied(long sessionId, AvatarState state, SessionEnd end) implements WorldNotice {
+        /** Returns the attachment as of the last version. It names no owner, which a resumed view takes from the frames. */
+        public Attached createAttachment(int sessionEpoch) {
+            var lastState = new AvatarState(
+                    state.avatarId(),
+                    state.version(),
+                    state.lastInputSequence(),
+                    state.position(),
+                    state.heading(),
+                    end.roster(),
+                    state.itemIds(),
+                    state.openTrades(),
+                    state.recentResults(),
+                    state.customState());
+            return new Attached(
+                    end.regionId(), 0, sessionId, sessionEpoch, lastState, end.membershipChanges(), end.chatNotices());
+        }
+    }
 
     /**
      * A recent session of the avatar ended with {@code version} in {@code regionId}. It precedes the home shard's {@link Located}.

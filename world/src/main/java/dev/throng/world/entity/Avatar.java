@@ -15,6 +15,7 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
 import dev.throng.protocol.node.ChatNotice;
 import dev.throng.protocol.node.MembershipChange;
+import dev.throng.protocol.node.SessionEnd;
 import dev.throng.protocol.node.TrackedChatNotices;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -328,6 +329,25 @@ public final class Avatar extends Entity {
             endedSessionIds.addLong(sessionId);
         }
         expireSession();
+    }
+
+    /** Ends the session by its logout. From format 5 on, its membership changes and notices stay until {@link #takeSessionEnd}. */
+    public void logOut(int formatVersion) {
+        List<MembershipChange> changes = membershipChanges;
+        TrackedChatNotices notices = trackedChatNotices;
+        endSession();
+        if (formatVersion >= 5) {
+            membershipChanges = changes;
+            trackedChatNotices = notices;
+        }
+    }
+
+    /** Call it in the home shard, for an avatar that has returned from {@code regionId}. */
+    public SessionEnd takeSessionEnd(int regionId) {
+        var end = new SessionEnd(regionId, roster, membershipChanges, trackedChatNotices);
+        membershipChanges = List.of();
+        trackedChatNotices = TrackedChatNotices.NONE;
+        return end;
     }
 
     /** Fences the current session. It may log in again, since its client may still await the first answer. */

@@ -65,6 +65,7 @@ public final class HomeLeader implements ShardLeader {
         this.creator = new ShardCreator(context);
         this.splitPlanner = new HomeSplitPlanner(context, state.getSplit());
         this.range = state.getRange();
+        state.getRecentLogouts().inheritLogouts(context.nanoTime());
         uncheckedGroupIds.addAll(state.getActiveGroups().listGroupIds());
     }
 
@@ -82,7 +83,7 @@ public final class HomeLeader implements ShardLeader {
             case GatewayRequest.Locate locate -> {
                 for (long avatarId : locate.avatarIds()) {
                     state.getRecentLogouts()
-                            .listLogouts(avatarId)
+                            .listLogouts(avatarId, context.nanoTime())
                             .forEach(logout -> context.sendToGateway(gatewayNodeId, logout));
                     logins.sendLocation(gatewayNodeId, avatarId);
                 }
@@ -256,8 +257,9 @@ public final class HomeLeader implements ShardLeader {
                                     ? new WorldNotice.Offline(attach.avatarId(), attach.sessionId())
                                     : new WorldNotice.LogoutApplied(
                                             attach.sessionId(),
-                                            state.getRecentLogouts().findLatestRegionId(attach.avatarId()),
-                                            finalState));
+                                            finalState,
+                                            state.getRecentLogouts()
+                                                    .findSessionEnd(attach.avatarId(), finalState.version())));
                 }
             });
         }

@@ -9,6 +9,7 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.HomeRange;
+import dev.throng.protocol.node.SessionEnd;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.replication.ShardDefinition;
@@ -131,7 +132,11 @@ public final class HomeState implements ShardState {
         switch (message) {
             case ChannelMessage.Handoff handoff -> {
                 var avatar = (Avatar) Entity.read(new ByteReader(handoff.entity()));
-                recentLogouts.addLogout(new WorldNotice.LoggedOut(avatar.id(), sourceShardId, avatar.version()));
+                recentLogouts.addLogout(
+                        new WorldNotice.LoggedOut(avatar.id(), sourceShardId, avatar.version()),
+                        outbox.getEntryFormatVersion() >= 5
+                                ? avatar.takeSessionEnd(sourceShardId)
+                                : SessionEnd.UNKNOWN);
                 logOut(avatar);
             }
             case ChannelMessage.Installed installed -> {

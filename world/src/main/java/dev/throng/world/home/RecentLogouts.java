@@ -1,5 +1,6 @@
 package dev.throng.world.home;
 
+import dev.throng.protocol.node.SessionEnd;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,43 +20,66 @@ final class RecentLogouts {
     /** Bounds a follower's memory, and exceeds the logouts of one entry. */
     private static final int MAX_UNDATED_COUNT = 4_096;
 
-    private record DatedLogout(WorldNotice.LoggedOut logout, long timeNs) {}
+    private record Logout(WorldNotice.LoggedOut report, SessionEnd end) {}
 
-    private final ArrayDeque<WorldNotice.LoggedOut> undated = new ArrayDeque<>();
+    /** An {@code inherited} logout can have been applied at any time before {@code timeNs}. */
+    private record DatedLogout(Logout logout, long timeNs, boolean inherited) {
+        WorldNotice.LoggedOut createReport(long nowNs) {
+            return inherited
+                    ? logout.report
+                    : logout.report.withAge(
+                            Math.clamp(TimeUnit.NANOSECONDS.toMillis(nowNs - timeNs), 0, Integer.MAX_VALUE));
+        }
+    }
+
+    private final ArrayDeque<Logout> undated = new ArrayDeque<>();
     private final ArrayDeque<DatedLogout> dated = new ArrayDeque<>();
-    private final Map<Long, List<WorldNotice.LoggedOut>> datedByAvatarId = new HashMap<>();
+    private final Map<Long, List<DatedLogout>> datedByAvatarId = new HashMap<>();
 
-    void addLogout(WorldNotice.LoggedOut logout) {
-        undated.add(logout);
+    void addLogout(WorldNotice.LoggedOut report, SessionEnd end) {
+        undated.add(new Logout(report, end));
         if (undated.size() > MAX_UNDATED_COUNT) {
             undated.remove();
         }
     }
 
     /** Returns the avatar's recent logouts, oldest first. Only the leader calls it. */
-    List<WorldNotice.LoggedOut> listLogouts(long avatarId) {
-        return datedByAvatarId.getOrDefault(avatarId, List.of());
+    List<WorldNotice.LoggedOut> listLogouts(long avatarId, long nowNs) {
+        return datedByAvatarId.getOrDefault(avatarId, List.of()).stream()
+                .map(entry -> entry.createReport(nowNs))
+                .toList();
     }
 
-    /** Returns the region of the avatar's latest recent logout, or 0. Only the leader calls it. */
-    int findLatestRegionId(long avatarId) {
-        List<WorldNotice.LoggedOut> logouts = listLogouts(avatarId);
-        return logouts.isEmpty() ? 0 : logouts.getLast().regionId();
+    /** Returns {@link SessionEnd#UNKNOWN} unless a recent logout of the avatar has {@code version}. Only the leader calls it. */
+    SessionEnd findSessionEnd(long avatarId, long version) {
+        List<DatedLogout> logouts = datedByAvatarId.get(avatarId);
+        return logouts == null || logouts.getLast().logout.report.version() != version
+                ? SessionEnd.UNKNOWN
+                : logouts.getLast().logout.end;
+    }
+
+    /** A new leader calls it for the logouts that it has applied as a follower, or replayed. */
+    void inheritLogouts(long nowNs) {
+        dateLogouts(nowNs, true);
     }
 
     /** Dates the new logouts and removes the old ones. Only the leader calls it. */
     void advanceTime(long nowNs) {
-        for (WorldNotice.LoggedOut logout; (logout = undated.poll()) != null; ) {
-            dated.add(new DatedLogout(logout, nowNs));
-            datedByAvatarId
-                    .computeIfAbsent(logout.avatarId(), _ -> new ArrayList<>(1))
-                    .add(logout);
-        }
+        dateLogouts(nowNs, false);
         while (!dated.isEmpty() && nowNs - dated.getFirst().timeNs > RETENTION_NS) {
-            datedByAvatarId.computeIfPresent(dated.remove().logout.avatarId(), (_, logouts) -> {
+            datedByAvatarId.computeIfPresent(dated.remove().logout.report.avatarId(), (_, logouts) -> {
                 logouts.removeFirst();
                 return logouts.isEmpty() ? null : logouts;
             });
+        }
+    }
+
+    private void dateLogouts(long nowNs, boolean inherited) {
+        for (Logout logout; (logout = undated.poll()) != null; ) {
+            dated.add(new DatedLogout(logout, nowNs, inherited));
+            datedByAvatarId
+                    .computeIfAbsent(logout.report.avatarId(), _ -> new ArrayList<>(1))
+                    .add(dated.getLast());
         }
     }
 }

@@ -334,7 +334,7 @@ public final class RegionState implements ShardState {
         if (timed != null && timed.isLoggingOut() && (timedOut || !timed.hasPendingActions())) {
             // Ending the session completes the logout, which is its last result.
             releaseToHome(timed);
-            timed.endSession();
+            timed.logOut(outbox.getEntryFormatVersion());
         } else if (timedOut) {
             var avatar = (Avatar) row.getEntity();
             if (outbox.getEntryFormatVersion() >= 4) {
@@ -498,7 +498,7 @@ public final class RegionState implements ShardState {
                     return ActionStatus.PENDING;
                 }
             }
-            avatar.endSession();
+            avatar.logOut(outbox.getEntryFormatVersion());
             releaseToHome(avatar);
             return ActionStatus.OK;
         }

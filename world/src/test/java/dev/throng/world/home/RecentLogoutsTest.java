@@ -52,13 +52,7 @@ class RecentLogoutsTest {
 
     @Test
     void newLeaderReportsRegionOfLogoutForTenSeconds() {
-        var login = new Command.LogIn(
-                new Identity(AVATAR_ID, false, Roster.NONE), Roster.NONE, new Position(1, 1, 0), REGION_ID, 0);
-        state.finishEntry(new Entry(
-                Entry.FORMAT_VERSION, 0, 1, Limits.TICK_MS, 0, List.of(), List.of(), List.of(login), List.of()));
-        Entity online =
-                Entity.read(new ByteReader(Avatar.create(AVATAR_ID, new byte[0]).encodeForHandoff()));
-        state.applyMessage(REGION_ID, new ChannelMessage.Handoff(5, 0, online.encodeForHandoff()));
+        Entity online = applyLoginAndLogout();
         var leader = new HomeLeader(context, state);
         var offline = new WorldNotice.Located(homeId, AVATAR_ID, 0, 0);
 
@@ -66,6 +60,28 @@ class RecentLogoutsTest {
                 .containsExactly(new WorldNotice.LoggedOut(AVATAR_ID, REGION_ID, online.version()), offline);
         nowNs += TimeUnit.SECONDS.toNanos(11);
         assertThat(locateAvatar(leader)).containsExactly(offline);
+    }
+
+    @Test
+    void leaderReportsAgeOfLogoutThatItHasApplied() {
+        var leader = new HomeLeader(context, state);
+        Entity online = applyLoginAndLogout();
+        leader.onCommitted();
+        nowNs += TimeUnit.SECONDS.toNanos(3);
+
+        assertThat(locateAvatar(leader))
+                .startsWith(new WorldNotice.LoggedOut(AVATAR_ID, REGION_ID, online.version(), 3_000));
+    }
+
+    private Entity applyLoginAndLogout() {
+        var login = new Command.LogIn(
+                new Identity(AVATAR_ID, false, Roster.NONE), Roster.NONE, new Position(1, 1, 0), REGION_ID, 0);
+        state.finishEntry(new Entry(
+                Entry.FORMAT_VERSION, 0, 1, Limits.TICK_MS, 0, List.of(), List.of(), List.of(login), List.of()));
+        Entity online =
+                Entity.read(new ByteReader(Avatar.create(AVATAR_ID, new byte[0]).encodeForHandoff()));
+        state.applyMessage(REGION_ID, new ChannelMessage.Handoff(5, 0, online.encodeForHandoff()));
+        return online;
     }
 
     private List<WorldNotice> locateAvatar(HomeLeader leader) {
