@@ -17,19 +17,15 @@ import dev.throng.world.shard.ShardLeader;
 import dev.throng.world.shard.WorldMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 
 /** The leader of a home shard: it decides logins, grants items, drives splits, and on the first home shard defines new regions. */
 public final class HomeLeader implements ShardLeader {
     private static final int MAX_PENDING_REPLIES = 16_384;
     private static final int MAX_UPGRADE_CHECKS_PER_TICK = 200;
-
-    private record GrantRequester(int nodeId, long requestId, long itemId) {}
 
     private final NodeContext context;
     private final HomeState state;
@@ -38,10 +34,10 @@ public final class HomeLeader implements ShardLeader {
     private final Logins logins;
     private final SessionRestorations restorations;
     private final GroupAdmissions admissions;
+    private final GrantRequests grantRequests;
     private final List<Command> pendingCommands = new ArrayList<>();
     private final List<Runnable> pendingReplies = new ArrayList<>();
     private final List<Runnable> proposedReplies = new ArrayList<>();
-    private final Set<GrantRequester> grantRequesters = new LinkedHashSet<>();
 
     /** The active groups that may be parties of an earlier format. Any other party is upgraded when it is next used. */
     private final Queue<Long> uncheckedGroupIds = new ArrayDeque<>();
@@ -62,6 +58,7 @@ public final class HomeLeader implements ShardLeader {
         this.restorations = new SessionRestorations(context, state, reservations, quota, pendingCommands::add);
         this.admissions =
                 new GroupAdmissions(context, state, reservations, quota, pendingCommands::add, pendingReplies::add);
+        this.grantRequests = new GrantRequests(context, state);
         this.creator = new ShardCreator(context);
         this.splitPlanner = new HomeSplitPlanner(context, state.getSplit());
         this.range = state.getRange();
@@ -103,7 +100,7 @@ public final class HomeLeader implements ShardLeader {
             }
             case WorldMessage.AdmissionRequest request -> onAdmissionRequest(request);
             case WorldMessage.AdmissionReply reply -> logins.onAdmission(reply);
-            case WorldMessage.GrantRequest request -> onGrantRequest(senderNodeId, request);
+            case WorldMessage.GrantRequest request -> grantRequests.onRequest(senderNodeId, request);
             case WorldMessage.RegionRequest request -> onRegionRequest(senderNodeId, request.knownShardId());
             default ->
                 throw new IllegalStateException(
@@ -121,13 +118,17 @@ public final class HomeLeader implements ShardLeader {
 
     @Override
     public boolean hasPendingWork() {
-        return !pendingCommands.isEmpty() || !pendingReplies.isEmpty() || splitStep.isPresent();
+        return !pendingCommands.isEmpty()
+                || !pendingReplies.isEmpty()
+                || grantRequests.hasPendingWork()
+                || splitStep.isPresent();
     }
 
     @Override
     public void collect(List<Command> commands, List<Entry.InputBatch> inputs) {
         commands.addAll(pendingCommands);
         pendingCommands.clear();
+        grantRequests.collect(commands);
         // The step comes last, so that the fence does not divide the commands of one decision.
         splitStep.ifPresent(commands::add);
         splitStep = Optional.empty();
@@ -147,7 +148,7 @@ public final class HomeLeader implements ShardLeader {
         }
         proposedReplies.forEach(Runnable::run);
         proposedReplies.clear();
-        grantRequesters.removeIf(this::tryAnswerGrant);
+        grantRequests.onCommitted();
         advanceLogins();
     }
 
@@ -280,24 +281,6 @@ public final class HomeLeader implements ShardLeader {
         }
     }
 
-    private void onGrantRequest(int senderNodeId, WorldMessage.GrantRequest request) {
-        pendingCommands.add(new Command.StartGrant(request.avatarId(), request.itemId(), request.refusalCount()));
-        replyAfterCommit(
-                request.itemId(),
-                () -> grantRequesters.add(new GrantRequester(senderNodeId, request.requestId(), request.itemId())));
-    }
-
-    /** Returns false while the grant is pending. A requester whose item a split has moved repeats its request at the child. */
-    private boolean tryAnswerGrant(GrantRequester requester) {
-        Grants.Grant grant = state.ownsId(requester.itemId) ? state.getGrants().findGrant(requester.itemId) : null;
-        if (grant != null && !grant.pending()) {
-            context.sendToNode(
-                    requester.nodeId,
-                    new WorldMessage.GrantReply(requester.requestId, grant.avatarId(), grant.refusalCount()));
-        }
-        return grant == null || !grant.pending();
-    }
-
     /** Commits a definition before any replica is created, so an identifier never has two memberships. */
     private void onRegionRequest(int nodeId, int knownShardId) {
         ShardDefinition newest = state.findNewestDefinition(nodeId);
@@ -307,7 +290,9 @@ public final class HomeLeader implements ShardLeader {
         }
         int shardId = newest == null ? ShardIds.of(nodeId, ShardIds.FIRST_ADDED_SLOT) : newest.shardId() + 1;
         List<ShardDefinition.Member> members = creator.createPlacement().chooseMembers(nodeId);
-        if (ShardIds.getOriginNodeId(shardId) == nodeId && members.size() == ReplicaPlacement.REPLICA_COUNT) {
+        if (ShardIds.getOriginNodeId(shardId) == nodeId
+                && members.size() == ReplicaPlacement.REPLICA_COUNT
+                && pendingReplies.size() < MAX_PENDING_REPLIES) {
             pendingCommands.add(new Command.DefineShard(new ShardDefinition(shardId, members)));
             pendingReplies.add(() -> sendNewestDefinition(nodeId));
         }

@@ -1,0 +1,63 @@
+package dev.throng.world.home;
+
+import dev.throng.world.shard.Command;
+import dev.throng.world.shard.NodeContext;
+import dev.throng.world.shard.WorldMessage;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The grant requests at a home shard's leader. Each is proposed once, and answered when a later commit shows the avatar's answer. */
+final class GrantRequests {
+    /** Bounds an entry after a stall of the shard. A further request is dropped, and its node repeats it. */
+    static final int MAX_COUNT_PER_ENTRY = 2_048;
+
+    private record Request(int nodeId, long requestId, Command.StartGrant command) {}
+
+    private final NodeContext context;
+    private final HomeState state;
+    private final Set<Request> unproposed = new LinkedHashSet<>();
+    private final Set<Request> proposed = new LinkedHashSet<>();
+
+    GrantRequests(NodeContext context, HomeState state) {
+        this.context = context;
+        this.state = state;
+    }
+
+    void onRequest(int senderNodeId, WorldMessage.GrantRequest message) {
+        var request = new Request(
+                senderNodeId,
+                message.requestId(),
+                new Command.StartGrant(message.avatarId(), message.itemId(), message.refusalCount()));
+        if (unproposed.size() < MAX_COUNT_PER_ENTRY && !proposed.contains(request)) {
+            unproposed.add(request);
+        }
+    }
+
+    boolean hasPendingWork() {
+        return !unproposed.isEmpty();
+    }
+
+    void collect(List<Command> commands) {
+        unproposed.forEach(request -> commands.add(request.command));
+        proposed.addAll(unproposed);
+        unproposed.clear();
+    }
+
+    /** A home shard has one entry in flight, so every proposed request has been applied. */
+    void onCommitted() {
+        proposed.removeIf(this::tryAnswerRequest);
+    }
+
+    /** Returns false while the grant is pending. A node whose item a split has moved repeats its request at the child. */
+    private boolean tryAnswerRequest(Request request) {
+        long itemId = request.command.itemId();
+        Grants.Grant grant = state.ownsId(itemId) ? state.getGrants().findGrant(itemId) : null;
+        if (grant != null && !grant.pending()) {
+            context.sendToNode(
+                    request.nodeId,
+                    new WorldMessage.GrantReply(request.requestId, grant.avatarId(), grant.refusalCount()));
+        }
+        return grant == null || !grant.pending();
+    }
+}
