@@ -10,6 +10,11 @@
 
 **Open.** A push, pickup or invitation that is in a channel at the upgrade leaves no trace in its avatar, so an immediate logout loses its result, as every such logout did in 0.2.0.
 Recording them during the replay does not work: it changes the state hashes of format 3, and a replica that starts from a checkpoint would lack them.
+Three other designs were examined, and each leaves a gap:
+
+- A logout could wait for its avatar's requests in the region's own channels. A result that is still in the target's channel is not visible there.
+- A probe to every peer of the region would follow the request, but not through a home shard or a forwarding hint. Any unavailable peer would also hold the logout.
+- A fixed wait would delay the logout of every session that spans the upgrade, and still lose the result if the target's shard starts later.
 
 **Test.** The cases of `ActionResultTest` whose names end in `OfEarlierFormat`. Those for offers and group changes failed without the fix; that for a push is an expected failure.
 
