@@ -7,6 +7,6 @@ Random loss did not show it: the slowest of 900 simulated logins took 632 ms. Th
 
 **Cause.** A cold login takes five round trips over TCP, which repeats a lost SYN after 1 s. The client tries further gateways 150 ms apart.
 
-**Not fixed.** No deadline holds for every pattern of loss. Opening more connections at once would make a late login rarer, but multiplies the handshakes in a burst of logins, which [already overloads servers](bug-split-starts-stall.md).
+**Not fixed.** No deadline holds for every pattern of loss. Opening more connections at once would make a late login rarer, but multiplies the handshakes in a burst of logins.
 
 **Test.** `ColdLoginTest.loginThatLosesFourSynsIsAnsweredInTime`, an expected failure.
