@@ -54,8 +54,9 @@ public final class RulesBudget {
             T result = call.get();
             budget.rethrowFailure();
             return result;
-        } catch (RuntimeException | Error e) {
-            // Such as the JVM's exception for a monitor that the skipped handler did not release.
+        } catch (Throwable e) {
+            // Such as the JVM's exception for a monitor that the skipped handler did not release, or reflection's
+            // checked wrapper.
             budget.recordFailure(e);
             budget.rethrowFailure();
             throw e;

@@ -83,6 +83,18 @@ class RulesProcessPoolTest {
         }
     }
 
+    /** A language without checked exceptions lets the {@code InvocationTargetException} pass without a handler. */
+    @Test
+    void abortsCallWhoseExceededLimitIsWrappedInCheckedException() throws Exception {
+        try (var pool = startPool("""
+                interface Call<X extends Exception> { Object run() throws X; }
+                static <X extends Exception> Object callUnchecked(Call<Exception> call) throws X { return ((Call<X>) (Call<?>) call).run(); }
+                public static void loop() { while (true) {} }
+                int run(int n) { return Rules.<RuntimeException>callUnchecked(() -> Rules.class.getMethod("loop").invoke(null)).hashCode(); }""")) {
+            assertThat(evaluateAction(pool, 1).kind()).isEqualTo(RulesOutcome.Kind.ABORTED);
+        }
+    }
+
     /** Each process fills the cache in its first call, and only that call exceeds the budget. */
     @Test
     void fillingCacheIsNotReportedAsNondeterminism() throws Exception {
