@@ -15,10 +15,11 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.curator.test.TestingCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Restores a backup on other ports, so that every address in the cluster definition is outdated. */
+/** Starts all nodes on other ports, so that every address that a server has stored is outdated. */
 class AddressChangeTest {
     private static final Position SPAWN = new Position(1000, 1000, 0);
 
@@ -51,6 +52,36 @@ class AddressChangeTest {
             assertThat(cluster.getClientAddresses()).isNotEqualTo(originalAddresses);
             assertThat(clients.logIn(1, SPAWN).getState().itemIds()).hasSize(7).doesNotContain(droppedItemId);
         }
+    }
+
+    @Test
+    void runningGatewayFindsNodesWithNewAddressesThroughRegistry() throws Exception {
+        Path original = directory.resolve("original");
+        Path moved = directory.resolve("moved");
+        try (TestingCluster zooKeeper = TestEnsembles.startEnsemble(directory);
+                LocalCluster cluster = startCluster(original, 1, zooKeeper);
+                var clients = new TestPlayers(cluster)) {
+            assertThat(clients.logIn(1, SPAWN).performAction(new Action.Emote(1)))
+                    .isEqualTo(ActionStatus.OK);
+
+            cluster.cutPower(cluster.listNodeIds());
+            // Without a manifest, the launcher selects another range of ports.
+            Files.createDirectory(moved);
+            for (String name : List.of("credentials", "node-1", "node-2", "node-3", "node-4", "node-5")) {
+                Files.createSymbolicLink(moved.resolve(name), original.resolve(name));
+            }
+
+            try (LocalCluster _ = startCluster(moved, 0, zooKeeper)) {
+                assertThat(clients.logIn(2, SPAWN).performAction(new Action.Emote(1)))
+                        .isEqualTo(ActionStatus.OK);
+            }
+        }
+    }
+
+    private static LocalCluster startCluster(Path stateDirectory, int gatewayCount, TestingCluster zooKeeper)
+            throws IOException {
+        return LocalCluster.start(new ClusterOptions(
+                stateDirectory, 5, gatewayCount, 100, null, false, null, 0, false, zooKeeper.getConnectString()));
     }
 
     private static LocalCluster startCluster(Path stateDirectory) throws IOException {

@@ -9,14 +9,10 @@ import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.WorldStatus;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
-import org.apache.curator.test.InstanceSpec;
 import org.apache.curator.test.TestingCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,7 +27,7 @@ class ZooKeeperOutageTest {
 
     @Test
     void loginsSplitsHandoffsFailoversAndRestartsNeedNoZooKeeper() throws Exception {
-        try (TestingCluster ensemble = startEnsemble();
+        try (TestingCluster ensemble = TestEnsembles.startEnsemble(directory);
                 LocalCluster cluster = LocalCluster.start(new ClusterOptions(
                         directory.resolve("cluster"),
                         5,
@@ -64,19 +60,6 @@ class ZooKeeperOutageTest {
             cluster.waitUntilReady(List.of(killedNodeId));
             assertThat(sumCounter(cluster, "zookeeperRegistered")).isZero();
         }
-    }
-
-    private TestingCluster startEnsemble() throws Exception {
-        var settings = Map.<String, Object>of("clientPortAddress", "127.0.0.1", "admin.enableServer", "false");
-        List<InstanceSpec> servers = new ArrayList<>();
-        for (int serverId = 1; serverId <= 3; serverId++) {
-            Path dataDirectory = Files.createDirectory(directory.resolve("zookeeper-" + serverId));
-            servers.add(new InstanceSpec(
-                    dataDirectory.toFile(), -1, -1, -1, false, serverId, -1, -1, settings, "127.0.0.1"));
-        }
-        var ensemble = new TestingCluster(servers);
-        ensemble.start();
-        return ensemble;
     }
 
     private static void waitUntil(Callable<Boolean> condition) {

@@ -136,9 +136,14 @@ abstract class Components implements NodeRegistry.Member {
         return createReport().drained();
     }
 
+    /** Returns the servers whose gossiped addresses are current. Call it on the directory thread. */
+    List<NodeDescriptor> listLiveServers() {
+        return directory.listAdvertisedServers();
+    }
+
     /** Call it on the directory thread. */
     void copyGossipedAddresses() {
-        directory.listAdvertisedServers().forEach(context.addresses()::update);
+        listLiveServers().forEach(context.addresses()::update);
         // A node that has stopped is listed too, though its address may be outdated.
         directory.listNodes().forEach(node -> context.addresses().addIfAbsent(node.descriptor()));
     }
@@ -156,7 +161,7 @@ abstract class Components implements NodeRegistry.Member {
 
     @Override
     public Set<Integer> listLiveNodeIds() {
-        return callDirectoryThread(directory::listAdvertisedServers).stream()
+        return callDirectoryThread(this::listLiveServers).stream()
                 .map(NodeDescriptor::nodeId)
                 .collect(Collectors.toSet());
     }

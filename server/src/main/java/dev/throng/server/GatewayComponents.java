@@ -60,6 +60,12 @@ final class GatewayComponents extends Components {
         gateway.addPeer(node);
     }
 
+    /** A gateway learns of failures only from nodes, so its directory is outdated while it hears none. */
+    @Override
+    List<NodeDescriptor> listLiveServers() {
+        return findConnectedSinceNs().isPresent() ? super.listLiveServers() : List.of();
+    }
+
     /** It also halts the process if a node turns out to have this gateway's identifier. */
     @Override
     void copyGossipedAddresses() {
