@@ -15,7 +15,7 @@ final class FirstTierList extends EntryList {
     /** The entry comes from a cursor, and each version that it lacks must pass the {@link CursorVerifier}. */
     static final int UNVERIFIED = MARKED << 1;
 
-    /** In the current frame, the entry may lack versions. */
+    /** After the current frame's latest update, the entry may lack versions. */
     static final int BEHIND = MARKED << 2;
 
     /** In the current frame, the entry has had its last version. */
@@ -41,6 +41,7 @@ final class FirstTierList extends EntryList {
     private int[] regionIds = new int[entries.length];
 
     private long commonFreshMs = Mirror.NEVER_MS;
+    private boolean mayHaveBehindEntry;
 
     void addEntry(long entityId, int handle, long version, int regionId, int entryFlags) {
         applyCommonFreshMs();
@@ -49,7 +50,7 @@ final class FirstTierList extends EntryList {
         entityIds[index] = entityId;
         regionIds[index] = regionId;
         freshTimesMs[index] = Mirror.NEVER_MS;
-        entries[index] |= entryFlags;
+        setFlag(index, entryFlags, true);
         regionsChanged |= entryCountsByRegionId.incrementAndGet(regionId) == 1;
     }
 
@@ -100,6 +101,14 @@ final class FirstTierList extends EntryList {
 
     void setFlag(int index, int flag, boolean value) {
         entries[index] = value ? entries[index] | flag : entries[index] & ~flag;
+        mayHaveBehindEntry |= value && (flag & BEHIND) != 0;
+    }
+
+    void clearBehindFlags() {
+        for (int index = 0; mayHaveBehindEntry && index < size; index++) {
+            entries[index] &= ~BEHIND;
+        }
+        mayHaveBehindEntry = false;
     }
 
     /** Notes that every entry was current at {@code freshMs}, without touching them. */

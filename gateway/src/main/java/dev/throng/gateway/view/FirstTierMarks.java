@@ -88,7 +88,6 @@ final class FirstTierMarks {
         for (int index = 0; index < list.size; index++) {
             long freshMs = getFreshMs(index);
             list.freshTimesMs[index] = freshMs;
-            list.setFlag(index, FirstTierList.BEHIND, false);
             boolean marked = list.hasFlag(index, FirstTierList.MARKED);
             boolean stale = nowMs - freshMs >= ObservedRegion.STALENESS_TIMEOUT_MS;
             if (resumeGrace) {

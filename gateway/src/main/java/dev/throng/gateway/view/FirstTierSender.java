@@ -120,7 +120,7 @@ final class FirstTierSender {
         hasUnresolvedEntry = false;
         hasFlaggedEntry = false;
         truncated = false;
-        list.setFlag(0, FirstTierList.BEHIND, false);
+        list.clearBehindFlags();
         int ownGap = (int) own.version - list.getSentVersion(0);
         if (ownGap > 1) {
             context.entries.prefetchEarlierHeads(list, ownGap);

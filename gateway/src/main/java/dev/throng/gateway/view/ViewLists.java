@@ -273,6 +273,11 @@ final class ViewLists {
         if (interests.getGroupId() != 0 && readVisibleEntity(handle) && interests.isGroupMember(entity.base)) {
             return;
         }
+        // The mirror's thread can apply a logout after this frame's update. The next update ends the entry.
+        context.table.readEntity(handle, entity);
+        if (!entity.isInWorld() && (int) entity.version - first.getSentVersion(index) > 0) {
+            return;
+        }
         if (interests.isFormerMember(first.entityIds[index])) {
             // A second-tier update would pass the version of a chat that has yet to arrive.
             if (demotes && readVisibleEntity(handle) && interests.isLastChatAwaited(entity)) {
