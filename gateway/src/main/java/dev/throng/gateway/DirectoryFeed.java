@@ -3,6 +3,7 @@ package dev.throng.gateway;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.DirectoryRequest;
+import dev.throng.protocol.node.DirectoryUpdate;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.WorldNotice;
@@ -17,7 +18,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's leases on nodes, each of which sends it every advertisement. A dedicated gateway holds three in different failure
@@ -46,12 +50,27 @@ final class DirectoryFeed {
         /** Every batch up to this number has arrived. */
         long batchNumber = -1;
 
+        /** The shards of which the node has sent an advertisement, or null before it has sent its whole directory. */
+        @Nullable
+        IntHashSet shardIds;
+
         boolean gapDetected;
         int renewalCount;
         int unansweredCount;
 
         Lease(long leaseId) {
             this.leaseId = leaseId;
+        }
+
+        void recordShards(List<DirectoryUpdate> updates, boolean wholeDirectory) {
+            if (wholeDirectory) {
+                shardIds = new IntHashSet();
+            }
+            for (DirectoryUpdate update : updates) {
+                if (shardIds != null && update instanceof Advertisement.Shard shard) {
+                    shardIds.add(shard.shardId());
+                }
+            }
         }
     }
 
@@ -79,16 +98,25 @@ final class DirectoryFeed {
         return unansweredCount < DISCONNECTED_RENEWAL_COUNT ? OptionalLong.of(connectedSinceNs) : OptionalLong.empty();
     }
 
+    /** Returns whether the leased nodes know nothing of the shard. After a restart of all nodes, that lasts until it has a leader again. */
+    boolean isShardForgotten(int shardId) {
+        List<IntHashSet> knownIdSets = leasesByNodeId.values().stream()
+                .flatMap(lease -> Stream.ofNullable(lease.shardIds))
+                .toList();
+        return !knownIdSets.isEmpty() && knownIdSets.stream().noneMatch(shardIds -> shardIds.contains(shardId));
+    }
+
     void onBatch(int nodeId, WorldNotice.Advertised batch, boolean decoded) {
         if (findConnectedSinceNs().isEmpty()) {
             connectedSinceNs = environment.clock().nanoTime();
         }
         unansweredCount = 0;
-        unconfirmedRuns.onUpdates(
-                batch.updates(), batch.batchNumber() == 0 && !batch.updates().isEmpty());
+        boolean wholeDirectory = batch.batchNumber() == 0 && !batch.updates().isEmpty();
+        unconfirmedRuns.onUpdates(batch.updates(), wholeDirectory);
         Lease lease = leasesByNodeId.get(nodeId);
         if (lease != null && lease.leaseId == batch.leaseId()) {
             lease.unansweredCount = 0;
+            lease.recordShards(batch.updates(), wholeDirectory);
             lease.gapDetected = batch.updates().isEmpty()
                     ? lease.gapDetected || batch.batchNumber() != lease.batchNumber
                     : batch.batchNumber() != 0 && (lease.gapDetected || batch.batchNumber() != lease.batchNumber + 1);

@@ -92,6 +92,11 @@ public final class Gateway implements Component {
         return feed.findConnectedSinceNs();
     }
 
+    /** Returns whether the directory's advertisement of the shard is from before a restart of all nodes. */
+    public boolean isShardForgotten(int shardId) {
+        return feed.isShardForgotten(shardId);
+    }
+
     /** Returns whether this gateway is not draining, hears some node and knows a leader of each home shard. */
     public boolean isReady() {
         ClusterDefinition cluster = directory.getCluster();

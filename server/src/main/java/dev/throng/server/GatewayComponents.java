@@ -20,7 +20,11 @@ final class GatewayComponents extends Components {
         super(context, running.transport().getLoop(), running.gateway().getDirectory(), running);
         gateway = running.gateway();
         availability = new ShardAvailability(
-                context.descriptor().nodeId(), directory, context.clock(), gateway::findConnectedSinceNs);
+                context.descriptor().nodeId(),
+                directory,
+                context.clock(),
+                gateway::findConnectedSinceNs,
+                gateway::isShardForgotten);
     }
 
     static void requireDistinctId(int gatewayId, NodeDescriptor node) {

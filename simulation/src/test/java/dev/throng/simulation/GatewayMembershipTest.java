@@ -2,6 +2,7 @@ package dev.throng.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.gateway.Gateway;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.Advertisement;
@@ -13,6 +14,7 @@ import dev.throng.simulation.cluster.SimulatedNode;
 import dev.throng.simulation.cluster.SimulatedProcess;
 import dev.throng.simulation.network.PeerNetwork.Obstruction;
 import dev.throng.simulation.runtime.EventLoop;
+import dev.throng.world.cluster.ShardAvailability;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +49,26 @@ class GatewayMembershipTest {
         NodeDescriptor descriptor = getAdvertisement(victim).descriptor();
         assertThat(listDirectories(cluster))
                 .allMatch(directory -> directory.listAdvertisedServers().contains(descriptor));
+    }
+
+    @Test
+    void gatewayThatOutlivesAllNodesReportsShardsAsUnavailableUntilTheyRecover() {
+        SimulatedCluster cluster = startCluster(1);
+        Gateway gateway = getProcess(cluster.getGateways().getFirst()).getGateway();
+        var availability = new ShardAvailability(
+                0, gateway.getDirectory(), loop::nanoTime, gateway::findConnectedSinceNs, gateway::isShardForgotten);
+        assertThat(availability.listUnavailableShards()).isEmpty();
+
+        cluster.getNodes().forEach(node -> node.stop(false));
+        cluster.getNodes().subList(0, 2).forEach(SimulatedNode::start);
+        runMillis(20_000);
+        assertThat(gateway.findConnectedSinceNs()).isPresent();
+        assertThat(availability.listUnavailableShards())
+                .hasSameSizeAs(gateway.getDirectory().getShards());
+
+        cluster.getNodes().subList(2, NODE_COUNT).forEach(SimulatedNode::start);
+        runMillis(20_000);
+        assertThat(availability.listUnavailableShards()).isEmpty();
     }
 
     @Test

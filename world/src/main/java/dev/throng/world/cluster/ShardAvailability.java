@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,9 +27,21 @@ public final class ShardAvailability {
     private final Directory directory;
     private final Clock clock;
     private final Supplier<OptionalLong> connectedSinceNs;
+    private final IntPredicate isOutdated;
 
     /** {@code connectedSinceNs} is empty while the server hears no node. */
     public ShardAvailability(int ownNodeId, Directory directory, Clock clock, Supplier<OptionalLong> connectedSinceNs) {
+        this(ownNodeId, directory, clock, connectedSinceNs, _ -> false);
+    }
+
+    /** {@code isOutdated} selects the shards whose advertisement says nothing about their current leader. */
+    public ShardAvailability(
+            int ownNodeId,
+            Directory directory,
+            Clock clock,
+            Supplier<OptionalLong> connectedSinceNs,
+            IntPredicate isOutdated) {
+        this.isOutdated = isOutdated;
         this.ownNodeId = ownNodeId;
         this.directory = directory;
         this.clock = clock;
@@ -83,7 +96,9 @@ public final class ShardAvailability {
     }
 
     private boolean isAvailable(Advertisement.Shard shard) {
-        return connectedSinceNs.get().isPresent() && hasCommittingLeader(directory, shard);
+        return connectedSinceNs.get().isPresent()
+                && hasCommittingLeader(directory, shard)
+                && !isOutdated.test(shard.shardId());
     }
 
     public static boolean hasCommittingLeader(Directory directory, Advertisement.Shard shard) {
