@@ -371,7 +371,7 @@ public final class ClientView {
                 && memberEntries.enterMembers(nowMs)) {
             writeFirstTier(lateTickCount, nowMs);
         }
-        if (lastVersionGate.tryUnblock(memberEntries)) {
+        if (lastVersionGate.tryUnblock(memberEntries, firstTier.isTruncated())) {
             writeFirstTier(lateTickCount, nowMs);
         }
         if (firstTier.isResetRequired()

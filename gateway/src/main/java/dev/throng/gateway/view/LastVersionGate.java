@@ -4,8 +4,8 @@ import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delays the own avatar's last version, which closes the session, until the view has sent the group chat that it owes: that of its open
- * notices, and after a resume that of the client's absence.
+ * Delays the own avatar's last version, which closes the session, until the view has sent what it owes: a catch-up that spans several
+ * frames, the group chat of its open notices, and after a resume that of the client's absence.
  */
 final class LastVersionGate {
     /** Covers a leader change of a member's region or home shard. */
@@ -20,6 +20,9 @@ final class LastVersionGate {
     /** The members that have been unread in every frame since the resume, or null before the first search. A later logout adds none. */
     private @Nullable LongHashSet unreadMemberIds;
 
+    /** Whether other entries may lack versions for which an update had no room. */
+    private boolean catchingUp;
+
     private boolean absenceUnread;
     private boolean blocking;
     private long blockingSinceMs = NO_TIME_MS;
@@ -33,7 +36,11 @@ final class LastVersionGate {
 
     /** Returns how many of the {@code gap} versions that end with the last one may be sent. The notices allow {@code sendableCount}. */
     int limitVersionCount(int gap, int sendableCount) {
-        int count = absenceUnread || owedChats.hasOpenNotice() ? Math.clamp(gap - 1, 0, sendableCount) : sendableCount;
+        // The own entry is first, so only its gap shows that a catch-up starts.
+        catchingUp |= gap > 1;
+        int count = catchingUp || absenceUnread || owedChats.hasOpenNotice()
+                ? Math.clamp(gap - 1, 0, sendableCount)
+                : sendableCount;
         blocking = count < gap;
         return count;
     }
@@ -43,10 +50,16 @@ final class LastVersionGate {
     }
 
     /** Call it in each frame, after the members have entered. Returns whether the own entry can now continue. */
-    boolean tryUnblock(MemberEntries memberEntries) {
-        if (!absenceUnread || interests.hasEntryCandidate()) {
-            return false;
+    boolean tryUnblock(MemberEntries memberEntries, boolean truncated) {
+        boolean wasWaiting = catchingUp || absenceUnread;
+        catchingUp = truncated;
+        if (absenceUnread && !interests.hasEntryCandidate()) {
+            updateUnreadMembers(memberEntries);
         }
+        return blocking && wasWaiting && !catchingUp && !absenceUnread;
+    }
+
+    private void updateUnreadMembers(MemberEntries memberEntries) {
         LongHashSet unreadIds = memberEntries.listUnreadIds();
         for (int index = 1; index < firstTier.size; index++) {
             long entityId = firstTier.entityIds[index];
@@ -60,7 +73,6 @@ final class LastVersionGate {
         }
         unreadMemberIds = unreadIds;
         absenceUnread = !unreadIds.isEmpty();
-        return blocking && !absenceUnread;
     }
 
     /** Returns whether the client needs a reset. A {@code truncated} frame is progress, and restarts the timeout. */

@@ -1,0 +1,48 @@
+package dev.throng.gateway.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.gateway.view.fixture.CheckedClient;
+import dev.throng.gateway.view.fixture.FakeEntity;
+import dev.throng.gateway.view.fixture.FakeWorld;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.node.Rectangle;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client logs out while its view is several frames' worth of versions behind. */
+class LogoutCatchUpTest {
+    private final FakeWorld world = new FakeWorld(1, 1);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lastVersionFollowsTheVersionsOfOtherEntries(boolean logsOutInCatchUp) {
+        world.addRegion(Rectangle.WORLD, 1);
+        FakeEntity listener = world.addEntity(1, 1_000, 1_000);
+        List<FakeEntity> crowd = world.addCrowd(90, new Rectangle(0, 0, 2_000, 2_000));
+        CheckedClient client = world.connectClient(listener, 1);
+        world.runFor(2_000);
+        client.writable = false;
+        for (int round = 0; round < 5; round++) {
+            crowd.forEach(speaker -> speaker.addEvent(new EntityEvent.Chatted(speaker.version(), 0, "a".repeat(200))));
+            world.runFor(1_000);
+        }
+
+        listener.forcedShardId = world.getHomeId();
+        world.runFor(logsOutInCatchUp ? 0 : 500);
+        client.writable = true;
+        for (int elapsedMs = 0;
+                elapsedMs < 2_000 && !client.reportedRegionIds.contains(world.getHomeId());
+                elapsedMs++) {
+            world.runFor(1);
+        }
+
+        assertThat(client.reportedRegionIds).contains(world.getHomeId());
+        assertThat(client.resetCount).isZero();
+        assertThat(client.events.stream()
+                        .filter(EntityEvent.Chatted.class::isInstance)
+                        .count())
+                .isEqualTo(5L * crowd.size());
+    }
+}
