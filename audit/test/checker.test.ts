@@ -128,9 +128,17 @@ function createRecord(editScript?: (script: Script) => unknown): EditableRecord 
 }
 
 /** Avatar 3 sends one accepted `Custom` action at 3 s under revision 1 of the rules, and revision 2 starts at 5 s. */
-function createRulesRecord(status: Status, getState: (version: number) => [actionCount: number, revisionSum: number]) {
+function createRulesRecord(
+  status: Status,
+  getState: (version: number) => [actionCount: number, revisionSum: number],
+  resultVersion = 60,
+) {
   const sequence = 60;
-  const record = createRecord((script) => script.addAction(3, sequence, { type: "Custom", payload: "02" }, status));
+  const record = createRecord((script) => {
+    script.addAction(3, sequence, { type: "Custom", payload: "02" }, status);
+    const result = script.getStep(3, sequence).events.pop()!;
+    script.getStep(3, resultVersion).events.push(result);
+  });
   record.add(0, 0, { type: "rules", revision: 1 });
   record.add(5000, 0, { type: "rules", revision: 2 });
   record.editStates((id, state) => {
@@ -299,6 +307,8 @@ const rulesRecords: { [rule: string]: { [name: string]: () => EditableRecord } }
   },
   "wrong-custom-state": {
     "a lost action": () => createRulesRecord("OK", (version) => (version < 150 ? [1, 1] : [0, 0])),
+    "a state that precedes its result": () => createRulesRecord("OK", () => [1, 1], 62),
+    "a state that follows its result": () => createRulesRecord("OK", (version) => (version < 63 ? [0, 0] : [1, 1]), 62),
     "a doubled action": () => createRulesRecord("OK", () => [2, 1]),
     "an action under a jar that did not exist yet": () => createRulesRecord("OK", () => [1, 2]),
     "an action that is replayed with a newer jar": () =>
@@ -308,6 +318,21 @@ const rulesRecords: { [rule: string]: { [name: string]: () => EditableRecord } }
 
 test("passes custom state that survives a change of the rules", () =>
   assert.deepEqual(findViolatedRules(createRulesRecord("OK", () => [1, 1])), []));
+
+test("passes custom state that changes with a result two ticks after its input", () =>
+  assert.deepEqual(findViolatedRules(createRulesRecord("OK", (version) => (version < 62 ? [0, 0] : [1, 1]), 62)), []));
+
+for (const [restoreMs, isViolation] of [
+  [500, true],
+  [1050, false],
+  [1500, true],
+] as const)
+  test(`${isViolation ? "rejects" : "accepts"} an expiry of a session from 1000 to 1100 ms with a restore at ${restoreMs} ms`, () => {
+    const record = createRecord();
+    record.addFailedLogin(0, 100, 4003);
+    record.add(restoreMs, 0, { type: "restore" });
+    assert.equal(findViolatedRules(record).includes("session-ended-without-cause"), isViolation);
+  });
 
 for (const [rule, records] of Object.entries(rulesRecords))
   for (const [name, create] of Object.entries(records)) test(`rejects ${name}`, () => assertRejected(create(), rule));

@@ -69,6 +69,7 @@ export class HistoryBuilder {
       case "probe":
       case "access":
       case "rules":
+      case "restore":
       case "grant":
       case "fault":
       case "status":

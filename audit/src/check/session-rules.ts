@@ -82,8 +82,10 @@ function checkSessionEnd(context: Context, session: SessionHistory): void {
   if (closeCode) findings.addEvidence(`closeCode.${closeCode}`);
 }
 
-/** A client that keeps sending and can reach its gateway never loses its session, however long its inputs wait (P5). */
-function isExpiryAllowed({ faults }: Context, session: SessionHistory): boolean {
+/** Except by a restore, a client that keeps sending and can reach its gateway never loses its session, however long its inputs wait (P5). */
+function isExpiryAllowed({ history, faults }: Context, session: SessionHistory): boolean {
+  if (history.getNotes("restore").some(({ timeMs }) => session.openedMs < timeMs && timeMs < session.endedMs))
+    return true;
   if (!mayHaveExpired(session, session.endedMs)) return false;
   const { dueMs } = session.inputs[session.acknowledgedCount] ?? session.inputs.at(-1)!;
   return (

@@ -43,7 +43,10 @@ export class Operator {
       case "outage":
         return this.stopMajority();
       case "backup":
-        return this.restartCluster(() => Promise.all(cluster.nodes.map((node) => this.restoreBackup(node))));
+        return this.restartCluster(async () => {
+          await Promise.all(cluster.nodes.map((node) => this.restoreBackup(node)));
+          recorder.writeNote({ type: "restore" });
+        });
       case "rules": {
         const revision = await cluster.installNextRules();
         return this.restartCluster(async () => recorder.writeNote({ type: "rules", revision }));
