@@ -34,5 +34,14 @@ The placement tester, a model, found by reading that the last correction let wro
 | Groups that were never inside together were added up | Each second of the login is judged alone | `onlyConcurrentLargePartiesExcuseRefusal` |
 | The same excuse kept added members unadmitted, which skipped the whole-group rule | Follows from the two above | `addedMembersOfLargePartyAreStragglersIfItCanBePacked` |
 
-Still too wide: a group counts until 2 s after its logout (`OpenExcusesTest.largePartyThatHasLoggedOutExcusesNoRefusal`), since a history does not show when its home shard
-learnt of it. Groups of every home shard count, and a placement that best fit decreasing misses is not found.
+## Groups that were not inside excused a refusal
+
+A model found these by reading.
+
+| Error | Correction | Test |
+| --- | --- | --- |
+| A group counted until 2 s after its logout | It counts for 500 ms, in which the logout reaches its home shard, and for 2 s only during a failure | `largePartyExcusesRefusalOnlyUntilItsHomeShardKnowsOfLogout` |
+| A party counted 1 s before its first login, during a member's earlier session without the party, and for 60 s after a refused login | It counts from the start of a login that names it and is not refused, or from a member's join. The groups are packed every 100 ms | `largePartyThatIsAdmittedLaterExcusesNoRefusal` |
+
+Groups of every home shard still count. P6 allows a refusal if other large groups leave no node, and their reservations fill nodes whichever shard has admitted them.
+A placement that best fit decreasing misses is not found.

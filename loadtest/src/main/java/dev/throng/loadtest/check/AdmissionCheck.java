@@ -28,6 +28,11 @@ final class AdmissionCheck implements Check {
     /** A group above this fraction of a node's capacity is large. */
     private static final double LARGE_GROUP_FRACTION = 0.25;
 
+    /** How often the large groups are packed during a refused login. */
+    private static final long PACKING_INTERVAL_US = 100_000;
+
+    private static final long MAX_FAILOVER_US = 2_000_000;
+
     /** A teleport no longer than this moves about inside a hotspot: 500 m, less a walk while it is pending. */
     private static final int MAX_LOCAL_MOVE = 45_000;
 
@@ -259,7 +264,7 @@ final class AdmissionCheck implements Check {
                 && hasNodeForParty(partyId, wait);
     }
 
-    /** Returns whether the party is small, or the other large groups leave one node for it in each second of {@code wait}. */
+    /** Returns whether the party is small, or the other large groups leave one node for it at all times of {@code wait}. */
     private boolean hasNodeForParty(long partyId, Interval wait) {
         List<Integer> capacities = run.faults.listAvailableCapacities(wait.endUs());
         double maxSmallSize = capacities.stream().min(Integer::compare).orElse(0) * LARGE_GROUP_FRACTION;
@@ -267,9 +272,9 @@ final class AdmissionCheck implements Check {
         if (partySize <= maxSmallSize) {
             return true;
         }
-        for (long timeUs = wait.startUs(); timeUs <= wait.endUs(); timeUs += Run.SECOND_US) {
-            // A home shard learns of a logout later than the client does, so the interval starts 2 s earlier.
-            var concurrent = new Interval(timeUs - 2 * Run.SECOND_US, timeUs + Run.SECOND_US);
+        for (long timeUs = wait.endUs(); timeUs >= wait.startUs(); timeUs -= PACKING_INTERVAL_US) {
+            // A home shard learns of a logout later than the client does.
+            var concurrent = new Interval(timeUs - findLogoutDelayUs(timeUs), timeUs);
             List<Integer> otherSizes = parties.listGroupSizes(partyId, toPeakWindow(wait), concurrent).stream()
                     .filter(size -> size > maxSmallSize)
                     .toList();
@@ -278,6 +283,11 @@ final class AdmissionCheck implements Check {
             }
         }
         return true;
+    }
+
+    private long findLogoutDelayUs(long timeUs) {
+        boolean failover = run.excuses.isFailing(Interval.at(timeUs));
+        return failover ? MAX_FAILOVER_US : PartyRegistry.MAX_REPORT_DELAY_US;
     }
 
     /** Returns whether {@code count} more avatars certainly fit in {@code capacity} during {@code wait}. */

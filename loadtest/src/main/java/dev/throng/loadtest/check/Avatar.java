@@ -34,6 +34,8 @@ final class Avatar {
         /** Whether the bot itself ended the session. */
         boolean audited;
 
+        boolean refused;
+
         /** The latest time at which the client was up to date. */
         long currentUs = Long.MIN_VALUE;
 
@@ -70,6 +72,9 @@ final class Avatar {
     final List<Interval> recentResets = new ArrayList<>();
 
     long groupId;
+
+    /** When the client learnt of {@code groupId}. */
+    long groupJoinedUs;
 
     /** Until when the avatar may be in the world, which can be long after its session. */
     long inWorldUntilUs = Long.MIN_VALUE;

@@ -149,6 +149,7 @@ final class AvatarRegistry {
 
     private void onSessionEnded(Login login, HistoryRecord.SessionEnded ended, long timeUs) {
         login.endedUs = timeUs;
+        login.refused = ended.reason() == CloseReason.REFUSED;
         login.audited = ended.reason() == CloseReason.CLOSED_BY_APPLICATION;
         if (login.loggedInUs != Avatar.NEVER) {
             onlineCount--;
@@ -231,6 +232,7 @@ final class AvatarRegistry {
             }
         }
         avatar.groupId = roster.groupId();
+        avatar.groupJoinedUs = timeUs;
         if (avatar.groupId != 0) {
             Group group = groups.computeIfAbsent(avatar.groupId, _ -> new Group());
             group.members.add(avatar);

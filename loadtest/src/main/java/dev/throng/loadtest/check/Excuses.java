@@ -362,7 +362,7 @@ final class Excuses {
                         && avatar.wasServedBy(failure.serverIds, failure.getInterval()));
     }
 
-    private boolean isFailing(Interval interval) {
+    boolean isFailing(Interval interval) {
         return failures.stream()
                 .anyMatch(failure -> failure.getInterval().extendBy(RECOVERY_US).overlaps(interval));
     }

@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 
 /** The parties as their latest logins list them, with their absent members and the members that were added without an admission. */
 final class PartyRegistry {
+    /** Without a failure, a group's home shard and its clients learn of a join or a logout within this time of each other. */
+    static final long MAX_REPORT_DELAY_US = 500_000;
+
     private final AvatarRegistry avatars;
     private final Map<Long, List<Long>> memberIdsByPartyId = new HashMap<>();
 
@@ -107,15 +110,30 @@ final class PartyRegistry {
                 .toList();
     }
 
-    /** A group can be inside from the start of a member's login. An admission outlasts a login that was not accepted by up to 60 s. */
     private boolean canBeInside(AvatarRegistry.Group group, Interval interval) {
+        long groupId = group.members.getFirst().groupId;
         return streamMemberIds(group)
                 .flatMap(id -> Stream.ofNullable(avatars.find(id)))
                 .flatMap(member -> member.logins.stream())
-                .anyMatch(login -> login.dueUs <= interval.endUs()
-                        && login.endedUs
-                                > interval.startUs()
-                                        - (login.loggedInUs == Avatar.NEVER ? Limits.LOGOUT_TIMEOUT_MS * 1000L : 0));
+                .anyMatch(login -> canKeepGroupInside(login, groupId, interval));
+    }
+
+    /**
+     * A login that names the group, or whose answer does, counts from its start, and any other from when its avatar joined. An admission outlasts a login that
+     * was neither accepted nor refused by up to 60 s.
+     */
+    private static boolean canKeepGroupInside(Login login, long groupId, Interval interval) {
+        Avatar member = login.avatar;
+        boolean joined = login.partyId == groupId
+                || (member.groupId == groupId
+                        && (member.groupJoinedUs <= interval.endUs() + MAX_REPORT_DELAY_US
+                                || login.loggedInUs == member.groupJoinedUs)
+                        && member.groupJoinedUs <= login.endedUs);
+        long admissionLifetimeUs = login.loggedInUs == Avatar.NEVER ? Limits.LOGOUT_TIMEOUT_MS * 1000L : 0;
+        return joined
+                && !login.refused
+                && login.dueUs <= interval.endUs()
+                && login.endedUs > interval.startUs() - admissionLifetimeUs;
     }
 
     private Stream<AvatarRegistry.Group> streamOnlineGroups(long excludedPartyId, Interval interval) {

@@ -305,6 +305,46 @@ class GroupTest extends SyntheticRunTestBase {
         assertFinding(violated, Promise.P6, "avatar 1 of its group 7 was admitted");
     }
 
+    /** Only node 1 can take a party of 26, and the other party logs out at 4.1 s. */
+    @ParameterizedTest
+    @CsvSource({"4500, false, false", "4700, false, true", "5900, false, true", "5900, true, false", "6200, true, true"
+    })
+    void largePartyExcusesRefusalOnlyUntilItsHomeShardKnowsOfLogout(int refusalMs, boolean faulted, boolean violated) {
+        run.statusDoctorBySecond = (_, status) -> status.capacity = status.nodeId == 1 ? 50 : 20;
+        run.schedulePartySession(SyntheticRun.createConsecutiveParty(100, 26), 2_025, 4_100);
+        if (faulted) {
+            run.injectFault(FaultKind.PAUSE, 4_000, 4_600, 5);
+        }
+        refuseLogin(refusalMs, 900, SyntheticRun.createConsecutiveParty(900, 26));
+        assertThat(run.check().findings())
+                .filteredOn(finding -> finding.contains("was refused with only"))
+                .hasSize(violated ? 1 : 0);
+    }
+
+    /** What the first member of a party does before the party's admission. */
+    enum EarlierLogin {
+        NONE,
+        WITHOUT_PARTY,
+        REFUSED
+    }
+
+    /** Only node 1 can take a party of 26, and the other party starts its login after the refusal at 5 s. */
+    @ParameterizedTest
+    @CsvSource({"NONE, 5525", "WITHOUT_PARTY, 9025", "REFUSED, 9025"})
+    void largePartyThatIsAdmittedLaterExcusesNoRefusal(EarlierLogin earlierLogin, int loginMs) {
+        run.statusDoctorBySecond = (_, status) -> status.capacity = status.nodeId == 1 ? 50 : 20;
+        Roster party = SyntheticRun.createConsecutiveParty(100, 26);
+        if (earlierLogin == EarlierLogin.WITHOUT_PARTY) {
+            run.schedulePartySession(new Roster(0, 0, List.of(100L)), 2_025, 6_000);
+        } else if (earlierLogin == EarlierLogin.REFUSED) {
+            refuseLogin(2_025, 100, party);
+        }
+        run.schedulePartySession(party, loginMs, 15_000);
+        refuseLogin(5_025, 900, SyntheticRun.createConsecutiveParty(900, 26));
+        assertThat(run.check().findings())
+                .anyMatch(finding -> finding.contains("the login of avatar 900 was refused with only"));
+    }
+
     private void scheduleFiveParties(int size) {
         for (int firstId = 100; firstId <= 500; firstId += 100) {
             run.schedulePartySession(SyntheticRun.createConsecutiveParty(firstId, size), 2_025, 15_000);

@@ -41,17 +41,4 @@ class OpenExcusesTest extends SyntheticRunTestBase {
         run.injectFault(FaultKind.POWER_CUT, 3_000, 12_000, 3, 4, 5);
         assertViolates(Promise.P8, "ticks 5.1 ms apart");
     }
-
-    @Test
-    @ExpectedFailure(MISSING_FINDING)
-    void largePartyThatHasLoggedOutExcusesNoRefusal() {
-        run.statusDoctorBySecond = (_, status) -> status.capacity = status.nodeId == 1 ? 50 : 20;
-        run.schedulePartySession(SyntheticRun.createConsecutiveParty(100, 26), 2_025, 4_100);
-        run.schedule(
-                5_900,
-                () -> run.startSession(900, SyntheticRun.createConsecutiveParty(900, 26))
-                        .recorder
-                        .onClosed(CloseReason.REFUSED, "no capacity"));
-        assertViolates(Promise.P6, "was refused with only");
-    }
 }
