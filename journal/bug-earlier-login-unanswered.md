@@ -23,5 +23,20 @@ another spawn point may have room. A replaced login is recorded as an earlier on
 **Tests.** `PartyAdmissionTest.refusalOfPartyAnswersBothWaitingLoginsOfMember`, of which 3 of 6 cases failed without the fix, and
 `refusalOfLaterLoginWithOversizedPartyDoesNotCoverEarlierLogin`.
 
-**What remains.** If the two tokens name different parties, the earlier login may still start its own decision after the later one's refusal, and be answered
-after more than 5 s. The refusal says nothing about its party, and a fence would let an abandoned login end a live one.
+## Logins with different parties
+
+**Found by** a model that read the code. If the later login's refusal did not cover the earlier one, that was answered after more than 5 s.
+
+**Cause.** The earlier login started a new search, with a new timeout of 4 s. It also started only at its gateway's next repetition, which backs off to over 1 s.
+
+**Fix.** The time for which a login was displaced counts towards its search's fallback and timeout, also in its group's decision, and at least 400 ms remain.
+The later login's refusal sends the earlier one a challenge, so its gateway repeats it at the client's next `Ping`. An earlier login that is already 4 s old is fenced instead, if the
+later one was repeated within the last second.
+
+**Failed attempt.** Counting the time alone left the cases with a refusal after 3.8 s, because of the backoff. Counting every login's age was rejected by reading: a login that a
+failover has delayed would be refused before the avatars are counted again.
+
+**Tests.** In `PartyAdmissionTest`: `refusalOfLaterLoginDoesNotRestartSearchOfEarlierLogin`, `refusalOfLaterLoginDoesNotRestartTimeoutOfOtherParty` and
+`earlierLoginIsAnsweredWithinFiveSecondsAtEveryOffset`.
+
+**Cost.** `AdmissionRequest` has one more field in peer protocol 8. A resumed login has less time in which a split can make room for it.

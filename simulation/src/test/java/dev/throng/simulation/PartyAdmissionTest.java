@@ -64,11 +64,14 @@ class PartyAdmissionTest {
         boolean answerOverdue;
 
         Player(long avatarId, Roster party, Position spawn) {
+            this(avatarId, party, spawn, cluster.listClientAddresses());
+        }
+
+        Player(long avatarId, Roster party, Position spawn, List<String> addresses) {
             this.avatarId = avatarId;
             this.partyId = party.groupId();
             String token = cluster.getTokens().issueToken(new Identity(avatarId, false, party));
-            client = cluster.getClientNetwork()
-                    .login(new LoginOptions(cluster.listClientAddresses(), () -> token, spawn), this);
+            client = cluster.getClientNetwork().login(new LoginOptions(addresses, () -> token, spawn), this);
             loop.scheduleAfter(TimeUnit.SECONDS.toNanos(5), () -> answerOverdue = closeReason == null && !isOnline());
         }
 
@@ -384,6 +387,78 @@ class PartyAdmissionTest {
         assertThat(later.closeReason).isEqualTo(ClientListener.CloseReason.REFUSED);
     }
 
+    /** Neither party fits on a node. The tokens name the same party with different members, or different parties. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void earlierLoginIsAnsweredWithinFiveSecondsAtEveryOffset(int partyIdOffset) {
+        startCluster(ClusterProfile.createDataCentre(NODE_COUNT, 40));
+        for (int offsetMs = 100; offsetMs <= 4_100; offsetMs += 125) {
+            Roster party = createParty(2 * offsetMs, 50);
+            var earlier = new Player(
+                    party.memberIds().getFirst(),
+                    new Roster(
+                            party.groupId() + partyIdOffset,
+                            0,
+                            party.memberIds().subList(0, 49)),
+                    getGridPosition(0));
+            runForMs(offsetMs);
+            var later = new Player(earlier.avatarId, party, getGridPosition(0));
+            runForMs(5_100);
+
+            assertThat(List.of(earlier, later))
+                    .as("logins that are %d ms apart", offsetMs)
+                    .noneMatch(player -> player.answerOverdue);
+        }
+    }
+
+    /** The earlier login's spawn point is on a full node, so it needs the fallback. */
+    @ParameterizedTest
+    @ValueSource(ints = {2_700, 3_400, 3_600, 3_700, 3_800, 3_900})
+    void refusalOfLaterLoginDoesNotRestartSearchOfEarlierLogin(int refusalMs) {
+        startCluster(ClusterProfile.createDataCentre(NODE_COUNT, 40));
+        Roster oversized = createParty(1, 50);
+        var crowd = new Position(1_000_000, 1_000_000, 0);
+        LongStream.rangeClosed(101, 134).forEach(id -> new Player(id, Roster.NONE, crowd));
+        runForMs(6_000);
+        logInListedMember(oversized, 1);
+        runForMs(4_000 - refusalMs);
+        var earlier = new Player(1_000, Roster.NONE, crowd);
+        runForMs(100);
+        Player later = logInListedMember(oversized, 0);
+        runForMs(4_900);
+
+        assertThat(later.closeReason).isEqualTo(ClientListener.CloseReason.REFUSED);
+        assertThat(earlier.isOnline())
+                .as("the earlier login is online after 5 s")
+                .isTrue();
+    }
+
+    /** No node has room for either party. The earlier login reaches its home shard last, so it waits from its start. */
+    @ParameterizedTest
+    @CsvSource({"1500, false", "3000, false", "3600, false", "3800, false", "3900, false", "3000, true"})
+    void refusalOfLaterLoginDoesNotRestartTimeoutOfOtherParty(int refusalMs, boolean friendStartsDecision) {
+        startCluster(ClusterProfile.createDataCentre(NODE_COUNT, 40).withGatewayCount(2));
+        List<String> addresses = cluster.listClientAddresses();
+        Roster laterParty = createParty(1, 50);
+        var earlierParty = new Roster(2, 0, laterParty.memberIds());
+        new Player(1_001, laterParty, getGridPosition(0));
+        runForMs(4_000 - refusalMs);
+        Runnable heal = cluster.getGateways().getFirst().getClientPort().obstruct();
+        var earlier = new Player(1_000, earlierParty, getGridPosition(0), List.of(addresses.getFirst()));
+        runForMs(50);
+        var later = new Player(1_000, laterParty, getGridPosition(0), List.of(addresses.getLast()));
+        runForMs(100);
+        heal.run();
+        runForMs(2_000);
+        if (friendStartsDecision) {
+            logInListedMember(earlierParty, 2);
+        }
+        runForMs(2_850);
+
+        assertThat(later.closeReason).isEqualTo(ClientListener.CloseReason.REFUSED);
+        assertThat(earlier.closeReason).as("answer to the earlier login").isEqualTo(ClientListener.CloseReason.REFUSED);
+    }
+
     @Test
     void refusalOfLaterLoginWithOversizedPartyDoesNotCoverEarlierLogin() {
         startCluster(ClusterProfile.createDataCentre(NODE_COUNT, 40));
@@ -402,8 +477,32 @@ class PartyAdmissionTest {
         assertThat(earlier.isOnline()).isTrue();
     }
 
+    /** The strangers split the home shard, so no shard knows all the parties. */
+    @ParameterizedTest
+    @CsvSource({"10, 43, 1", "10, 43, 5", "10, 50, 3", "10, 50, 13", "20, 26, 1", "30, 12, 1"})
+    void visitsOfPartiesOfSeveralHomeShardsRefuseNoSingleLoginAndDelayNoAnswer(
+            int partyCount, int partySize, int stayStepCount) {
+        startCluster(ClusterProfile.createDataCentre(NODE_COUNT, NODE_CAPACITY)
+                .withWorldTiming(WorldTiming.DEFAULT.withHomeSplits(1, 10)));
+        logInStrangers(45);
+        strangers.forEach(stranger -> stranger.sendAction(new Action.Logout()));
+        runForMs(2_000);
+
+        assertThat(logInDuringShortPartyVisits(partyCount, partySize, stayStepCount))
+                .noneMatch(player -> player.answerOverdue)
+                .filteredOn(player -> player.partyId == 0)
+                .noneMatch(single -> single.closeReason == ClientListener.CloseReason.REFUSED);
+    }
+
     @Test
-    @ExpectedFailure("refused single logins")
+    void partyThatHasLeftHoldsNoNode() {
+        assertThat(logInDuringShortPartyVisits())
+                .filteredOn(player -> player.partyId != 0)
+                .as("refused parties")
+                .noneMatch(host -> host.closeReason == ClientListener.CloseReason.REFUSED);
+    }
+
+    @Test
     void unusedReservationsOfLargePartiesRefuseNoSingleLogin() {
         assertThat(logInDuringShortPartyVisits())
                 .filteredOn(player -> player.partyId == 0)
@@ -412,7 +511,6 @@ class PartyAdmissionTest {
     }
 
     @Test
-    @ExpectedFailure("logins without an answer after 5 s")
     void unusedReservationsOfLargePartiesDelayNoAnswerBeyondFiveSeconds() {
         assertThat(logInDuringShortPartyVisits())
                 .as("logins without an answer after 5 s")
@@ -422,16 +520,27 @@ class PartyAdmissionTest {
     /** One member of each of 10 large parties logs in, logs out within 300 ms, and repeats that 2 s later. Single avatars log in meanwhile. */
     private List<Player> logInDuringShortPartyVisits() {
         startCluster(ClusterProfile.createDataCentre(NODE_COUNT, NODE_CAPACITY));
+        return logInDuringShortPartyVisits(10, 43, 0);
+    }
+
+    /** A member stays for {@code stayStepCount} further steps of 300 ms. */
+    private List<Player> logInDuringShortPartyVisits(int partyCount, int partySize, int stayStepCount) {
+        Map<Integer, Integer> onlineStepCountsByPartyId = new HashMap<>();
         Map<Integer, Player> hostsByPartyId = new HashMap<>();
         Map<Integer, Integer> loginStepsByPartyId = new HashMap<>();
         List<Player> players = new ArrayList<>();
         for (int step = 0; step < 100; step++) {
-            for (int partyId = 1; partyId <= 10; partyId++) {
+            for (int partyId = 1; partyId <= partyCount; partyId++) {
                 Player host = hostsByPartyId.get(partyId);
                 if (step == loginStepsByPartyId.getOrDefault(partyId, partyId)) {
-                    hostsByPartyId.put(partyId, logInListedMember(createParty(partyId, 43), 0));
+                    hostsByPartyId.put(partyId, logInListedMember(createParty(partyId, partySize), 0));
                     players.add(hostsByPartyId.get(partyId));
-                } else if (host != null && (host.isOnline() || host.closeReason != null)) {
+                } else if (host != null
+                        && (host.closeReason != null
+                                || (host.isOnline()
+                                        && onlineStepCountsByPartyId.merge(partyId, 1, Integer::sum)
+                                                > stayStepCount))) {
+                    onlineStepCountsByPartyId.remove(partyId);
                     host.sendAction(new Action.Logout());
                     hostsByPartyId.remove(partyId);
                     loginStepsByPartyId.put(partyId, step + 7);

@@ -26,6 +26,10 @@ final class ActiveGroups {
         return absentCount;
     }
 
+    int countAbsentMembers(long groupId) {
+        return absentCountsByGroupId.getOrDefault(groupId, 0);
+    }
+
     boolean isActive(long groupId) {
         return groups.hasOnlineMember(groupId) || verdicts.isAdmitted(groupId);
     }

@@ -92,6 +92,9 @@ final class GroupAdmissions {
     /** Oldest first. */
     private final LinkedHashMap<Long, Age> agesByGroupId = new LinkedHashMap<>();
 
+    /** The admitted groups whose reservation may not have expired. */
+    private final Map<Long, Age> reservationAgesByGroupId = new LinkedHashMap<>();
+
     GroupAdmissions(
             NodeContext context,
             HomeState state,
@@ -127,6 +130,9 @@ final class GroupAdmissions {
             decision = createDecision(request, covered);
             decisions.put(groupId, decision);
         }
+        if (decision.search != null) {
+            decision.search.backdateStart(TimeUnit.MILLISECONDS.toNanos(request.displacedMs()));
+        }
         // A retry that meets the extension of a refusal is repeated, and then starts a decision of its own.
         if (decision.search != null || covered) {
             decision.requestsByAvatarId.put(request.avatarId(), request);
@@ -135,6 +141,7 @@ final class GroupAdmissions {
     }
 
     void advanceAll() {
+        releaseUnusedReservations();
         decisions.values().removeIf(decision -> {
             decision.requestsByAvatarId.values().removeIf(this::tryAnswer);
             return decision.requestsByAvatarId.isEmpty();
@@ -185,6 +192,26 @@ final class GroupAdmissions {
             agesByGroupId.remove(groupId);
             proposer.accept(new Command.ForgetVerdict(groupId));
         }
+    }
+
+    /** Frees the node's capacity and the quota of each group that has left before its reservation expired. */
+    private void releaseUnusedReservations() {
+        reservationAgesByGroupId.entrySet().removeIf(entry -> {
+            long groupId = entry.getKey();
+            if (!state.ownsId(groupId)
+                    || context.nanoTime() - entry.getValue().startNs >= Reservation.GROUP_LIFETIME_NS) {
+                return true;
+            }
+            if (state.getActiveGroups().isActive(groupId)) {
+                return false;
+            }
+            // A new decision has the same key, and replaces the reservation itself.
+            if (!decisions.containsKey(groupId)) {
+                reservations.release(entry.getValue().regionId, Reservation.getGroupKey(groupId));
+                quota.releaseSessions(Reservation.getGroupKey(groupId));
+            }
+            return true;
+        });
     }
 
     private Decision createDecision(AdmissionRequest request, boolean covered) {
@@ -350,6 +377,10 @@ final class GroupAdmissions {
                         .forEach(claim -> proposer.accept(new Command.UpdateParty(claim)));
                 proposer.accept(new Command.AdmitGroup(decision.entrants));
                 afterCommit.accept(() -> finishAdmission(decision));
+                if (regionId != 0) {
+                    var age = new Age(context.nanoTime(), regionId);
+                    afterCommit.accept(() -> reservationAgesByGroupId.put(groupId, age));
+                }
             }
             return;
         }

@@ -12,8 +12,10 @@ import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Reservation;
 import dev.throng.world.shard.ReservationClient;
 import dev.throng.world.shard.WorldMessage;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +43,13 @@ final class Logins {
     private static final class Login {
         final GatewayRequest.Login request;
         final Position spawn;
+
+        /** When this leader first received the login. */
+        final long receivedNs;
+
+        /** The time from {@code receivedNs} until a later login of the avatar stopped displacing this one, or 0. */
+        final long displacedNs;
+
         final Set<Integer> gatewayNodeIds = new TreeSet<>();
 
         final Map<Long, EarlierLogin> earlierLoginsBySessionId = new LinkedHashMap<>();
@@ -60,10 +69,13 @@ final class Logins {
         int requestGatewayNodeId;
         long admissionRequestNs;
 
+        boolean repeated;
         boolean proposed;
         boolean refused;
 
-        Login(GatewayRequest.Login request, Position spawn, long startNs) {
+        Login(GatewayRequest.Login request, Position spawn, long startNs, long receivedNs, long displacedNs) {
+            this.receivedNs = receivedNs;
+            this.displacedNs = displacedNs;
             this.request = request;
             this.spawn = spawn;
             this.startNs = startNs;
@@ -98,6 +110,9 @@ final class Logins {
     private final SessionQuota quota;
     private final Consumer<Command> proposer;
     private final Map<Long, Login> logins = new LinkedHashMap<>();
+
+    /** When this leader first received each login that another one has displaced. Its timeout does not restart if it is resumed. */
+    private final Map<Long, Long> receivedNsByDisplacedSessionId = new HashMap<>();
 
     Logins(
             NodeContext context,
@@ -134,6 +149,7 @@ final class Logins {
 
         if (login != null && login.request.sessionId() != request.sessionId() && !isReplaceable(login, startNs)) {
             login.addEarlierLogin(gatewayNodeId, request, startNs);
+            receivedNsByDisplacedSessionId.putIfAbsent(request.sessionId(), context.nanoTime());
             // The gateway learns when the avatar is online. Otherwise it repeats its request.
             login.gatewayNodeIds.add(gatewayNodeId);
             return;
@@ -146,9 +162,18 @@ final class Logins {
             CompletableFuture<RulesOutcome> initialState =
                     login == null ? createInitialState(avatarId) : login.initialState;
             Login replaced = login;
-            login = new Login(request, savedPosition == null ? request.spawn() : savedPosition, startNs);
+            long nowNs = context.nanoTime();
+            long receivedNs =
+                    Objects.requireNonNullElse(receivedNsByDisplacedSessionId.remove(request.sessionId()), nowNs);
+            login = new Login(
+                    request,
+                    savedPosition == null ? request.spawn() : savedPosition,
+                    startNs,
+                    receivedNs,
+                    nowNs - receivedNs);
             if (replaced != null && startNs - replaced.startNs > 0) {
                 login.addEarlierLogin(replaced.requestGatewayNodeId, replaced.request, replaced.startNs);
+                receivedNsByDisplacedSessionId.put(replaced.request.sessionId(), replaced.receivedNs);
             }
             login.roster = state.predictRoster(request.identity());
             login.admissionRequestNs = context.nanoTime() - ADMISSION_REPEAT_NS;
@@ -158,6 +183,7 @@ final class Logins {
         if (!login.proposed && context.nanoTime() - login.requestNs >= Limits.TICK_NS) {
             fenceOverdueLogins(login);
         }
+        login.repeated |= !login.gatewayNodeIds.isEmpty();
         login.gatewayNodeIds.add(gatewayNodeId);
         login.requestNs = context.nanoTime();
         login.requestGatewayNodeId = gatewayNodeId;
@@ -190,6 +216,21 @@ final class Logins {
         return earlierParty.groupId() == laterParty.groupId()
                 && earlierParty.memberIds().equals(laterParty.memberIds())
                 && (laterParty.groupId() != 0 || isOverdue(earlier));
+    }
+
+    /** Answers {@code earlier} after the refusal of {@code later}, or makes its gateway repeat it without the backoff. */
+    private void resolveEarlierLogin(EarlierLogin earlier, Login later) {
+        if (isCoveredByRefusal(earlier, later)) {
+            sendRefused(earlier.gatewayNodeId, earlier.request);
+        } else if (isOverdue(earlier) && later.repeated && !isStale(later)) {
+            sendSuperseded(earlier.gatewayNodeId, earlier.request);
+        } else {
+            sendChallenge(earlier.gatewayNodeId, earlier.request);
+        }
+    }
+
+    private boolean isStale(Login login) {
+        return context.nanoTime() - login.requestNs >= REPLACEMENT_TIMEOUT_NS;
     }
 
     void onAdmission(WorldMessage.AdmissionReply reply) {
@@ -236,30 +277,42 @@ final class Logins {
     }
 
     void advanceAll() {
+        receivedNsByDisplacedSessionId
+                .values()
+                .removeIf(receivedNs -> context.nanoTime() - receivedNs >= ABANDON_TIMEOUT_NS);
         logins.values().forEach(this::advance);
         logins.values().removeIf(this::finish);
     }
 
     /** Returns whether {@code request} is recent and follows the avatar's last session. Otherwise it sends a new challenge. */
     private boolean verifyChallenge(int gatewayNodeId, GatewayRequest.Login request) {
-        long avatarId = request.identity().avatarId();
-        var current = new GatewayRequest.LoginChallenge(context.nanoTime(), state.findSessionEpoch(avatarId));
+        GatewayRequest.LoginChallenge current = createChallenge(request);
         long ageNs = current.issuedNs() - request.challenge().issuedNs();
         boolean valid = request.challenge().sessionEpoch() == current.sessionEpoch()
                 && ageNs >= 0
                 && ageNs < CHALLENGE_LIFETIME_NS;
         if (!valid) {
-            context.sendToGateway(
-                    gatewayNodeId, new WorldNotice.LoginChallenged(avatarId, request.sessionId(), current));
+            sendChallenge(gatewayNodeId, request);
         }
 
         return valid;
     }
 
+    private GatewayRequest.LoginChallenge createChallenge(GatewayRequest.Login request) {
+        return new GatewayRequest.LoginChallenge(
+                context.nanoTime(), state.findSessionEpoch(request.identity().avatarId()));
+    }
+
+    private void sendChallenge(int gatewayNodeId, GatewayRequest.Login request) {
+        context.sendToGateway(
+                gatewayNodeId,
+                new WorldNotice.LoginChallenged(
+                        request.identity().avatarId(), request.sessionId(), createChallenge(request)));
+    }
+
     /** Returns whether another session's login, which started at {@code otherStartNs}, decides the spawn point and the token. */
     private boolean isReplaceable(Login login, long otherStartNs) {
-        return !login.proposed
-                && (otherStartNs - login.startNs > 0 || context.nanoTime() - login.requestNs >= REPLACEMENT_TIMEOUT_NS);
+        return !login.proposed && (otherStartNs - login.startNs > 0 || isStale(login));
     }
 
     private void advance(Login login) {
@@ -286,7 +339,8 @@ final class Logins {
                     login.roster,
                     state.listPartyClaims(login.request.identity()),
                     login.spawn,
-                    TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - login.startNs)));
+                    TimeUnit.NANOSECONDS.toMillis(context.nanoTime() - login.startNs),
+                    TimeUnit.NANOSECONDS.toMillis(login.displacedNs)));
         }
     }
 
@@ -303,9 +357,7 @@ final class Logins {
         }
         if (login.refused) {
             login.gatewayNodeIds.forEach(gatewayNodeId -> sendRefused(gatewayNodeId, login.request));
-            login.earlierLoginsBySessionId.values().stream()
-                    .filter(earlier -> isCoveredByRefusal(earlier, login))
-                    .forEach(earlier -> sendRefused(earlier.gatewayNodeId, earlier.request));
+            login.earlierLoginsBySessionId.values().forEach(earlier -> resolveEarlierLogin(earlier, login));
             return true;
         }
         return !login.proposed
@@ -333,6 +385,7 @@ final class Logins {
 
     private void startSearch(Login login, Reservation.Kind kind) {
         login.search = new ReservationSearch(context, reservations, quota, login.getAvatarId(), login.spawn, 1, kind);
+        login.search.backdateStart(login.displacedNs);
     }
 
     private void propose(Login login, int regionId, long reservationKey) {

@@ -8,6 +8,8 @@ import dev.throng.world.shard.ClusterLoad;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Reservation;
 import dev.throng.world.shard.ReservationClient;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -20,13 +22,20 @@ final class ReservationSearch {
     private static final long FALLBACK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(4_000);
 
+    /** A displaced login keeps at least this much of its timeout. It covers a {@link CapacityAnnouncement}. */
+    private static final long MIN_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
     private final NodeContext context;
     private final ReservationClient reservations;
     private final SessionQuota quota;
     private final Reservation reservation;
     private final boolean refusable;
-    private final long startNs;
+    private long startNs;
     private long fallbackNs;
+
+    /** How long the spawn point's owner has at least to answer, once the quota is granted. */
+    private long minAnswerTimeoutNs = 2 * FALLBACK_INTERVAL_NS;
+
     private int fallbackRegionId;
     private boolean noNodeHasRoom;
     private int grantedRegionId;
@@ -35,8 +44,11 @@ final class ReservationSearch {
     private boolean askedWhileFull;
     private boolean requestSent;
 
-    /** Whether a region has granted a request that was sent without the quota. The request is repeated with the quota. */
+    /** Whether a region has granted a request while the quota was not available. The request is repeated with the quota. */
     private boolean grantedWithoutQuota;
+
+    /** The fallback regions that have refused the entry although their nodes advertise room. */
+    private final Set<Integer> fullRegionIds = new HashSet<>();
 
     /** A straggler's search that finds no room ends at the spawn point's owner, as a failover's avatars do. */
     ReservationSearch(
@@ -56,6 +68,17 @@ final class ReservationSearch {
         this.startNs = context.nanoTime();
         this.fallbackNs = context.nanoTime()
                 + (kind == Reservation.Kind.STRAGGLER ? STRAGGLER_FALLBACK_DELAY_NS : FALLBACK_DELAY_NS);
+    }
+
+    /** Counts {@code displacedNs}, for which a later login of its avatar has delayed the entry, towards the fallback and the timeout. */
+    void backdateStart(long displacedNs) {
+        long nowNs = context.nanoTime();
+        long shiftNs = Math.min(displacedNs, TIMEOUT_NS - MIN_TIMEOUT_NS) - (nowNs - startNs);
+        if (shiftNs > 0) {
+            startNs -= shiftNs;
+            minAnswerTimeoutNs = FALLBACK_INTERVAL_NS;
+            fallbackNs -= Math.clamp(fallbackNs - nowNs - FALLBACK_INTERVAL_NS, 0, shiftNs);
+        }
     }
 
     /** Returns the region that granted the reservation, or 0. */
@@ -85,7 +108,10 @@ final class ReservationSearch {
             // A fallback does not respect a hotspot's limit, so the wait for the quota must not use up the owner's
             // turn.
             if (!requestSent) {
-                fallbackNs = Math.max(fallbackNs, nowNs + 2 * FALLBACK_INTERVAL_NS);
+                fallbackNs = Math.max(fallbackNs, nowNs + minAnswerTimeoutNs);
+            } else if (grantedWithoutQuota) {
+                // Another group may have taken the node meanwhile, and this one must not wait for it with the quota.
+                fallbackNs = nowNs + FALLBACK_INTERVAL_NS;
             }
         }
         quota.reserveSessions(reservation.key(), reservation.count(), nowNs);
@@ -114,6 +140,10 @@ final class ReservationSearch {
             askedWhileFull |= asksOwner;
             fallbackRegionId = asksOwner ? 0 : chooseFallbackRegionId();
             noNodeHasRoom = !asksOwner && fallbackRegionId == 0;
+            if (noNodeHasRoom) {
+                fullRegionIds.clear();
+                grantedWithoutQuota = false;
+            }
             context.getMetrics().increment("loginFallbacks");
         }
         ReservationClient.Request request = fallbackRegionId == 0
@@ -129,28 +159,32 @@ final class ReservationSearch {
                                 reservation.kind(),
                                 true));
         FrameReference target = request.getTarget();
-        if (target != null && awaitingQuota) {
+        if (target != null && awaitingQuota && !(admissible.getAsBoolean() && acquireQuota())) {
+            // A group that kept the node while it awaits the quota would block the entries that have the quota.
+            reservations.release(target.shardId(), reservation.key());
             grantedWithoutQuota = true;
+            fullRegionIds.clear();
             noNodeHasRoom = false;
         } else if (target != null) {
             grantedRegionId = target.shardId();
+        } else if (request.isRefused() && fallbackRegionId != 0) {
+            fullRegionIds.add(fallbackRegionId);
+            fallbackNs = nowNs;
         } else if (request.isRefused() || (nowNs - startNs >= TIMEOUT_NS && noNodeHasRoom)) {
             endWithoutRoom();
         }
     }
 
     /**
-     * Returns whether to ask a region now. A large group for which no node has room holds no quota, which would block the entries that fit.
-     * It still asks, since its demand causes the splits that make room.
+     * Returns whether to ask a region now. A large group holds no quota until a region has granted its request, since it may wait for a
+     * node for seconds, and would block the entries that fit. It asks even if no node has room, since its demand causes the splits that make room.
      */
     private boolean prepareRequest(BooleanSupplier admissible) {
-        if (refusable
-                && Capacity.isLargeGroup(reservation.count(), context.getCapacity())
-                && !grantedWithoutQuota
-                && !context.getClusterLoad().hasNode(this::hasRoom)) {
+        if (refusable && Capacity.isLargeGroup(reservation.count(), context.getCapacity()) && !grantedWithoutQuota) {
             awaitingQuota = true;
             quota.releaseSessions(reservation.key());
-            if (!quota.exceedsFreeCount(reservation.count(), context.nanoTime())) {
+            if (!quota.exceedsFreeCount(reservation.count(), context.nanoTime())
+                    && (!context.getClusterLoad().hasNode(this::hasRoom) || admissible.getAsBoolean())) {
                 return true;
             }
         } else if (admissible.getAsBoolean()) {
@@ -173,7 +207,8 @@ final class ReservationSearch {
 
     /** Returns the region of a random node with room, or 0. Other waiting entries are no reason to refuse this one. */
     private int chooseFallbackRegionId() {
-        return context.getClusterLoad().chooseRegionId(context.getRandom(), this::hasRoom);
+        return context.getClusterLoad()
+                .chooseRegionId(context.getRandom(), node -> hasRoom(node) && !fullRegionIds.contains(node.regionId()));
     }
 
     private boolean hasRoom(Advertisement.Node node) {

@@ -41,6 +41,7 @@ final class SessionQuota {
     private final Directory directory;
     private final ClusterLoad clusterLoad;
     private final HomeState state;
+    private final int nodeCapacity;
     private final CapacityAnnouncement announcement;
 
     /** Oldest first. */
@@ -51,6 +52,10 @@ final class SessionQuota {
 
     private long reservedCount;
     private long freeCount;
+
+    /** The absent members of large groups that are both in {@code reservedCount} and missing from {@code freeCount}. */
+    private long reservedAbsentCount;
+
     private long refreshDueNs = Long.MIN_VALUE;
 
     /** The avatars of regions that have no leader, or whose new leader's node has not advertised them yet. */
@@ -63,6 +68,7 @@ final class SessionQuota {
 
     SessionQuota(NodeContext context, HomeState state) {
         this.state = state;
+        this.nodeCapacity = context.getCapacity();
         this.directory = context.getDirectory();
         this.clusterLoad = context.getClusterLoad();
         this.announcement = new CapacityAnnouncement(directory, state.getShardId());
@@ -83,7 +89,9 @@ final class SessionQuota {
         }
         long claimedCount = reservedCount + (priorityGroup == null ? 0 : priorityGroup.sessionCount);
         boolean overdue = nowNs - startNs >= SHARE_TIMEOUT_NS;
-        long limit = overdue ? freeCount : freeCount / state.getRange().modulus();
+        long limit = overdue
+                ? freeCount + reservedAbsentCount
+                : freeCount / state.getRange().modulus();
         if ((overdue || priorityGroup == null)
                 && (claimedCount == 0 || claimedCount + sessionCount <= limit)
                 && (!needsAnnouncement(sessionCount)
@@ -133,6 +141,18 @@ final class SessionQuota {
         return sessionCount > 1 && (long) sessionCount * state.getRange().modulus() > freeCount + marginCount;
     }
 
+    private long countReservedAbsentMembers() {
+        if (!Capacity.isLargeGroup(Limits.MAX_GROUP_SIZE, nodeCapacity)) {
+            return 0;
+        }
+        // A group's key is its negated identifier.
+        return reservationsByKey.entrySet().stream()
+                .filter(entry -> Capacity.isLargeGroup(entry.getValue().sessionCount, nodeCapacity))
+                .mapToLong(entry -> Math.min(
+                        entry.getValue().sessionCount, state.getActiveGroups().countAbsentMembers(-entry.getKey())))
+                .sum();
+    }
+
     private void refreshCounts(long nowNs) {
         if (nowNs < refreshDueNs) {
             return;
@@ -154,6 +174,7 @@ final class SessionQuota {
         long sessionLimit = SessionCapacity.computeAdmissionLimit(
                 directory.listAvailableGateways().stream().mapToInt(Advertisement.Gateway::sessionCapacity));
         freeCount = Math.min(sessionLimit - avatarCount, clusterLoad.countFreeCapacity(Capacity.ENTRY)) - absentCount;
+        reservedAbsentCount = countReservedAbsentMembers();
         long newTermSum = directory.getShards().stream()
                 .mapToLong(Advertisement.Shard::term)
                 .sum();

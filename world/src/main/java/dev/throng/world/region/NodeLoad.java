@@ -150,6 +150,10 @@ public final class NodeLoad {
         return leaders.values().stream().mapToInt(RegionLeader::countAdmitted).sum();
     }
 
+    boolean hasLargeReservation() {
+        return leaders.values().stream().anyMatch(RegionLeader::hasLargeReservation);
+    }
+
     /** Returns the avatars that wait for a reservation to join their group on this node. */
     int countWaitingStragglers() {
         return leaders.values().stream()

@@ -108,6 +108,7 @@ public final class RegionLeader implements ShardLeader {
                     ledger.onRequest(request);
                 }
             }
+            case WorldMessage.ReservationRelease release -> ledger.onRelease(release.key());
             case WorldMessage.ForwardedInputs forwarded -> inputs.addBatch(0, forwarded.records());
             case WorldMessage.ReservationReply reply -> moves.onReservationReply(reply);
             default ->
@@ -281,6 +282,10 @@ public final class RegionLeader implements ShardLeader {
 
     int countWaitingStragglers() {
         return ledger.countWaitingStragglers();
+    }
+
+    boolean hasLargeReservation() {
+        return ledger.hasLargeReservation();
     }
 
     int countAdmitted() {

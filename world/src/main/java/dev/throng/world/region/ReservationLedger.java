@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reservations that a region's leader grants. They expire, so none can leak, and one thread decides for all the regions of a node,
@@ -27,9 +28,6 @@ final class ReservationLedger {
     private static final long RECENT_COMMIT_NS = TimeUnit.MILLISECONDS.toNanos(120);
     private static final long WAITING_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(450);
     private static final long RESERVATION_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(600);
-
-    /** The members of a group log in one by one. */
-    private static final long GROUP_RESERVATION_LIFETIME_NS = TimeUnit.SECONDS.toNanos(3);
 
     /** Members that stand together must have one owner within 2 s. An overflow has this long to make room for them. */
     private static final long GATHERING_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
@@ -86,6 +84,10 @@ final class ReservationLedger {
                 .sum();
     }
 
+    boolean hasLargeReservation() {
+        return granted.values().stream().anyMatch(claim -> isLargeEntry(claim.reservation));
+    }
+
     boolean hasDeferredRequests() {
         return !deferredRequests.isEmpty();
     }
@@ -105,6 +107,10 @@ final class ReservationLedger {
         } else if (deferredRequests.size() < MAX_DEFERRED_REQUESTS) {
             deferredRequests.add(request);
         }
+    }
+
+    void onRelease(long key) {
+        removeGrant(key);
     }
 
     void onCommitted() {
@@ -160,8 +166,7 @@ final class ReservationLedger {
                     && !state.getTerritory().getBounds().contains(reservation.x(), reservation.y())) {
                 continue;
             }
-            Claim previous = granted.remove(reservation.key());
-            reservedCount -= previous == null ? 0 : previous.remainingCount;
+            Claim previous = removeGrant(reservation.key());
             Claim waited = waiting.remove(reservation.key());
             Claim earlier = waited != null ? waited : previous;
             boolean gathering = reservation.kind() == Reservation.Kind.STRAGGLER && !login;
@@ -185,19 +190,45 @@ final class ReservationLedger {
                                             + reservedCount
                                             + (reservation.kind() == Reservation.Kind.STRAGGLER ? 0 : stragglerCount)
                                             + (reservation.kind() == Reservation.Kind.ENTRY ? arrivingCount : 0)))) {
-                long lifetimeNs = reservation.key() < 0 ? GROUP_RESERVATION_LIFETIME_NS : RESERVATION_LIFETIME_NS;
+                long lifetimeNs = reservation.key() < 0 ? Reservation.GROUP_LIFETIME_NS : RESERVATION_LIFETIME_NS;
                 granted.put(reservation.key(), new Claim(reservation, gathering, startNs, nowNs + lifetimeNs));
                 reservedCount += reservation.count();
                 grantedInTickCount += Math.max(1, reservation.count());
                 grantedKeys.add(reservation.key());
             } else {
                 waiting.put(reservation.key(), new Claim(reservation, gathering, startNs, nowNs + WAITING_LIFETIME_NS));
+                if (shouldRefuseFallback(reservation)) {
+                    refusedKeys.add(reservation.key());
+                }
             }
         }
         if (!grantedKeys.isEmpty() || !refusedKeys.isEmpty()) {
             context.sendToShard(new WorldMessage.ReservationReply(
                     request.sourceShardId(), state.getLatestFrame(), grantedKeys, refusedKeys));
         }
+    }
+
+    private @Nullable Claim removeGrant(long key) {
+        Claim claim = granted.remove(key);
+        reservedCount -= claim == null ? 0 : claim.remainingCount;
+        return claim;
+    }
+
+    /**
+     * Returns whether a login's fallback that finds no room should try another node at once. Advertisements omit reservations, and that of
+     * a large group can fill a node for seconds.
+     */
+    private boolean shouldRefuseFallback(Reservation reservation) {
+        return reservation.kind() == Reservation.Kind.ENTRY
+                && reservation.anywhere()
+                && !mustWait(reservation)
+                && Capacity.isLargeGroup(Limits.MAX_GROUP_SIZE, context.getCapacity())
+                && (isLargeEntry(reservation) || nodeLoad.hasLargeReservation());
+    }
+
+    private boolean isLargeEntry(Reservation reservation) {
+        return reservation.kind() == Reservation.Kind.ENTRY
+                && Capacity.isLargeGroup(reservation.count(), context.getCapacity());
     }
 
     /** Walkers stay out of a dormant leaf, so that its return moves none of them twice. */

@@ -1,6 +1,7 @@
 package dev.throng.world.shard;
 
 import dev.throng.protocol.game.Ids;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A request for room for {@code count} avatars at a point.
@@ -9,6 +10,9 @@ import dev.throng.protocol.game.Ids;
  * @param anywhere whether the region should grant it although the point lies outside its area
  */
 public record Reservation(long key, int x, int y, int count, Kind kind, boolean anywhere) {
+    /** How long a region keeps a group's reservation, since its members log in one by one. */
+    public static final long GROUP_LIFETIME_NS = TimeUnit.SECONDS.toNanos(3);
+
     /** Decides how full the target's node may be. */
     public enum Kind {
         /** A login or a teleport. It is the only kind that can be refused. */

@@ -71,6 +71,13 @@ public final class ReservationClient {
         return request;
     }
 
+    /** Frees the capacity that {@code regionId} has granted to {@code key}, and discards any answer that has not been read. */
+    public void release(int regionId, long key) {
+        requests.remove(key);
+        unsentReservations.values().forEach(unsent -> unsent.removeIf(reservation -> reservation.key() == key));
+        context.sendToShard(new WorldMessage.ReservationRelease(regionId, key));
+    }
+
     public void flush() {
         unsentReservations.forEach((regionId, reservations) ->
                 context.sendToShard(new WorldMessage.ReservationRequest(regionId, shardId, reservations)));

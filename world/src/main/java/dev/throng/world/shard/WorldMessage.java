@@ -78,12 +78,17 @@ public sealed interface WorldMessage {
     record ReservationReply(int shardId, FrameReference target, List<Long> grantedKeys, List<Long> refusedKeys)
             implements ForShard {}
 
+    /** Ends the reservation of {@code key} before it expires. It is not repeated, since the expiry covers its loss. */
+    @Tag(32)
+    record ReservationRelease(int shardId, long key) implements ForShard {}
+
     /**
      * Asks a group's home shard whether a member may log in.
      *
      * @param group the roster that the asker knows
      * @param claims the login's claim of a party, or none
      * @param loginAgeMs the time since the client's first attempt of this login
+     * @param displacedMs how long the login had waited when a later login of its avatar stopped displacing it, or 0
      */
     @Tag(6)
     record AdmissionRequest(
@@ -94,7 +99,8 @@ public sealed interface WorldMessage {
             Roster group,
             List<GroupMessage.Claim> claims,
             Position spawn,
-            long loginAgeMs)
+            long loginAgeMs,
+            long displacedMs)
             implements ForShard {}
 
     /**
