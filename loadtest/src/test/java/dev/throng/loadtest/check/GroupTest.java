@@ -321,19 +321,20 @@ class GroupTest extends SyntheticRunTestBase {
                 .hasSize(violated ? 1 : 0);
     }
 
-    /** What the first member of a party does before the party's admission. */
+    /** What the first member of a party does before the party returns. */
     enum EarlierLogin {
         NONE,
         WITHOUT_PARTY,
         REFUSED
     }
 
-    /** Only node 1 can take a party of 26, and the other party starts its login after the refusal at 5 s. */
+    /** Only node 1 can take a party of 26, and the other party, which has left at 1.5 s, returns after the refusal at 5 s. */
     @ParameterizedTest
     @CsvSource({"NONE, 5525", "WITHOUT_PARTY, 9025", "REFUSED, 9025"})
     void largePartyThatIsAdmittedLaterExcusesNoRefusal(EarlierLogin earlierLogin, int loginMs) {
         run.statusDoctorBySecond = (_, status) -> status.capacity = status.nodeId == 1 ? 50 : 20;
         Roster party = SyntheticRun.createConsecutiveParty(100, 26);
+        run.schedulePartySession(party, 1_025, 1_500);
         if (earlierLogin == EarlierLogin.WITHOUT_PARTY) {
             run.schedulePartySession(new Roster(0, 0, List.of(100L)), 2_025, 6_000);
         } else if (earlierLogin == EarlierLogin.REFUSED) {
