@@ -204,7 +204,7 @@ final class FirstTierSender {
             resetRequired |= confirmedMs > missedMs + ABSENCE_CONFIRMATION_MS;
             flagEntry(index, FirstTierList.BEHIND);
         } else if (!subscribed || confirmedMs > missedMs + (mirroredVersion == 0 ? 0 : ABSENCE_CONFIRMATION_MS)) {
-            rejectClaim(index, nowMs);
+            rejectClaim(index, false, nowMs);
         } else {
             flagEntry(index, FirstTierList.BEHIND);
         }
@@ -223,13 +223,15 @@ final class FirstTierSender {
     /**
      * Ends a cursor's stranger that is out of range, or not found. Neither the outcome nor its time depends on which. The stranger
      * can have been in range before the retained frames, unless the own avatar's versions show that the client was not away that long.
+     *
+     * @param checkedFormerMember whether it is a former member whose versions since the cursor have all been checked
      */
-    private void rejectClaim(int index, long nowMs) {
+    private void rejectClaim(int index, boolean checkedFormerMember, long nowMs) {
         boolean searched = verifier.searchOwnAreas(nowMs);
         boolean leadsToChat = (owedChats.hasUnreadPassedNotices() && list.hasFlag(index, FirstTierList.MARKED))
                 || owedChats.tryDeferPassedNotices(list.entityIds[index]);
         if (verifier.hasOwnPositions() && ownHistory.tryLoad() && searched && !leadsToChat) {
-            resetRequired |= !ownHistory.isCursorRecent();
+            resetRequired |= !checkedFormerMember && !ownHistory.isCursorRecent();
             flagEntry(index, FirstTierList.ENDED);
         } else {
             flagEntry(index, FirstTierList.BEHIND);
@@ -285,7 +287,7 @@ final class FirstTierSender {
             }
             case EXPIRED -> {
                 if (isClaimedStranger(index) && !verifier.isLatestVersionInRange()) {
-                    rejectClaim(index, nowMs);
+                    rejectClaim(index, false, nowMs);
                 } else {
                     resetRequired = true;
                 }
@@ -326,7 +328,7 @@ final class FirstTierSender {
         }
         int allowedCount = stranger ? verifier.countAllowedVersions(gap) : Math.max(0, gap);
         if (allowedCount == CursorVerifier.NOT_ENTITLED && countOwedVersions(gap, allowedCount) == 0) {
-            rejectClaim(index, nowMs);
+            rejectClaim(index, interests.membership.hasChangeOf(entity.base.id), nowMs);
             return;
         }
         setRegion(index, entity.getNextShardId());

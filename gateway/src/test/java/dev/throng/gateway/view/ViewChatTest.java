@@ -1246,6 +1246,27 @@ class ViewChatTest {
         assertNoResetAfterConsecutiveAbsences(client);
     }
 
+    /** The cursor has the speaker, and precedes the lookback of the second resume. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void consecutiveAbsencesCauseNoResetForDistantMemberThatLeaves(boolean logsOut) {
+        logInSpeaker(FAR_X);
+        CheckedClient client = connectListener();
+        client.disconnect();
+        changeRosters(new Roster(7, 3, List.of(1L)), Roster.NONE);
+        if (logsOut) {
+            logOutSpeaker();
+        }
+        world.runFor(4_200);
+        client.connect(2);
+        client.disconnect();
+        world.runFor(4_200);
+        client.connect(2);
+
+        assertReceivedAll(client);
+        assertThat(client.findTier(speaker)).isNull();
+    }
+
     private void assertNoResetAfterConsecutiveAbsences(CheckedClient client) {
         for (int absence = 0; absence < 2; absence++) {
             client.disconnect();
