@@ -11,6 +11,9 @@ import java.util.OptionalLong;
 public final class Memberships {
     private static final int MAX_FORMAT_3_INVITATIONS = 16;
 
+    /** The version of a claim that a leave has ended. No roster is newer, so none brings the avatar back. */
+    private static final long ENDED_CLAIM_VERSION = Long.MAX_VALUE;
+
     private final MessageSender sender;
 
     Memberships(MessageSender sender) {
@@ -42,7 +45,7 @@ public final class Memberships {
         if (partyId != formerPartyId) {
             withdraw(avatar, formerPartyId);
         }
-        if (partyId != avatar.claimedParty.groupId()) {
+        if (!hasOpenClaim(avatar, partyId)) {
             avatar.claimedParty = new Roster(partyId, 0, List.of());
         }
         onRosterChanged(avatar, admittedRoster);
@@ -92,17 +95,20 @@ public final class Memberships {
     }
 
     ActionStatus leave(Avatar avatar) {
-        return avatar.groupId() == 0
-                ? ActionStatus.NOT_IN_GROUP
-                : requestChange(
-                        avatar,
-                        isFormat3Entry()
-                                ? new GroupMessage.Leave(avatar.groupId(), avatar.id, avatar.lastInputSequence())
-                                : new GroupMessage.OrderedLeave(
-                                        avatar.groupId(),
-                                        avatar.id,
-                                        avatar.lastInputSequence(),
-                                        avatar.ownershipEpoch));
+        long groupId = avatar.groupId();
+        if (groupId == 0) {
+            return ActionStatus.NOT_IN_GROUP;
+        }
+        ActionStatus status = requestChange(
+                avatar,
+                isFormat3Entry()
+                        ? new GroupMessage.Leave(groupId, avatar.id, avatar.lastInputSequence())
+                        : new GroupMessage.OrderedLeave(
+                                groupId, avatar.id, avatar.lastInputSequence(), avatar.ownershipEpoch));
+        if (status == ActionStatus.PENDING && sender.getEntryFormatVersion() >= 5 && hasOpenClaim(avatar, groupId)) {
+            avatar.claimedParty = new Roster(groupId, ENDED_CLAIM_VERSION, List.of());
+        }
+        return status;
     }
 
     /** The other members can learn of a leave, and drop the avatar from their views, before it has the answer. */
@@ -171,7 +177,7 @@ public final class Memberships {
         long groupId = roster.groupId();
         if (!isFormat3Entry()
                 && groupId != avatar.groupId()
-                && groupId != avatar.claimedParty.groupId()
+                && !hasOpenClaim(avatar, groupId)
                 && groupId != avatar.pendingRoster.groupId()
                 && roster.memberIds().contains(avatar.id)) {
             sender.sendToGroup(new GroupMessage.NotJoined(groupId, avatar.id));
@@ -237,6 +243,10 @@ public final class Memberships {
 
     private boolean isFormat3Entry() {
         return sender.getEntryFormatVersion() <= 3;
+    }
+
+    private static boolean hasOpenClaim(Avatar avatar, long partyId) {
+        return avatar.claimedParty.groupId() == partyId && avatar.claimedParty.version() != ENDED_CLAIM_VERSION;
     }
 
     private static void removeInvitations(Avatar avatar, long groupId) {

@@ -16,10 +16,10 @@ class FormatVersionTest {
     private static final Map<Integer, String> FRAME_DIGESTS_BY_VERSION =
             Map.of(2, "b73a97f7", 3, "713e6d2c", 4, "8cb67a65", 5, "8cb67a65");
     private static final Map<Integer, String> HASH_DIGESTS_BY_VERSION =
-            Map.of(2, "cf011b55bd71868b", 3, "2f5d2ed41b390e", 4, "647da2297ba950d1", 5, "b122ac8411adb7fa");
+            Map.of(2, "cf011b55bd71868b", 3, "2f5d2ed41b390e", 4, "647da2297ba950d1", 5, "bde4f6d4844a4bb7");
 
     /** Only the current version's snapshots are written, so older versions have no digest. */
-    private static final Map<Integer, String> SNAPSHOT_DIGESTS_BY_VERSION = Map.of(5, "2486f43a");
+    private static final Map<Integer, String> SNAPSHOT_DIGESTS_BY_VERSION = Map.of(5, "aa783020");
 
     private static final String FAILURE_MESSAGE = """
             formatVersion=%d has %s=%s, expected %s.

@@ -101,6 +101,33 @@ class PartyMembershipTest {
     }
 
     @Test
+    void avatarThatHasLeftRejoinsOnlyByItsOwnLogin() {
+        leaveAndListAgain();
+        assertThat(world.getState(2).roster()).isEqualTo(Roster.NONE);
+        assertMembers(1L);
+
+        logIn(createToken(2, 1, 2));
+        assertMembers(1L, 2L);
+    }
+
+    @Test
+    void leaveOfFormat4ReplaysWithItsRejoin() {
+        world.setFormatVersion(4);
+        leaveAndListAgain();
+
+        assertMembers(1L, 2L);
+    }
+
+    private void leaveAndListAgain() {
+        logIn(createToken(1, 1, 2));
+        logIn(createToken(2, 1, 2));
+        assertThat(world.runAction(2, new Action.LeaveGroup())).isEqualTo(ActionStatus.OK);
+        replaceLeaders();
+        logIn(createToken(1, 1));
+        logIn(createToken(1, 1, 2));
+    }
+
+    @Test
     void delayedClaimOfAvatarThatHasLeftDoesNotJoin() {
         logIn(createToken(1, 1));
         logIn(createToken(2));
