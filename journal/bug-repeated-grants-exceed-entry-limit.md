@@ -6,6 +6,9 @@
 
 **Fix.** `GrantRequests` proposes each request once, and at most 2,048 in an entry. It drops the others, which their nodes repeat. Requests for a new region were queued without a limit too, and now share that of the leader's other replies.
 
-**Test.** `StalledHomeLeaderTest`. Both cases failed without the fix.
+**The same mistake elsewhere.** Reading found two more queues that went into one entry whole. A home shard's logins, claims and refusals now fill at most 4,096 commands of an entry, in order;
+replies and split steps wait until none is left. A region tracks about 4,096 chat notices in an entry, and queues no repeated request to coalesce leaves. Channel messages, inputs, session changes and rules outcomes already had limits, and releases are bounded by the region's entities.
 
-**Cost.** A grant beyond the 2,048 of one entry waits 250 ms for its repetition.
+**Tests.** `StalledHomeLeaderTest` and `AttachmentsTest.chatNoticesOfManyAvatarsAreTrackedOverSeveralEntries` failed without the fix. The tester's script then passed on five real nodes, with the same leader throughout the stall.
+
+**Cost.** A grant beyond the 2,048 of one entry waits 250 ms for its repetition. Any other backlog takes several entries.

@@ -24,6 +24,9 @@ import java.util.Queue;
 
 /** The leader of a home shard: it decides logins, grants items, drives splits, and on the first home shard defines new regions. */
 public final class HomeLeader implements ShardLeader {
+    /** The largest command, a login with two full rosters, has under 1 KiB, so these take at most half an entry. */
+    static final int MAX_COMMANDS_PER_ENTRY = 4_096;
+
     private static final int MAX_PENDING_REPLIES = 16_384;
     private static final int MAX_UPGRADE_CHECKS_PER_TICK = 200;
 
@@ -126,9 +129,14 @@ public final class HomeLeader implements ShardLeader {
 
     @Override
     public void collect(List<Command> commands, List<Entry.InputBatch> inputs) {
-        commands.addAll(pendingCommands);
-        pendingCommands.clear();
+        List<Command> taken = pendingCommands.subList(0, Math.min(pendingCommands.size(), MAX_COMMANDS_PER_ENTRY));
+        commands.addAll(taken);
+        taken.clear();
         grantRequests.collect(commands);
+        if (!pendingCommands.isEmpty()) {
+            // A reply must follow the commands that were queued before it.
+            return;
+        }
         // The step comes last, so that the fence does not divide the commands of one decision.
         splitStep.ifPresent(commands::add);
         splitStep = Optional.empty();

@@ -9,7 +9,6 @@ import dev.throng.world.shard.NodeContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongHashSet;
 
@@ -19,6 +18,9 @@ final class Attachments {
 
     /** With the largest tokens these take under 1 MiB of an entry. Further logins wait for the next. */
     private static final int MAX_LOGINS_PER_ENTRY = 2_048;
+
+    /** These take under 256 KiB of an entry. The requests after the one that reaches this count wait for the next. */
+    private static final int MAX_NOTICES_PER_ENTRY = 4_096;
 
     /** Covers a slow handoff, after which the target answers as soon. */
     private static final long DEPARTURE_RETENTION_NS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -39,7 +41,7 @@ final class Attachments {
     private final LongHashSet replacedAvatarIds = new LongHashSet();
 
     /** A request has all that its view awaits, so it replaces the previous one. */
-    private final Map<Long, Command.TrackChatNotices> trackingCommandsByAvatarId = new LinkedHashMap<>();
+    private final LinkedHashMap<Long, Command.TrackChatNotices> trackingCommandsByAvatarId = new LinkedHashMap<>();
 
     Attachments(NodeContext context, RegionState state) {
         this.context = context;
@@ -117,8 +119,12 @@ final class Attachments {
         }
         proposed.addAll(unproposed);
         unproposed.clear();
-        commands.addAll(trackingCommandsByAvatarId.values());
-        trackingCommandsByAvatarId.clear();
+        for (int noticeCount = 0; noticeCount < MAX_NOTICES_PER_ENTRY && !trackingCommandsByAvatarId.isEmpty(); ) {
+            Command.TrackChatNotices command =
+                    trackingCommandsByAvatarId.pollFirstEntry().getValue();
+            commands.add(command);
+            noticeCount += command.notices().size();
+        }
     }
 
     void onCommitted() {

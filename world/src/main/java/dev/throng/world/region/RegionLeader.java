@@ -247,7 +247,10 @@ public final class RegionLeader implements ShardLeader {
     }
 
     public void proposeCoalescing(Rectangle subtree) {
-        queuedCommands.add(new Command.CoalesceLeaves(subtree));
+        var command = new Command.CoalesceLeaves(subtree);
+        if (!queuedCommands.contains(command)) {
+            queuedCommands.add(command);
+        }
     }
 
     @Override

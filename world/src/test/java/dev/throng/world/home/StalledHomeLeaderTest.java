@@ -2,12 +2,16 @@ package dev.throng.world.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.replication.storage.BlobStore;
 import dev.throng.rules.GameRules;
+import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Outbox;
@@ -49,6 +53,29 @@ class StalledHomeLeaderTest {
 
         requestGrants(GrantRequests.MAX_COUNT_PER_ENTRY + 5);
         assertThat(collectCommands().size()).isEqualTo(5);
+    }
+
+    /** The directory has no capacity, so each party is refused. */
+    @Test
+    void backlogOfRefusalsIsProposedInOrderOverSeveralEntries() {
+        List<Command> expectedCommands = new ArrayList<>();
+        for (long avatarId = 1; avatarId <= HomeLeader.MAX_COMMANDS_PER_ENTRY + 5; avatarId++) {
+            var party = new Roster(avatarId, 1, List.of(avatarId));
+            var claim = new GroupMessage.Claim(new Identity(avatarId, false, party), 0, Long.MAX_VALUE);
+            leader.onMessage(
+                    1,
+                    new WorldMessage.AdmissionRequest(
+                            homeId, homeId, avatarId, 1, party, List.of(claim), new Position(1, 1, 0), 0, 0));
+            expectedCommands.add(new Command.RefuseGroup(party.groupId(), avatarId, 1, true));
+        }
+
+        List<Command> commands = collectCommands();
+        assertThat(commands.size()).isEqualTo(HomeLeader.MAX_COMMANDS_PER_ENTRY);
+        leader.onCommitted();
+        assertThat(leader.hasPendingWork()).isTrue();
+        commands.addAll(collectCommands());
+
+        assertThat(commands).isEqualTo(expectedCommands);
     }
 
     private void requestGrants(int grantCount) {
