@@ -52,8 +52,15 @@ public final class EmbeddedZooKeeper {
     /** Stops or restarts the member, which is how an injected partition applies to it. */
     public void setSuspended(boolean suspended) {
         this.suspended = suspended;
+        if (suspended) {
+            requestStop();
+        }
+    }
+
+    /** A shutdown joins the member's threads, so it runs on another. */
+    private void requestStop() {
         QuorumPeer current = peer;
-        if (suspended && current != null) {
+        if (current != null) {
             Thread.ofPlatform().daemon().name("zookeeper-stop").start(current::shutdown);
         }
     }
@@ -67,7 +74,10 @@ public final class EmbeddedZooKeeper {
         System.setProperty("zookeeper.fastleader.maxNotificationInterval", "400");
         // A quorum of empty members reuses transaction identifiers, so they do not tell what another member lacks.
         System.setProperty("zookeeper.forceSnapshotSync", "true");
-        ServiceUtils.setSystemExitProcedure(code -> LOG.error("ZooKeeper member failed with code={}", code));
+        ServiceUtils.setSystemExitProcedure(code -> {
+            LOG.error("ZooKeeper member failed with code={}, and restarts", code);
+            requestStop();
+        });
         new DatadirCleanupManager(directory.toFile(), directory.toFile(), RETAINED_SNAPSHOT_COUNT, 1).start();
         try {
             while (true) {

@@ -5,10 +5,14 @@ import static org.awaitility.Awaitility.await;
 
 import dev.throng.server.FreePorts;
 import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,8 +22,10 @@ import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirDeletionStrategy;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +66,39 @@ class EmbeddedZooKeeperTest {
         try (CuratorFramework client = connect(3)) {
             assertThat(client.getChildren().forPath("/")).containsOnly("zookeeper", "current");
         }
+    }
+
+    /** ZooKeeper has one exit procedure for the JVM, so the member that needs it starts last. */
+    @Test
+    void memberBindsElectionPortThatWasInUseAtItsStart() throws Exception {
+        startMember(1);
+        startMember(2);
+        connect(1).close();
+        int electionPort = firstPort + 3 * PORTS_PER_MEMBER - 1;
+        try (var _ = new ServerSocket(electionPort, 1, InetAddress.getLoopbackAddress())) {
+            Set<Thread> earlierListeners = listElectionListeners();
+            startMember(3);
+            Thread listener = await().atMost(Duration.ofMinutes(1))
+                    .until(
+                            () -> listElectionListeners().stream()
+                                    .filter(thread -> !earlierListeners.contains(thread))
+                                    .findAny(),
+                            Optional::isPresent)
+                    .orElseThrow();
+            assertThat(listener.join(Duration.ofMinutes(1))).isTrue();
+        }
+
+        await().alias("the election port is bound")
+                .atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .untilAsserted(() -> new Socket(InetAddress.getLoopbackAddress(), electionPort).close());
+    }
+
+    /** Each ends when its member stops, or has given up binding its election port. */
+    private static Set<Thread> listElectionListeners() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(QuorumCnxManager.Listener.class::isInstance)
+                .collect(Collectors.toSet());
     }
 
     private void startMember(int memberId) {

@@ -20,7 +20,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryOneTime;
@@ -263,6 +265,30 @@ class NodeRegistryTest {
         assertThat(gateway.waitForDefinition()).isEqualTo(restored);
         assertRestoreIsUndoneBy(1, 2, 3);
         gateway.waitForReplacement();
+    }
+
+    /** A ZooKeeper member that was stopped during the undo wins a later election, when node 1 is lost. */
+    @Test
+    @ExpectedFailure("registered after the undone restore returned")
+    void undoneRestoreStaysUndoneWithTwoOfItsNodes() throws Exception {
+        ClusterDefinition restored = publishRestoredWorld(1, 2, 3, 6, 7);
+        List<MemoryStore> stores =
+                Stream.generate(() -> new MemoryStore(ORIGINAL, false)).limit(3).toList();
+        IntFunction<NodeRegistry> startNode = nodeId ->
+                startRegistry(createEmbeddedEnsemble(), createDescriptor(nodeId, "domain"), stores.get(nodeId - 1));
+        List<NodeRegistry> firstRuns = IntStream.of(1, 2, 3).mapToObj(startNode).toList();
+        await().atMost(Duration.ofSeconds(30)).until(() -> firstRuns.stream().allMatch(NodeRegistry::isRegistered));
+        firstRuns.forEach(NodeRegistry::close);
+        try (CuratorFramework client = connect()) {
+            var paths = new RegistryPaths(client);
+            paths.writeDefinition(paths.findDefinition(_ -> {}), restored);
+        }
+
+        List<NodeRegistry> secondRuns = IntStream.of(2, 3).mapToObj(startNode).toList();
+
+        await().alias("registered after the undone restore returned")
+                .atMost(Duration.ofNanos(2 * NodeRegistry.UNDO_DELAY_NS))
+                .until(() -> secondRuns.stream().allMatch(NodeRegistry::isRegistered));
     }
 
     private ClusterDefinition publishRestoredWorld(int... memberIds) throws Exception {
