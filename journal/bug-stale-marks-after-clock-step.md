@@ -1,11 +1,14 @@
-# A step of a gateway's clock marks fresh avatars as stale (open)
+# A step of a gateway's clock marked fresh avatars as stale
 
 **Found by** the simulator's campaign, in `RECOVERY` seed 950389: 0.198% of observations were marked without a fault, and the limit is 0.1%.
-All 1,198 unexcused marks fall in the second of a `clockSkew` on the gateways, which excuses nothing.
+All 1,198 unexcused marks fell in the second of a `clockSkew` on the gateways, which excuses nothing.
 
-**Likely cause**, from reading the code. `LeaderClock` recognizes a step of the leader's clock at the next message. After a step of the gateway's clock, its offset is too small
-until the next renewal is answered. Every region looks silent meanwhile, so the views mark their entries.
+**Cause.** After a step of the gateway's clock, `LeaderClock` has too small an offset until the next renewal is answered. That renewal is due at once, but so is every view's
+frame. Every region looked silent in that frame.
 
-**Attempt.** No fix was tried. A fix must not overstate freshness after a real pause of the gateway, which looks like a step.
+**Fix.** The gateway cannot tell a step from a pause, but the client can: its timer expires only in a pause. So after a stall of `RunningClock`, a view has the grace period of a resume.
+For up to 150 ms it leaves entries from before the stall unmarked, and its frames have no age.
 
-**Test.** `ViewFaultsTest.marksNothingAfterStepOfGatewayClock`, an expected failure.
+**Tests.** `ViewFaultsTest.marksNothingAfterStepOfGatewayClock` failed before. `marksSilentRegionAfterStepOfGatewayClock` shows that the grace hides no real silence.
+
+**Cost.** No entity enters a view during the grace. A step of under 1.2 s is no stall, and can still mark entries until the next renewal, for up to 400 ms.

@@ -6,20 +6,28 @@ import dev.throng.protocol.codec.ByteWriter;
 
 /** Marks one view's stale first-tier entries, and keeps the view registered with the regions from which their versions come. */
 final class FirstTierMarks {
-    /** After a resume, entries are not marked for this long while the mirror finds them; the client's timer runs on. */
+    /** After a resume or a stall, entries are not marked for this long while the mirror dates them; the client's timer runs on. */
     private static final long RESUME_GRACE_MS = 150;
 
+    private final ViewContext context;
     private final ByteWriter writer;
     private final FirstTierList list;
     private final ObservedRegions regions;
     private final int viewIndex;
     private long graceEndMs;
+    private long stallEndMs;
+
+    /** An entry that was last current at or before this time has an unknown age. */
+    private long maxUnknownFreshMs = Mirror.NEVER_MS;
+
     private RegionSet regionSet = new RegionSet();
 
     /** A cursor's entries may have marks. */
     private boolean hasMark = true;
 
     FirstTierMarks(ViewContext context, FirstTierList list, int viewIndex, long openedMs) {
+        this.context = context;
+        stallEndMs = context.stallEndMs;
         writer = context.writer;
         regions = context.regions;
         this.list = list;
@@ -32,16 +40,17 @@ final class FirstTierMarks {
     }
 
     /**
-     * Returns whether the age of an unmarked entry is still unknown after a resume. The client then times the first tier from its
-     * previous gateway's last frame, so no entity may enter it or lose its mark.
+     * Returns whether the age of an unmarked entry is still unknown after a resume or a stall. The client then times the first tier
+     * from the last frame before that, so no entity may enter it or lose its mark.
      */
     boolean isInResumeGrace(long nowMs) {
+        startGraceAfterStall();
         if (nowMs >= graceEndMs) {
             return false;
         }
         list.applyCommonFreshMs();
         for (int index = 0; index < list.size; index++) {
-            if (!list.hasFlag(index, FirstTierList.MARKED) && getFreshMs(index) == Mirror.NEVER_MS) {
+            if (!list.hasFlag(index, FirstTierList.MARKED) && getFreshMs(index) <= maxUnknownFreshMs) {
                 return true;
             }
         }
@@ -73,6 +82,15 @@ final class FirstTierMarks {
         regionSet.viewIndexes.fastUnorderedRemoveInt(viewIndex);
     }
 
+    /** The gateway cannot tell a pause from a step of its clock, but the client's timer expires only in a pause. */
+    private void startGraceAfterStall() {
+        if (stallEndMs != context.stallEndMs) {
+            stallEndMs = context.stallEndMs;
+            graceEndMs = stallEndMs + RESUME_GRACE_MS;
+            maxUnknownFreshMs = stallEndMs - ViewFormat.UNKNOWN_AGE;
+        }
+    }
+
     private long getFreshMs(int index) {
         long freshMs = list.freshTimesMs[index];
         return list.hasFlag(index, FirstTierList.BEHIND)
@@ -91,7 +109,7 @@ final class FirstTierMarks {
             boolean marked = list.hasFlag(index, FirstTierList.MARKED);
             boolean stale = nowMs - freshMs >= ObservedRegion.STALENESS_TIMEOUT_MS;
             if (resumeGrace) {
-                stale = marked || (stale && freshMs != Mirror.NEVER_MS);
+                stale = marked || (stale && freshMs > maxUnknownFreshMs);
             }
             if (stale != marked) {
                 list.setFlag(index, FirstTierList.MARKED, stale);

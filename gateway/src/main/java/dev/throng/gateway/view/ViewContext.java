@@ -41,6 +41,9 @@ final class ViewContext {
     final EntitySnapshot ownSnapshot = new EntitySnapshot();
     final EntitySnapshot memberSnapshot = new EntitySnapshot();
 
+    /** When the thread last noticed a pause of the process or a forward step of its clock. */
+    long stallEndMs = Mirror.NEVER_MS;
+
     ViewContext(
             Mirror mirror,
             DemandCollector demand,

@@ -24,6 +24,7 @@ public final class ViewService {
     private final ViewContext context;
     private long repairCount;
     private long sweepDueMs;
+    private long stalledNs;
 
     /** The caller must read {@code runningClock} at every poll. The mirror's thread runs {@code wake} to ask for a poll. */
     public ViewService(
@@ -76,6 +77,11 @@ public final class ViewService {
     /** Sends some of the frames that are due, and returns the gateway's clock time at which to call again. */
     public long poll() {
         long nowMs = context.mirror.getNowMs();
+        if (stalledNs != context.runningClock.getStalledNs()) {
+            stalledNs = context.runningClock.getStalledNs();
+            context.stallEndMs = nowMs;
+        }
+
         long latestRepairCount = context.mirror.getRepairCount();
         context.regions.refresh(nowMs);
         if (repairCount != latestRepairCount) {

@@ -21,7 +21,6 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldNotice;
-import dev.throng.testing.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -452,7 +451,6 @@ class ViewFaultsTest {
     }
 
     @Test
-    @ExpectedFailure("stale marks after the step")
     void marksNothingAfterStepOfGatewayClock() {
         createWorld(1, 50);
         CheckedClient client = connectAndSettle(2);
@@ -460,6 +458,18 @@ class ViewFaultsTest {
         world.getNode(2).stepClock(3_600_000);
         world.runFor(1_000);
         assertThat(client.staleMarkCount).as("stale marks after the step").isZero();
+    }
+
+    @Test
+    void marksSilentRegionAfterStepOfGatewayClock() {
+        createWorld(1, 50);
+        CheckedClient client = connectAndSettle(2);
+
+        world.regions.forEach(region -> region.stalled = true);
+        world.getNode(2).stepClock(3_600_000);
+        world.runFor(250);
+
+        assertThat(client.staleMarkCount).isGreaterThanOrEqualTo(50);
     }
 
     @Test
