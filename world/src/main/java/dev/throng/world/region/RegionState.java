@@ -18,7 +18,6 @@ import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
 import dev.throng.world.entity.EntityCursor;
 import dev.throng.world.entity.EntityMessage;
-import dev.throng.world.entity.EntityRow;
 import dev.throng.world.entity.EntityTable;
 import dev.throng.world.entity.GroundObject;
 import dev.throng.world.entity.Interactions;
@@ -363,7 +362,7 @@ public final class RegionState implements ShardState {
                     avatar.trackChatNotices(tracking.sessionEpoch(), tracking.notices());
                 }
             }
-            case Command.RenewSessions _ -> forEachAvatar(Movements::renewSession);
+            case Command.RenewSessions _ -> forEachAvatar(this::renewSession);
             case Command.CreditOutage credit ->
                 forEachAvatar(avatar -> Movements.creditOutage(avatar, credit.outageMs()));
             case Command.CreditHandoffs handoffs -> outbox.send(handoffs.targetRegionId(), handoffs.credit());
@@ -395,7 +394,15 @@ public final class RegionState implements ShardState {
         }
     }
 
-    private void forEachAvatar(Consumer<EntityRow> action) {
+    /** No input follows a logout, so a partition is no reason to extend its wait for results. */
+    private void renewSession(EntityCursor row) {
+        if (outbox.getEntryFormatVersion() < 5
+                || !(row.findAvatarWithTimers() instanceof Avatar avatar && avatar.isLoggingOut())) {
+            Movements.renewSession(row);
+        }
+    }
+
+    private void forEachAvatar(Consumer<EntityCursor> action) {
         for (EntityCursor row = entities.createCursor(); row.moveToNextAvatar(); ) {
             action.accept(row);
         }

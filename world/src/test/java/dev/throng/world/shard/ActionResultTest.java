@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each action gets one right result, also across a handoff, a logout and a new session. */
@@ -155,6 +156,19 @@ class ActionResultTest {
         world.settle();
         world.logIn(ACTOR_ID, REGION_A);
         assertThat(world.getAvatar(ACTOR_ID).isEndedSession(sessionId)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, true", "5, false"})
+    void renewalOfSessionsDelaysLogoutThatWaitsOnlyInFormat4(int formatVersion, boolean expectedOnline) {
+        world.setFormatVersion(formatVersion);
+        startBlockedLogout();
+
+        world.advanceShard(REGION_A, Limits.LOGOUT_TIMEOUT_MS / 2);
+        world.commitCommand(REGION_A, new Command.RenewSessions());
+        world.advanceShard(REGION_A, Limits.LOGOUT_TIMEOUT_MS / 2);
+
+        assertThat(world.findRegionId(ACTOR_ID) != 0).as("avatar is online").isEqualTo(expectedOnline);
     }
 
     @Test
