@@ -6,6 +6,7 @@ import static dev.throng.simulation.crowd.Populations.population;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.testing.ExpectedFailure;
 import dev.throng.world.shard.WorldTiming;
 import java.util.List;
 import java.util.Objects;
@@ -38,6 +39,18 @@ class HomeSplitAbortTest {
                 .flatMap(status -> status.health().unavailableShardIds())
                 .as("unavailable shards")
                 .isEmpty();
+    }
+
+    @Test
+    void decommissionsNodeWithReplicaOfReplacedChild() {
+        assertSurvivorOfLostChildIsDecommissioned(LOST_NODE_COUNT + 1);
+    }
+
+    /** The remaining nodes need no second home shard, so no other child gets the range. */
+    @Test
+    @ExpectedFailure("decommission is complete")
+    void decommissionsNodeWithReplicaOfAbandonedChild() {
+        assertSurvivorOfLostChildIsDecommissioned(0);
     }
 
     @Test
@@ -84,6 +97,27 @@ class HomeSplitAbortTest {
         run.loop.runFor(TimeUnit.SECONDS.toNanos(20));
 
         assertThat(listHomeShards(4)).hasSize(4);
+    }
+
+    private void assertSurvivorOfLostChildIsDecommissioned(int addedNodeCount) {
+        List<Integer> lostNodeIds = startCopy();
+        WorldCluster.Node survivor = listHomeShards(0).getFirst().memberNodeIds().stream()
+                .filter(nodeId -> !lostNodeIds.contains(nodeId))
+                .map(run.cluster::getNode)
+                .findFirst()
+                .orElseThrow();
+        lostNodeIds.forEach(nodeId -> run.cluster.getNode(nodeId).kill());
+        addNodes(addedNodeCount);
+        run.loop.runFor(TimeUnit.SECONDS.toNanos(120));
+
+        survivor.setDecommissioning(true);
+        run.loop.runFor(TimeUnit.SECONDS.toNanos(30));
+
+        WorldStatus.Decommission progress =
+                Objects.requireNonNull(survivor.getWorld().getLifecycle().findDecommission());
+        assertThat(progress.complete())
+                .as("decommission is complete: %s", progress)
+                .isTrue();
     }
 
     /** Returns a majority of the child's nodes that has no replica of the parent. */

@@ -76,6 +76,7 @@ public final class NodeLifecycle {
                 .map(Advertisement.Shard::shardId);
         return (int) Stream.concat(host.listStoredShardIds().stream(), advertisedIds)
                 .distinct()
+                .filter(shardId -> !ShardAvailability.isLostAndReplaced(context.getDirectory(), shardId))
                 .count();
     }
 }

@@ -111,6 +111,15 @@ public final class ShardAvailability {
                 && !directory.getHomeMap().listAddedShardIds().contains(shard.shardId());
     }
 
+    /** Returns whether {@code shardId} is the child of an aborted split that cannot commit, and another child has its range for ever. */
+    static boolean isLostAndReplaced(Directory directory, int shardId) {
+        Advertisement.Shard shard = directory.findShard(shardId);
+        return (shard == null || !hasCommittingLeader(directory, shard))
+                && directory.getHomeMap().listAddedShardIds().stream()
+                        .anyMatch(ownerId -> ownerId != shardId
+                                && ShardIds.getAddedHomeIndex(ownerId) == ShardIds.getAddedHomeIndex(shardId));
+    }
+
     /** Every region that can own a leaf or an avatar is initial, or named by another region. Likewise for home shards. */
     private static Stream<Integer> streamUnadvertisedShardIds(Directory directory) {
         ClusterDefinition cluster = directory.getCluster();
