@@ -62,6 +62,9 @@ The handshakes are probably those of clients that have no standby yet, and dial 
 
 `LateViewsTest` bounds the versions that late views read from the frames, and the lists in a very late frame. Both failed without the fix, as did the pace in `MovePlannerTest`.
 
+The client's `FailoverTest.opensNoConnectionWithoutStandbysWhileEveryGatewayIsBrieflyLate` is an expected failure for one part of the remaining stall. If all gateways are late for 300 ms,
+a client without standbys opens two connections, and one with standbys none. It does not show that those handshakes sustain the stall: virtual time has no contention for CPUs.
+
 ## Cost
 
 A late thread holds up to 3 KiB for each first-tier entity, for 2 s. While it is over 500 ms late, its second tiers are eight times as old as before.

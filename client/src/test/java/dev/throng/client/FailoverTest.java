@@ -63,6 +63,27 @@ class FailoverTest implements ClientListener {
                 .containsExactly(socketCount, resumeCount);
     }
 
+    /** Each connection costs a late gateway a TLS handshake. See journal/bug-split-starts-stall.md. */
+    @Test
+    @ExpectedFailure("connections opened during the stall")
+    void opensNoConnectionWithoutStandbysWhileEveryGatewayIsBrieflyLate() {
+        gateways.standbyDelayMs = 30_000;
+        startLogin("1");
+        gateways.runFor(2000);
+        assertThat(gateways.sockets).hasSize(1);
+
+        assertThat(countConnectionsOpenedInStall())
+                .as("connections opened during the stall")
+                .isZero();
+    }
+
+    @Test
+    void opensNoConnectionWithStandbysWhileEveryGatewayIsBrieflyLate() {
+        startWithStandbys(3);
+
+        assertThat(countConnectionsOpenedInStall()).isZero();
+    }
+
     @ParameterizedTest
     @CsvSource({"2, 700, 500", "3, 700, 500", "3, 1300, 400"})
     void delaysNoFailoverWhileTwoGatewaysStallInTurn(int gatewayCount, int stallMs, int gapMs) {
@@ -300,6 +321,15 @@ class FailoverTest implements ClientListener {
     @Override
     public void onGatewayChange(int nodeId) {
         gatewayChangeCount++;
+    }
+
+    private int countConnectionsOpenedInStall() {
+        int socketCount = gateways.sockets.size();
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            gateways.stallGateway(nodeId, 300);
+        }
+        gateways.runFor(300);
+        return gateways.sockets.size() - socketCount;
     }
 
     private void stallThreeGatewaysRepeatedly() {

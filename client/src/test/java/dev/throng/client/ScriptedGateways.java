@@ -120,7 +120,7 @@ final class ScriptedGateways implements ClientLoop {
                             .filter(id -> id != nodeId)
                             .mapToObj(ScriptedGateways::createEndpoint)
                             .toList(),
-                    0));
+                    standbyDelayMs));
         }
 
         private void streamFrames(byte[] commands) {
@@ -157,6 +157,9 @@ final class ScriptedGateways implements ClientLoop {
 
     /** The gateways write only this often, in turn, as overloaded ones do. */
     long flushIntervalMs = 1;
+
+    /** For how long a client must open no standby, as in a burst of logins. */
+    int standbyDelayMs;
 
     private final PriorityQueue<Timer> timers =
             new PriorityQueue<>(Comparator.comparingLong(Timer::timeNs).thenComparingInt(Timer::index));
