@@ -15,7 +15,6 @@ evidence, since a client can forge it. A new epoch would make released clients e
 **Tests.** `SessionKnownIssuesTest`: the two `keepsSession` cases, which failed before, and `restoresSessionOfIsolatedGatewayWithItsBacklog`.
 
 **Cost.** The avatar is out of the world from its expiry until the links heal. For 2 minutes after an outage, a gateway also restores a session whose client was really away.
-A client that moves to a gateway that saw no outage still gets `EXPIRED` (`restoresSessionThatMovesToGatewayWithoutOutage`, expected to fail).
 If the gateway reaches the home shard but not the region, the credit can expire unused.
 
 **Review.** The session tester, a model, raised three doubts.
@@ -23,3 +22,12 @@ If the gateway reaches the home shard but not the region, the credit can expire 
 - A restoration lowers the epoch, but no login can have seen the higher one in a `Fenced`: the avatar leaves its region in the entry of its expiry (`loginThatRacesRestorationTakesAvatar`).
 - `restoresNoSessionAfterAnotherLogin` asserted before its links had healed. Its replacement fails without the home shard's check, and `restoresSessionThatResumesAfterLinksHeal` is its control.
 - Evidence for each session would spare the restoration of an absent client, but lose the inputs of a client that has just come from another cut-off gateway. It was not built.
+
+**A move to another gateway.** A client that left its cut-off gateway for a healthy one still got `EXPIRED`, since that one had no evidence of its own.
+A gateway that has been suspected for 30 s, and was not draining, now counts as evidence at every other one. `restoresSessionThatMovesToGatewayWithoutOutage` and
+`restoresSessionThatLeavesIsolatedDedicatedGateway` failed before; `restoresNoSessionOfAbsentClientAfterGatewayRestart` is the control.
+
+A crashed gateway looks the same. So until 2 minutes after it returns, and for at most 17 minutes, a client that was really away gets its session back too, with the movement credit.
+
+**Still open.** The client gets `EXPIRED` if its earlier gateways were never suspected (`restoresSessionThatLeavesGatewaysTwoRelaysFromLeader`, expected to fail), or if it moves
+after over 17 minutes of a partition. The first needs gateways to advertise their evidence, which was not tried.

@@ -247,7 +247,6 @@ class SessionKnownIssuesTest {
         }
     }
 
-    /** Restoration cannot replace the renewal here, since the gateway that the client moves to has seen no outage. */
     @Test
     void keepsSessionThatLeavesThreeIsolatedGatewaysAfterLogoutTimeout() {
         startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(4));
@@ -316,7 +315,6 @@ class SessionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("but was: EXPIRED")
     void restoresSessionThatMovesToGatewayWithoutOutage() {
         startCluster(ClusterProfile.createDataCentre(5, 100));
         SendingPlayer player = startPlayer();
@@ -328,6 +326,86 @@ class SessionKnownIssuesTest {
         portHeals.forEach(Runnable::run);
         runForMs(20_000);
 
+        assertPlaying(player);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresSessionThatLeavesIsolatedDedicatedGateway(boolean linksHeal) {
+        startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
+        SendingPlayer player = startPlayer();
+        SimulatedNode isolated = cluster.getGateways().getFirst();
+        List<Runnable> portHeals = obstructClientPorts(cluster.getGateways().subList(1, 2));
+        List<Runnable> linkHeals = cutLinks(
+                List.of(isolated),
+                cluster.getServers().stream()
+                        .filter(server -> !server.equals(isolated))
+                        .toList());
+        runForMs(65_000);
+        assertThat(countAvatars()).as("online avatars after the logout timeout").isZero();
+
+        isolated.getClientPort().obstruct();
+        if (linksHeal) {
+            linkHeals.forEach(Runnable::run);
+        }
+        portHeals.forEach(Runnable::run);
+        runForMs(20_000);
+
+        assertPlaying(player);
+    }
+
+    @Test
+    void restoresNoSessionOfAbsentClientAfterGatewayRestart() {
+        startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
+        SendingPlayer player = startPlayer();
+        player.client.reconnect(70_000);
+        cluster.getGateways().getFirst().stop(false);
+        runForMs(20_000);
+
+        cluster.getGateways().getFirst().start();
+        runForMs(55_000);
+
+        assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
+    }
+
+    /** Gossip still reaches the client's earlier gateways, so the later one finds none missing. */
+    @Test
+    @ExpectedFailure("but was: EXPIRED")
+    void restoresSessionThatLeavesGatewaysTwoRelaysFromLeader() {
+        startCluster(ClusterProfile.createDataCentre(7, 100));
+        SendingPlayer player = startPlayer();
+        List<SimulatedNode> nodes = listNodesFromOwner(player);
+        List<Runnable> portHeals = obstructClientPorts(nodes.subList(0, 4));
+        cutLinks(nodes.subList(0, 3), nodes.subList(4, 7));
+        cutLinks(nodes.subList(0, 1), nodes.subList(3, 4));
+        runForMs(65_000);
+        assertThat(player.closeReason == null)
+                .as("session is open before its move")
+                .isTrue();
+
+        portHeals.subList(0, 3).forEach(Runnable::run);
+        obstructClientPorts(nodes.subList(4, 7));
+
+        assertPlaying(player);
+    }
+
+    /** The client closes after the home shard's leader has proposed its login, and before the disks store that entry. */
+    @Test
+    @ExpectedFailure("close reason of the sending client")
+    void restoresSessionAfterLoginThatWasAbandonedDuringDiskStall() {
+        SendingPlayer player = expireSessionAndDisconnect();
+        long stallNs = TimeUnit.SECONDS.toNanos(2);
+        cluster.getNodes().forEach(node -> node.getStorage().setLatency(stallNs, stallNs));
+        ThrongClient abandoned = startLogin(getReachableAddress(player));
+        runForMs(1_000);
+        assertThat(abandoned.getState()).isNull();
+        abandoned.close();
+
+        cluster.getNodes()
+                .forEach(node -> node.setDiskLatency(cluster.getProfile().maxDiskLatencyNs()));
+        runForMs(20_000);
+
+        assertThat(player.closeReason).as("close reason of the sending client").isNull();
         assertPlaying(player);
     }
 
