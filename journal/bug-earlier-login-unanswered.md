@@ -40,3 +40,16 @@ failover has delayed would be refused before the avatars are counted again.
 `earlierLoginIsAnsweredWithinFiveSecondsAtEveryOffset`.
 
 **Cost.** `AdmissionRequest` has one more field in peer protocol 8. A resumed login has less time in which a split can make room for it.
+
+## An abandoned later login
+
+**Found by** the admission tester, a model. If the later client closed when the earlier login was 3.7 to 4 s old, that was answered after 5.3 to 6.3 s in 25 of 32 cases.
+
+**Cause.** The fence needed another repetition of the later login, and the challenge needed its refusal. With neither, the earlier login waited for its gateway's backoff.
+
+**Fix.** Every tick decides instead. An earlier login gets a challenge as soon as the later one counts as abandoned, and is fenced at 4 s if the later one was repeated within the last second.
+A new login that is never repeated counts as abandoned after 400 ms, since it may be a delayed copy, which must fence nobody.
+
+**Test.** `PartyAdmissionTest.earlierLoginIsAnsweredWithinFiveSecondsIfLaterLoginIsAbandoned`. Without the fix, 18 offsets failed at a close after 3.95 s.
+
+**Cost.** A later login that was abandoned less than 1 s before can fence one that is 4 s old.

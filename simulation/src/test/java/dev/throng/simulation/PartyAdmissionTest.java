@@ -411,6 +411,31 @@ class PartyAdmissionTest {
         }
     }
 
+    /** Neither party fits on a node. The later client closes when the earlier login is {@code closeMs} old. */
+    @ParameterizedTest
+    @ValueSource(ints = {3_700, 3_950, 4_040})
+    void earlierLoginIsAnsweredWithinFiveSecondsIfLaterLoginIsAbandoned(int closeMs) {
+        startCluster(ClusterProfile.createDataCentre(NODE_COUNT, 40));
+        List<Integer> overdueOffsetsMs = new ArrayList<>();
+        for (int offsetMs = closeMs - 50; offsetMs > 0; offsetMs -= offsetMs > 3_500 ? 20 : 125) {
+            Roster party = createParty(2 * offsetMs, 50);
+            var earlier = new Player(
+                    party.memberIds().getFirst(),
+                    new Roster(party.groupId() + 1, 0, party.memberIds()),
+                    getGridPosition(0));
+            runForMs(offsetMs);
+            var later = new Player(earlier.avatarId, party, getGridPosition(0));
+            runForMs(closeMs - offsetMs);
+            later.client.close();
+            runForMs(5_100 - closeMs);
+            if (earlier.answerOverdue) {
+                overdueOffsetsMs.add(offsetMs);
+            }
+        }
+
+        assertThat(overdueOffsetsMs).as("offsets without an answer after 5 s").isEmpty();
+    }
+
     /** The earlier login's spawn point is on a full node, so it needs the fallback. */
     @ParameterizedTest
     @ValueSource(ints = {2_700, 3_400, 3_600, 3_700, 3_800, 3_900})
