@@ -8,6 +8,14 @@
 
 **Fix.** Every exit request stops the member, which then restarts as after any other failure.
 
-**Rejected.** `zookeeper.electionPortBindRetry=0` would cover this request alone.
+**Test.** `EmbeddedZooKeeperTest.memberRestartsAfterExitRequest`.
 
-**Test.** `EmbeddedZooKeeperTest.memberBindsElectionPortThatWasInUseAtItsStart`, which failed without the fix.
+## The fix restarted a member that worked
+
+**Found by** the admission tester, a model. The member with the highest identifier opens all its election connections, so it needs no listener. While its port stayed in use it
+restarted every 4 s, and a bare quorum was down in 46 of 60 samples.
+
+**Fix.** `zookeeper.electionPortBindRetry=0`, which the first fix had rejected as too narrow: the member repeats the bind every second and keeps running. Its start logs the port if it is in use.
+Other exit requests still restart the member.
+
+**Test.** `EmbeddedZooKeeperTest.memberKeepsRunningUntilItsElectionPortIsFree`. It replaces a test that waited for the listener to give up.

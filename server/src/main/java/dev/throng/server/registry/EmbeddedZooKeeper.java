@@ -2,6 +2,8 @@ package dev.throng.server.registry;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,6 +76,9 @@ public final class EmbeddedZooKeeper {
         System.setProperty("zookeeper.fastleader.maxNotificationInterval", "400");
         // A quorum of empty members reuses transaction identifiers, so they do not tell what another member lacks.
         System.setProperty("zookeeper.forceSnapshotSync", "true");
+        // A member without its election port can still be part of a quorum, so it repeats the bind instead of
+        // restarting.
+        System.setProperty("zookeeper.electionPortBindRetry", "0");
         ServiceUtils.setSystemExitProcedure(code -> {
             LOG.error("ZooKeeper member failed with code={}, and restarts", code);
             requestStop();
@@ -105,6 +110,7 @@ public final class EmbeddedZooKeeper {
             Files.writeString(directory.resolve("myid"), Integer.toString(memberId));
             var config = new QuorumPeerConfig();
             config.parseProperties(createProperties());
+            checkElectionPort();
             main.runFromConfig(config);
             EpochCheckingPeer stopped = peer;
             if (stopped != null && stopped.isObsolete()) {
@@ -123,6 +129,17 @@ public final class EmbeddedZooKeeper {
             }
         }
         peer = null;
+    }
+
+    /** Logs a failure to bind, since ZooKeeper's own log is off. */
+    private void checkElectionPort() {
+        int port = ensemble.members().get(memberId - 1).getPort() + 2;
+        try (var socket = new Socket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(bindAddress, port));
+        } catch (IOException e) {
+            LOG.error("ZooKeeper member cannot bind electionPort={}, and retries every second: {}", port, e.toString());
+        }
     }
 
     private void stopAfterFailure() {

@@ -21,9 +21,11 @@ import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.ExitCode;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.apache.zookeeper.util.ServiceUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,30 +70,55 @@ class EmbeddedZooKeeperTest {
         }
     }
 
+    /** By default ZooKeeper gives up binding after 3 s. */
+    @Test
+    void memberKeepsRunningUntilItsElectionPortIsFree() throws Exception {
+        try (var _ = new ServerSocket(getElectionPort(3), 1, InetAddress.getLoopbackAddress())) {
+            assertThat(startLastMember().join(Duration.ofSeconds(6)))
+                    .as("the election listener has ended")
+                    .isFalse();
+        }
+
+        waitUntilElectionPortIsBound(3);
+    }
+
     /** ZooKeeper has one exit procedure for the JVM, so the member that needs it starts last. */
     @Test
-    void memberBindsElectionPortThatWasInUseAtItsStart() throws Exception {
+    void memberRestartsAfterExitRequest() throws Exception {
+        Thread listener = startLastMember();
+        connect(3).close();
+
+        ServiceUtils.requestSystemExit(ExitCode.UNEXPECTED_ERROR.getValue());
+
+        assertThat(listener.join(Duration.ofMinutes(1))).isTrue();
+        waitUntilElectionPortIsBound(3);
+    }
+
+    /** Starts member 3 once the others have a quorum, and returns its election listener. */
+    private Thread startLastMember() {
         startMember(1);
         startMember(2);
         connect(1).close();
-        int electionPort = firstPort + 3 * PORTS_PER_MEMBER - 1;
-        try (var _ = new ServerSocket(electionPort, 1, InetAddress.getLoopbackAddress())) {
-            Set<Thread> earlierListeners = listElectionListeners();
-            startMember(3);
-            Thread listener = await().atMost(Duration.ofMinutes(1))
-                    .until(
-                            () -> listElectionListeners().stream()
-                                    .filter(thread -> !earlierListeners.contains(thread))
-                                    .findAny(),
-                            Optional::isPresent)
-                    .orElseThrow();
-            assertThat(listener.join(Duration.ofMinutes(1))).isTrue();
-        }
+        Set<Thread> earlierListeners = listElectionListeners();
+        startMember(3);
+        return await().atMost(Duration.ofMinutes(1))
+                .until(
+                        () -> listElectionListeners().stream()
+                                .filter(thread -> !earlierListeners.contains(thread))
+                                .findAny(),
+                        Optional::isPresent)
+                .orElseThrow();
+    }
 
+    private void waitUntilElectionPortIsBound(int memberId) {
         await().alias("the election port is bound")
                 .atMost(Duration.ofMinutes(1))
                 .ignoreExceptions()
-                .untilAsserted(() -> new Socket(InetAddress.getLoopbackAddress(), electionPort).close());
+                .untilAsserted(() -> new Socket(InetAddress.getLoopbackAddress(), getElectionPort(memberId)).close());
+    }
+
+    private int getElectionPort(int memberId) {
+        return firstPort + memberId * PORTS_PER_MEMBER - 1;
     }
 
     /** Each ends when its member stops, or has given up binding its election port. */
