@@ -193,6 +193,7 @@ const scriptEdits: { [rule: string]: (script: Script) => unknown } = {
 const recordEdits: { [rule: string]: (record: EditableRecord) => unknown } = {
   "conflicting-state": (record) => (record.findUpdates(1, 3)[20].state.ownerNodeId = 2),
   "wrong-access-decision": (record) => record.add(0, 0, { type: "access", name: "", expected: 401, actual: 200 }),
+  "session-survived-restore": (record) => record.add(3000, 0, { type: "restore" }),
   "conflicting-events": (record) => (record.findUpdates(1, 3)[10].events = []),
   "conflicting-private-state": (record) =>
     record.add(9000, 1, { ...record.findUpdates(1, 1)[20], isShadow: true, lastInputSequence: 19 }),

@@ -14,6 +14,7 @@ export function checkSessions(context: Context): void {
   for (const session of history.sessions.values()) {
     checkSessionEnd(context, session);
     checkFencing(context, session);
+    checkRestores(context, session);
     checkAnswerTimes(
       context,
       `login of ${describeSession(session)}`,
@@ -43,6 +44,20 @@ export function checkSessions(context: Context): void {
     }
   }
   checkRosters(context);
+}
+
+/** A restored world applies no input of an earlier session. */
+function checkRestores({ history, findings }: Context, session: SessionHistory): void {
+  const restore = history.getNotes("restore").find(({ timeMs }) => timeMs > session.attachedMs);
+  const input =
+    restore && session.inputs.find(({ dueMs, acknowledgedMs }) => dueMs > restore.timeMs && acknowledgedMs < Infinity);
+  if (input)
+    findings.reportSafety(
+      "P1",
+      "session-survived-restore",
+      input.acknowledgedMs,
+      `${describeSession(session)} had sequence=${input.sequence} acknowledged`,
+    );
 }
 
 function checkSessionEnd(context: Context, session: SessionHistory): void {
