@@ -8,4 +8,6 @@
 
 **Fix.** It catches every `Throwable`.
 
-**Test.** `RulesProcessPoolTest.abortsCallWhoseExceededLimitIsWrappedInCheckedException`, which failed without the fix.
+That missed a stack overflow inside the JDK, as a second tester found, since only the outermost throwable was tested for it. The JDK's chain of causes is now searched.
+
+**Tests.** `RulesProcessPoolTest.abortsCallWhoseExceededLimitIsWrappedInCheckedException` and `abortsCallThatCatchesStackOverflowWrappedByReflection`, which failed without the fix.

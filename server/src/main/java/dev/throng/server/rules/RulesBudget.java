@@ -1,5 +1,7 @@
 package dev.throng.server.rules;
 
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -177,8 +179,11 @@ public final class RulesBudget {
 
     /** Makes {@code thrown} end the call if it stands for an exceeded limit. */
     private void recordFailure(Throwable thrown) {
-        if (thrown instanceof StackOverflowError || thrown instanceof OutOfMemoryError) {
-            failure = (Error) thrown;
+        Optional<Throwable> exhaustion = streamCauses(thrown)
+                .filter(cause -> cause instanceof StackOverflowError || cause instanceof OutOfMemoryError)
+                .findFirst();
+        if (exhaustion.isPresent()) {
+            failure = (Error) exhaustion.get();
         } else if (failure == null && mayStemFromAbortedInitializer(thrown)) {
             failure = new LimitError(
                     "the call uses a class that failed to initialize, and a static initializer has exceeded a limit");
@@ -187,16 +192,20 @@ public final class RulesBudget {
 
     /** The JVM runs an initializer only once, and throws the same error at later uses of the class whatever made it fail. */
     private static boolean mayStemFromAbortedInitializer(Throwable thrown) {
-        // ServiceLoader and reflection wrap that error. The getCause of any other class is the studio's code.
         return Thread.currentThread().getContextClassLoader() instanceof RulesClassLoader loader
                 && loader.initializerAborted
-                && Stream.iterate(
-                                thrown,
-                                cause -> cause != null && cause.getClass().getClassLoader() == null,
-                                Throwable::getCause)
-                        .limit(MAX_CAUSE_COUNT)
-                        .anyMatch(cause -> cause instanceof NoClassDefFoundError
+                && streamCauses(thrown)
+                        .anyMatch(cause -> cause.getClass() == NoClassDefFoundError.class
                                 && cause.getCause() instanceof ExceptionInInitializerError);
+    }
+
+    /** ServiceLoader and reflection wrap errors. The chain ends at a class of the studio, whose getCause is its own code. */
+    private static Stream<Throwable> streamCauses(Throwable thrown) {
+        return Stream.iterate(
+                        thrown,
+                        Objects::nonNull,
+                        cause -> cause.getClass().getClassLoader() == null ? cause.getCause() : null)
+                .limit(MAX_CAUSE_COUNT);
     }
 
     private Error abortCall(String reason) {

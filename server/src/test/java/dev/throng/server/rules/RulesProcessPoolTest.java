@@ -95,6 +95,15 @@ class RulesProcessPoolTest {
         }
     }
 
+    @Test
+    void abortsCallThatCatchesStackOverflowWrappedByReflection() throws Exception {
+        try (var pool = startPool("""
+                public static int overflow() { var list = new ArrayList<Object>(); list.add(list); return list.hashCode(); }
+                int run(int n) { try { return (Integer) Rules.class.getMethod("overflow").invoke(null); } catch (Exception e) { return 1; } }""")) {
+            assertThat(evaluateAction(pool, 1).kind()).isEqualTo(RulesOutcome.Kind.ABORTED);
+        }
+    }
+
     /** Each process fills the cache in its first call, and only that call exceeds the budget. */
     @Test
     void fillingCacheIsNotReportedAsNondeterminism() throws Exception {
