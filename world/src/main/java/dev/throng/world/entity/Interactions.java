@@ -30,6 +30,15 @@ public final class Interactions {
         return sender;
     }
 
+    /** Returns whether {@link #receive} treats an offline avatar like a missing one. */
+    public static boolean isOnlyForOnlineEntity(EntityMessage message) {
+        return message instanceof EntityMessage.Request
+                || message instanceof EntityMessage.Offer
+                || message instanceof EntityMessage.CancelOffer
+                || message instanceof EntityMessage.GroupChatted
+                || message instanceof EntityMessage.ProximityQuery;
+    }
+
     /** Applies {@code message}; {@code replyHint} is the region that sent it, or 0. */
     public void receive(@Nullable Entity entity, EntityMessage message, int replyHint) {
         Avatar onlineAvatar = entity instanceof Avatar avatar && avatar.isOnline() ? avatar : null;

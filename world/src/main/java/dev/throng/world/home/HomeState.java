@@ -35,7 +35,9 @@ import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldMetrics;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -74,6 +76,9 @@ public final class HomeState implements ShardState {
 
     /** The shards whose messages were rejected since {@link #takeRedirects}. Not replicated. */
     private final Set<Integer> rejectedSourceIds = new TreeSet<>();
+
+    /** The offline avatars that the current entry has offered grants. They are not in their table until {@link #storeGrantees}. */
+    private final Map<Long, Avatar> grantees = new LinkedHashMap<>();
 
     /** The range that {@link #activeGroups} covers. */
     private HomeRange indexedRange = HomeRange.EMPTY;
@@ -150,7 +155,10 @@ public final class HomeState implements ShardState {
             case ChannelMessage.ToEntity routed -> route(routed);
             case ChannelMessage.ToGroup toGroup -> applyGroupMessage(sourceShardId, toGroup.message());
             case ChannelMessage.GrantOutcome outcome -> grants.applyOutcome(outcome);
-            case ChannelMessage.ForChildHome fromParent -> split.applyMessage(fromParent);
+            case ChannelMessage.ForChildHome fromParent -> {
+                storeGrantees();
+                split.applyMessage(fromParent);
+            }
             case ChannelMessage.ObjectRemoved _,
                     ChannelMessage.HandoffCredit _,
                     ChannelMessage.InstallLeaves _,
@@ -163,6 +171,7 @@ public final class HomeState implements ShardState {
 
     @Override
     public void finishEntry(Entry entry) {
+        storeGrantees();
         groups.publishRosters();
         Memberships memberships = interactions.getMemberships();
         for (Command command : entry.commands()) {
@@ -505,14 +514,7 @@ public final class HomeState implements ShardState {
     private void route(ChannelMessage.ToEntity routed) {
         Location location = locations.get(routed.entityId());
         if (location == null) {
-            boolean creates = routed.message() instanceof EntityMessage.ItemGrant
-                    || routed.message() instanceof EntityMessage.GrantOffer;
-            Avatar avatar =
-                    creates ? removeOrCreateAvatar(routed.entityId()) : offlineAvatars.remove(routed.entityId());
-            interactions.receive(avatar, routed.message(), routed.replyHint());
-            if (avatar != null) {
-                offlineAvatars.put(avatar);
-            }
+            deliverOffline(routed);
         } else if (location.ownershipEpoch > routed.followedEpoch()) {
             outbox.send(location.regionId, routed.follow(location.ownershipEpoch));
         } else {
@@ -521,6 +523,32 @@ public final class HomeState implements ShardState {
             locations.put(new Location(location.avatarId, location.regionId, location.ownershipEpoch, parked));
             metrics.increment("messagesParked");
         }
+    }
+
+    /** Decoding and storing a row costs as much as its inventory, so messages that others can send in bulk avoid it. */
+    private void deliverOffline(ChannelMessage.ToEntity routed) {
+        long avatarId = routed.entityId();
+        EntityMessage message = routed.message();
+        if (message instanceof EntityMessage.GrantOffer) {
+            interactions.receive(
+                    grantees.computeIfAbsent(avatarId, this::removeOrCreateAvatar), message, routed.replyHint());
+        } else if (outbox.getEntryFormatVersion() >= 5 && Interactions.isOnlyForOnlineEntity(message)) {
+            interactions.receive(null, message, routed.replyHint());
+        } else {
+            storeGrantees();
+            Avatar avatar = message instanceof EntityMessage.ItemGrant
+                    ? removeOrCreateAvatar(avatarId)
+                    : offlineAvatars.remove(avatarId);
+            interactions.receive(avatar, message, routed.replyHint());
+            if (avatar != null) {
+                offlineAvatars.put(avatar);
+            }
+        }
+    }
+
+    private void storeGrantees() {
+        grantees.values().forEach(offlineAvatars::put);
+        grantees.clear();
     }
 
     private Avatar removeOrCreateAvatar(long avatarId) {

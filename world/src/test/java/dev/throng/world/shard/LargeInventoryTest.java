@@ -11,11 +11,9 @@ import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.HomeRange;
 import dev.throng.testing.ExpectedFailure;
-import dev.throng.world.entity.Avatar;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,7 +38,7 @@ class LargeInventoryTest {
                 .filter(movedRange::contains)
                 .limit(40)
                 .forEach(avatarId -> {
-                    logInWithItems(avatarId, 30_000);
+                    world.logInWithItems(avatarId, 30_000);
                     itemIdsByAvatarId.put(avatarId, world.getState(avatarId).itemIds());
                     world.runAction(avatarId, new Action.Logout());
                 });
@@ -60,7 +58,7 @@ class LargeInventoryTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void concurrentGrantsStopAtLimit(boolean online) {
-        logInWithItems(1, MAX_ADDED_COUNT - 2);
+        world.logInWithItems(1, MAX_ADDED_COUNT - 2);
         if (!online) {
             world.runAction(1, new Action.Logout());
         }
@@ -79,7 +77,7 @@ class LargeInventoryTest {
 
     @Test
     void refusedItemIsGrantedByNewRequestButNotByDelayedCopy() {
-        logInWithItems(1, MAX_ADDED_COUNT);
+        world.logInWithItems(1, MAX_ADDED_COUNT);
         startGrant(1, ITEM_ID, 0);
         world.getShard(world.findHomeShardId(ITEM_ID)).replaceLeader();
         world.settle();
@@ -103,7 +101,7 @@ class LargeInventoryTest {
     @Test
     void acknowledgedGrantOfEarlierFormatFitsBeyondLimitOnce() {
         world.setFormatVersion(4);
-        logInWithItems(1, MAX_ADDED_COUNT);
+        world.logInWithItems(1, MAX_ADDED_COUNT);
         world.commitCommand(world.findHomeShardId(ITEM_ID), new Command.GrantItem(1, ITEM_ID));
 
         world.setFormatVersion(Entry.FORMAT_VERSION);
@@ -118,7 +116,7 @@ class LargeInventoryTest {
     @Test
     @ExpectedFailure("bytes of Attached")
     void itemsThatEarlierFormatGrantedFitInGatewayMessage() {
-        logInWithItems(1, 530_000);
+        world.logInWithItems(1, 530_000);
 
         assertThat(GatewayMessage.CODEC.encode(new GatewayMessage.Attached(1, world.getState(1))).length)
                 .as("bytes of Attached")
@@ -128,7 +126,7 @@ class LargeInventoryTest {
     @Test
     @ExpectedFailure("entryBytes of shardId")
     void itemsThatEarlierFormatGrantedFitInHandoff() {
-        logInWithItems(1, 1_150_000);
+        world.logInWithItems(1, 1_150_000);
 
         world.startHandoff(1, REGION_B);
         world.settle();
@@ -138,17 +136,5 @@ class LargeInventoryTest {
 
     private void startGrant(long avatarId, long itemId, int refusalCount) {
         world.commitCommand(world.findHomeShardId(itemId), new Command.StartGrant(avatarId, itemId, refusalCount));
-    }
-
-    /** Adds random items to both replicas as their grants would, which is much faster than committing the grants. */
-    private void logInWithItems(long avatarId, int itemCount) {
-        world.logIn(avatarId, REGION_A);
-        for (Avatar replica :
-                List.of(world.getAvatar(avatarId), world.getShard(REGION_A).getFollowerAvatar(avatarId))) {
-            new SplittableRandom(avatarId)
-                    .longs(itemCount, Ids.MIN_ALLOCATED_ID / 4, Ids.MIN_ALLOCATED_ID)
-                    .forEach(replica::addItem);
-        }
-        world.advanceShard(REGION_A, 0);
     }
 }

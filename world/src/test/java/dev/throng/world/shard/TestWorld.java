@@ -8,6 +8,7 @@ import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
@@ -182,6 +183,17 @@ final class TestWorld {
         return sessionCount;
     }
 
+    /** Adds random items to both replicas as their grants would, which is much faster than committing the grants. */
+    void logInWithItems(long avatarId, int itemCount) {
+        logIn(avatarId, REGION_A);
+        for (Avatar replica : List.of(getAvatar(avatarId), getShard(REGION_A).getFollowerAvatar(avatarId))) {
+            new SplittableRandom(avatarId)
+                    .longs(itemCount, Ids.MIN_ALLOCATED_ID / 4, Ids.MIN_ALLOCATED_ID)
+                    .forEach(replica::addItem);
+        }
+        advanceShard(REGION_A, 0);
+    }
+
     void attachSession(long avatarId, long sessionId) {
         var identity = new Identity(avatarId, false, claimedParties.getOrDefault(avatarId, Roster.NONE));
         commitCommand(
@@ -223,7 +235,11 @@ final class TestWorld {
     }
 
     void commitCommand(int shardId, Command command) {
-        commitEntry(shardId, 0, List.of(command), List.of());
+        commitCommands(shardId, List.of(command));
+    }
+
+    void commitCommands(int shardId, List<Command> commands) {
+        commitEntry(shardId, 0, commands, List.of());
     }
 
     void advanceShard(int shardId, int elapsedMs) {
