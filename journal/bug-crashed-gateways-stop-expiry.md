@@ -7,8 +7,7 @@
 **Attempt.** Since [expired sessions are restored](bug-sending-client-expires.md), the renewal for missing gateways alone was removed. A client that sent to three cut-off gateways
 for 70 s, and then reached the fourth, ended as `EXPIRED`: that gateway had seen no outage. This breaks P5 and loses inputs, while a late expiry loses nothing.
 
-**Outcome.** The behaviour stays, and `guarantees.md` states it. `SessionKnownIssuesTest.keepsSessionThatLeavesThreeIsolatedGatewaysAfterLogoutTimeout` failed without the renewal.
-A gateway now also restores sessions while another one is missing; the attempt has not been repeated since.
+**Outcome.** The behaviour stays, and `guarantees.md` states it. `SessionKnownIssuesTest.keepsSessionThatLeavesThreeIsolatedGatewaysAfterLogoutTimeout` fails without the renewal.
 `avatarWithoutClientExpiresWhileThreeGatewaysAreCrashed` is the expected failure.
 
 **Cost.** Avatars without a client keep their capacity for up to 16 minutes. Restarting the gateways with their identifiers ends that.

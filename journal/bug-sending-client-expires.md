@@ -23,11 +23,9 @@ If the gateway reaches the home shard but not the region, the credit can expire 
 - `restoresNoSessionAfterAnotherLogin` asserted before its links had healed. Its replacement fails without the home shard's check, and `restoresSessionThatResumesAfterLinksHeal` is its control.
 - Evidence for each session would spare the restoration of an absent client, but lose the inputs of a client that has just come from another cut-off gateway. It was not built.
 
-**A move to another gateway.** A client that left its cut-off gateway for a healthy one still got `EXPIRED`, since that one had no evidence of its own.
-A gateway that has been suspected for 30 s, and was not draining, now counts as evidence at every other one. `restoresSessionThatMovesToGatewayWithoutOutage` and
-`restoresSessionThatLeavesIsolatedDedicatedGateway` failed before; `restoresNoSessionOfAbsentClientAfterGatewayRestart` is the control.
+**Still open: a move to another gateway.** A client that leaves its cut-off gateway for a healthy one gets `EXPIRED`, since that one has no evidence of its own.
+`restoresSessionThatMovesToGatewayWithoutOutage`, `restoresSessionThatLeavesIsolatedDedicatedGateway` and `restoresSessionThatLeavesGatewaysTwoRelaysFromLeader` are expected to fail.
 
-A crashed gateway looks the same. So until 2 minutes after it returns, and for at most 17 minutes, a client that was really away gets its session back too, with the movement credit.
-
-**Still open.** The client gets `EXPIRED` if its earlier gateways were never suspected (`restoresSessionThatLeavesGatewaysTwoRelaysFromLeader`, expected to fail), or if it moves
-after over 17 minutes of a partition. The first needs gateways to advertise their evidence, which was not tried.
+An attempt counted a gateway that had been suspected for 30 s as evidence at every other one, and the first two tests passed. **It was undone.** A crashed gateway looks the same, so
+for up to 17 minutes after an ordinary fault, a client that was really away got its session back, with the movement credit and without admission.
+`restoresNoSessionOfAbsentClientAfterGatewayCrash` guards that. Gateways could advertise their evidence once they are reachable again, which was not tried.

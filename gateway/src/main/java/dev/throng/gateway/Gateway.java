@@ -31,9 +31,6 @@ import org.agrona.collections.IntHashSet;
 public final class Gateway implements Component {
     private static final long REFRESH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A gateway that is missing for this long may be cut off with clients whose avatars will expire. A restart takes less. */
-    private static final long MISSING_GATEWAY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
-
     private final NodeEnvironment environment;
     private final Directory directory;
     private final Counters counters = new Counters();
@@ -147,9 +144,6 @@ public final class Gateway implements Component {
         if (nowNs >= refreshDueNs) {
             refreshDueNs = nowNs + REFRESH_INTERVAL_NS;
             directory.removeExpiredGateways();
-            if (directory.hasMissingGateway(MISSING_GATEWAY_TIMEOUT_NS)) {
-                shared.recordOutage(nowNs);
-            }
             // A disconnected gateway takes the others for failed, when its clients need them most.
             if (!context.health().isDisconnected(nowNs)) {
                 context.standbys().refresh();

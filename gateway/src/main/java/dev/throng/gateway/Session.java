@@ -58,6 +58,9 @@ final class Session implements ViewOwner {
     /** It exceeds the longest interval between a search's requests, so no client can make a reachable owner seem this silent. */
     private static final long OWNER_SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Covers a client that tries its other gateways, each for {@link #ATTACH_TIMEOUT_NS}, before it returns. */
+    private static final long RESTORATION_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(2L * Limits.LOGOUT_TIMEOUT_MS);
+
     /** A teleport to within the first tier's range of a group member counts as joining it. */
     private static final int STRAGGLER_DISTANCE = 10_000;
 
@@ -328,7 +331,7 @@ final class Session implements ViewOwner {
     void checkTimeouts(long nowNs, long runningNs) {
         heartbeat.poll(frameSent && state == State.STREAMING, nowNs);
         if (state != State.LOGGING_IN && runningNs - ownerHeardNs >= OWNER_SILENCE_TIMEOUT_NS) {
-            context.shared().recordOutage(nowNs);
+            context.shared().restorationDeadlineNs = nowNs + RESTORATION_WINDOW_NS;
         }
 
         if (search != null) {

@@ -1,18 +1,13 @@
 package dev.throng.gateway;
 
-import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.HomeMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** What all threads of a gateway may use. */
 final class SharedState {
-    /** Covers a client that tries its other gateways, each until its resume times out, before it returns. */
-    private static final long RESTORATION_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(2L * Limits.LOGOUT_TIMEOUT_MS);
-
     final ClusterDefinition cluster;
     final GatewayOptions options;
     final TokenVerifier verifier;
@@ -29,7 +24,7 @@ final class SharedState {
     /** The cluster thread publishes its directory's map here. */
     volatile HomeMap homeMap;
 
-    /** Until then expired sessions are restored, since this gateway or another one may have failed to relay inputs lately. */
+    /** Until then expired sessions are restored, since this gateway has lately failed to reach the owner of some session. */
     volatile long restorationDeadlineNs = Long.MIN_VALUE;
 
     SharedState(ClusterDefinition cluster, GatewayOptions options, TokenVerifier verifier) {
@@ -37,9 +32,5 @@ final class SharedState {
         this.homeMap = new HomeMap(cluster);
         this.options = options;
         this.verifier = verifier;
-    }
-
-    void recordOutage(long nowNs) {
-        restorationDeadlineNs = nowNs + RESTORATION_WINDOW_NS;
     }
 }

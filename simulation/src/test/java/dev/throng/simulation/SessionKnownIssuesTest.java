@@ -247,6 +247,7 @@ class SessionKnownIssuesTest {
         }
     }
 
+    /** Restoration cannot replace the renewal here, since the gateway that the client moves to has seen no outage. */
     @Test
     void keepsSessionThatLeavesThreeIsolatedGatewaysAfterLogoutTimeout() {
         startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(4));
@@ -315,6 +316,7 @@ class SessionKnownIssuesTest {
     }
 
     @Test
+    @ExpectedFailure("but was: EXPIRED")
     void restoresSessionThatMovesToGatewayWithoutOutage() {
         startCluster(ClusterProfile.createDataCentre(5, 100));
         SendingPlayer player = startPlayer();
@@ -331,6 +333,7 @@ class SessionKnownIssuesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @ExpectedFailure("but was: EXPIRED")
     void restoresSessionThatLeavesIsolatedDedicatedGateway(boolean linksHeal) {
         startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
         SendingPlayer player = startPlayer();
@@ -355,20 +358,17 @@ class SessionKnownIssuesTest {
     }
 
     @Test
-    void restoresNoSessionOfAbsentClientAfterGatewayRestart() {
+    void restoresNoSessionOfAbsentClientAfterGatewayCrash() {
         startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
         SendingPlayer player = startPlayer();
         player.client.reconnect(70_000);
         cluster.getGateways().getFirst().stop(false);
-        runForMs(20_000);
-
-        cluster.getGateways().getFirst().start();
-        runForMs(55_000);
+        runForMs(75_000);
 
         assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
     }
 
-    /** Gossip still reaches the client's earlier gateways, so the later one finds none missing. */
+    /** Gossip still reaches the client's earlier gateways, so no other one can tell that they are cut off. */
     @Test
     @ExpectedFailure("but was: EXPIRED")
     void restoresSessionThatLeavesGatewaysTwoRelaysFromLeader() {

@@ -178,12 +178,6 @@ public final class Directory {
         return entry != null && isLive(entry);
     }
 
-    /** Returns whether a gateway that was not draining has left a suspicion unrefuted for {@code durationNs}. */
-    public boolean hasMissingGateway(long durationNs) {
-        return gateways.values().stream()
-                .anyMatch(entry -> !entry.advertisement.draining() && isSuspectedFor(entry, durationNs));
-    }
-
     /** Removes the gateways that have been suspected for {@link #GATEWAY_RETENTION_NS}. */
     public void removeExpiredGateways() {
         gateways.values().removeIf(entry -> isSuspectedFor(entry, GATEWAY_RETENTION_NS));

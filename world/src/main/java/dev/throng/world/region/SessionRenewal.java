@@ -15,7 +15,8 @@ import java.util.stream.Collectors;
  * Restarts a region's logout timeouts while its clients may be sending to gateways in another partition, since missing inputs
  * then prove nothing. A partition looks like dead nodes, so the side with the majority gives up after a time.
  *
- * <p>Missing dedicated gateways count too. They serve nobody without nodes, but their clients may reach no others.
+ * <p>Missing dedicated gateways count too. They serve nobody without nodes, but their clients may reach no others, and a gateway that has
+ * seen no outage does not restore an expired session.
  *
  * <p>A missing node is replaced once every shard is available here and none has it as a member. It then never makes this side the minority,
  * and does not count at all if it has not run since the whole cluster restarted.
