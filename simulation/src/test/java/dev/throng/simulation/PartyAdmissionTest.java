@@ -436,6 +436,31 @@ class PartyAdmissionTest {
         assertThat(overdueOffsetsMs).as("offsets without an answer after 5 s").isEmpty();
     }
 
+    /** Ten logins a second compete for the capacity that five logouts a second free. */
+    @Test
+    void loginsIntoFullClusterWithLogoutsAreAnsweredWithinFiveSeconds() {
+        startCluster(ClusterProfile.createDataCentre(NODE_COUNT, NODE_CAPACITY));
+        var random = new SplittableRandom(1);
+        for (int id = 1; id <= 700; id++) {
+            strangers.add(
+                    new Player(id, Roster.NONE, new Position(random.nextInt(6_400_000), random.nextInt(6_400_000), 0)));
+            if (id > 250 && id % 2 == 0) {
+                List<Player> online =
+                        strangers.stream().filter(Player::isOnline).toList();
+                online.get(random.nextInt(online.size())).sendAction(new Action.Logout());
+            }
+            runForMs(id < 200 ? 50 : 100);
+        }
+        runForMs(5_000);
+
+        assertThat(strangers)
+                .filteredOn(player -> player.answerOverdue)
+                .as("logins without an answer after 5 s")
+                .isEmpty();
+        assertThat(listAvatarCounts().stream().mapToInt(Integer::intValue).sum())
+                .isGreaterThan(NODE_COUNT * NODE_CAPACITY * 85 / 100);
+    }
+
     /** The earlier login's spawn point is on a full node, so it needs the fallback. */
     @ParameterizedTest
     @ValueSource(ints = {2_700, 3_400, 3_600, 3_700, 3_800, 3_900})

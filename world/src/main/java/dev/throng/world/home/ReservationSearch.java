@@ -22,6 +22,9 @@ final class ReservationSearch {
     private static final long FALLBACK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(4_000);
 
+    /** In a nearly full cluster, an entry is refused after this even if a node advertises room, since its answer is due within 5 s. */
+    private static final long FULL_CLUSTER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(4_500);
+
     /** A displaced login keeps at least this much of its timeout. It covers a {@link CapacityAnnouncement}. */
     private static final long MIN_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
@@ -133,10 +136,7 @@ final class ReservationSearch {
         if (nowNs - fallbackNs >= 0) {
             fallbackNs = nowNs + FALLBACK_INTERVAL_NS;
             // Only the spawn point's owner can tell whether a cluster this full refuses the entry.
-            ClusterLoad cluster = context.getClusterLoad();
-            boolean asksOwner = !askedWhileFull
-                    && reservation.kind() == Reservation.Kind.ENTRY
-                    && cluster.isFull(reservation.count() + cluster.countAbsentMembers(), Capacity.HOTSPOT_ENTRY);
+            boolean asksOwner = !askedWhileFull && entersFullCluster();
             askedWhileFull |= asksOwner;
             fallbackRegionId = asksOwner ? 0 : chooseFallbackRegionId();
             noNodeHasRoom = !asksOwner && fallbackRegionId == 0;
@@ -167,6 +167,8 @@ final class ReservationSearch {
             noNodeHasRoom = false;
         } else if (target != null) {
             grantedRegionId = target.shardId();
+        } else if (nowNs - startNs >= FULL_CLUSTER_TIMEOUT_NS && entersFullCluster()) {
+            endWithoutRoom();
         } else if (request.isRefused() && fallbackRegionId != 0) {
             fullRegionIds.add(fallbackRegionId);
             fallbackNs = nowNs;
@@ -192,6 +194,12 @@ final class ReservationSearch {
         }
         endWithoutRoom();
         return false;
+    }
+
+    /** Returns whether the search is for an entry that a hotspot would refuse. */
+    private boolean entersFullCluster() {
+        ClusterLoad cluster = context.getClusterLoad();
+        return refusable && cluster.isFull(reservation.count() + cluster.countAbsentMembers(), Capacity.HOTSPOT_ENTRY);
     }
 
     private void endWithoutRoom() {

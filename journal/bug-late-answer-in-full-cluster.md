@@ -1,0 +1,16 @@
+# A login into a full cluster was answered after more than 5 s
+
+**Found by** the tester of the reproduction scripts, a model, as a lead on starved CPUs: six logins near 88% of the capacity took 5.0 to 5.9 s.
+
+**Symptom.** The simulator shows it without a fault or a slow CPU. With ten logins and five logouts a second in a full cluster of 250, answers took up to 6.1 s, and up to 5.3 s in 0.2.0.
+
+**Cause.** A search ended at its timeout of 4 s only while it lacked the quota, or no node advertised room. A logout can grant the quota just before that. The spawn point's owner then has 900 ms,
+and each fallback node 300 ms. Advertisements omit reservations, so a node that advertises room may grant nothing, and the number of attempts had no limit.
+
+**Fix.** In a cluster above 85%, where a hotspot refuses entries at once, a search without a grant is refused after 4.5 s. The slowest answer of that workload is now 4.65 s.
+
+**Rejected.** Refusing at any load would refuse logins that only a failover delays. Asking each node once in turn would discard every grant that takes over 300 ms.
+
+**Test.** `PartyAdmissionTest.loginsIntoFullClusterWithLogoutsAreAnsweredWithinFiveSeconds`, which failed without the fix.
+
+**Cost.** A login that would have landed after 4.5 s is refused, and another takes its capacity: 876 of 2,446 logins were refused in three seeds, against 867 of 2,443.
