@@ -12,7 +12,7 @@ A view also ignored deferred notices at a logout, and could not read its own his
 On real processes, 20 of 20 listeners got the chat without a reset in both variants; before, none got it.
 
 **Cost.** The result of a group member's `Logout` that follows a resume at once waits for that search, and for 1 s and a reset if a member's region or home shard does not answer.
-The last version does not wait for strangers in other regions.
+It also [waits for strangers and new members](bug-logout-overtakes-waiting-entry.md).
 
 ## Faults that remained
 

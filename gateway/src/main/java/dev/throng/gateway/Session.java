@@ -233,6 +233,9 @@ final class Session implements ViewOwner {
         if (state == State.RESUMING && cursor.length > 0) {
             if (logout.end().regionId() != 0) {
                 startStreaming(logout.createAttachment(sessionEpoch));
+                if (view != null) {
+                    view.retainMembers(logout.state().roster());
+                }
                 return;
             }
 
@@ -512,7 +515,7 @@ final class Session implements ViewOwner {
         } else {
             channel.sendMessage(new GatewayMessage.Resumed());
         }
-        voice.start(attached.state().roster(), resumed);
+        voice.start(logoutConfirmed ? Roster.NONE : attached.state().roster(), resumed);
         relay.start(attached);
         try {
             ClientView opened = context.views().openView(attached, cursor, this);

@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client whose logout is applied before its resume gets the group chat of its absence, without a reset. */
 class LogoutChatTest implements ClientListener {
@@ -32,6 +33,8 @@ class LogoutChatTest implements ClientListener {
     private final List<String> texts = new ArrayList<>();
     private CloseReason closeReason;
     private int resetCount;
+    private int voiceFrameCount;
+    private int maxX;
 
     /** After 2 s the chat has its notice. */
     @ParameterizedTest
@@ -60,8 +63,55 @@ class LogoutChatTest implements ClientListener {
         assertThat(texts).containsExactly("hello");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sendsNothingFromAfterRemovalThatFollowsLogout(boolean speakerVisible) {
+        runForMs(5_000);
+        ThrongClient listener = logIn(1, 100_000, this);
+        runForMs(1_000);
+        listener.setReading(speakerVisible);
+        ThrongClient speaker = logIn(2, 3_000_000, new ClientListener() {});
+        runForMs(1_000);
+        listener.setReading(false);
+        sendAction(speaker, new Action.Chat(true, "before"));
+        runForMs(300);
+        sendAction(listener, new Action.Logout());
+        runForMs(300);
+        logIn(
+                new Identity(3, false, new Roster(PARTY.groupId(), 2, List.of(2L, 3L))),
+                3_000_000,
+                new ClientListener() {});
+        runForMs(1_000);
+        sendAction(speaker, new Action.Chat(true, "after"));
+        sendAction(speaker, new Action.Teleport(new Position(3_070_000, 3_000_000, 0), false));
+        runForMs(500);
+
+        listener.reconnect(100);
+        listener.setReading(true);
+        for (int tick = 0; tick < 60; tick++) {
+            speaker.sendVoice(new byte[1]);
+            runForMs(50);
+        }
+
+        assertThat(closeReason).isEqualTo(CloseReason.LOGGED_OUT);
+        assertThat(resetCount).as("resetCount").isZero();
+        assertThat(texts).containsExactly("before");
+        assertThat(List.of(voiceFrameCount, maxX)).as("voiceFrameCount, maxX").containsExactly(0, 3_000_000);
+    }
+
+    @Override
+    public void onVoice(long speakerId, byte[] frame) {
+        voiceFrameCount++;
+    }
+
+    @Override
+    public void onEnter(EntityView entity) {
+        maxX = Math.max(maxX, entity.x());
+    }
+
     @Override
     public void onUpdate(EntityView entity, List<EntityEvent> events) {
+        maxX = Math.max(maxX, entity.x());
         for (EntityEvent event : events) {
             if (event instanceof EntityEvent.Chatted chat) {
                 texts.add(chat.text());
@@ -80,7 +130,11 @@ class LogoutChatTest implements ClientListener {
     }
 
     private ThrongClient logIn(long avatarId, int coordinate, ClientListener listener) {
-        String token = cluster.getTokens().issueToken(new Identity(avatarId, false, PARTY));
+        return logIn(new Identity(avatarId, false, PARTY), coordinate, listener);
+    }
+
+    private ThrongClient logIn(Identity identity, int coordinate, ClientListener listener) {
+        String token = cluster.getTokens().issueToken(identity);
         var spawn = new Position(coordinate, coordinate, 0);
         return cluster.getClientNetwork()
                 .login(new LoginOptions(cluster.listClientAddresses(), () -> token, spawn), listener);

@@ -12,6 +12,7 @@ import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -133,6 +134,14 @@ public final class ClientView {
     /** A pin holds while its avatar is within 500 m. */
     public void setPinned(long pinnedId, boolean pinned) {
         interests.setPinned(pinnedId, pinned);
+    }
+
+    /**
+     * Treats the members that {@code currentRoster} lacks as former members. Call it before the first frame of a view that is opened
+     * after the logout, since no own version shows a later removal.
+     */
+    public void retainMembers(Roster currentRoster) {
+        interests.retainMembers(currentRoster);
     }
 
     /** Returns whether another online member of the group stands within {@code distance} of the point. */
@@ -371,7 +380,7 @@ public final class ClientView {
                 && memberEntries.enterMembers(nowMs)) {
             writeFirstTier(lateTickCount, nowMs);
         }
-        if (lastVersionGate.tryUnblock(memberEntries, firstTier.isTruncated())) {
+        if (lastVersionGate.tryUnblock(memberEntries, firstTier.isTruncated(), nowMs)) {
             writeFirstTier(lateTickCount, nowMs);
         }
         if (firstTier.isResetRequired()

@@ -120,6 +120,17 @@ final class Interests {
         }
     }
 
+    /** Ends each membership that {@code currentRoster} lacks. The session's own roster still decides which chats it is owed. */
+    void retainMembers(Roster currentRoster) {
+        Roster roster = getRoster();
+        List<Long> retainedIds = roster.memberIds().stream()
+                .filter(memberId ->
+                        memberId == avatarId || currentRoster.memberIds().contains(memberId))
+                .toList();
+        members.setRoster(new Roster(roster.groupId(), roster.version(), retainedIds));
+        roster.memberIds().forEach(this::addFormerMember);
+    }
+
     boolean isFormerMember(long entityId) {
         return !membershipEndTimesMsById.isEmpty() && findMembershipEndMs(entityId) != Mirror.NEVER_MS;
     }
@@ -152,6 +163,11 @@ final class Interests {
     void drainEntryCandidates(BiConsumer<Long, Long> consumer) {
         entryCandidates.forEach(consumer);
         entryCandidates.clear();
+    }
+
+    /** Returns whether an own version of the current frame has changed the roster. */
+    boolean isRosterChanged() {
+        return rosterChanged;
     }
 
     boolean takeRosterChanged() {

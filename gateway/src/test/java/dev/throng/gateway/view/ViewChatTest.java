@@ -202,11 +202,20 @@ class ViewChatTest {
 
     /** After 2 s the chat has its notice. */
     @ParameterizedTest
-    @CsvSource({"nobody, 100", "nobody, 2000", "listener, 100", "listener, 2000", "speaker, 100", "speaker, 2000"})
-    void deliversChatToListenerWhoseLogoutPrecedesResume(String leaver, int delayMs) {
+    @CsvSource({
+        "nobody, 100, false", "nobody, 2000, false", "nobody, 100, true", "nobody, 2000, true",
+        "listener, 100, false", "listener, 2000, false", "listener, 100, true", "listener, 2000, true",
+        "speaker, 100, false", "speaker, 2000, false", "speaker, 100, true", "speaker, 2000, true"
+    })
+    void deliversChatToListenerWhoseLogoutPrecedesResume(String leaver, int delayMs, boolean speakerVisible) {
+        if (speakerVisible) {
+            logInSpeaker(FAR_X);
+        }
         CheckedClient client = connectListener();
         client.disconnect();
-        logInSpeaker(FAR_X);
+        if (!speakerVisible) {
+            logInSpeaker(FAR_X);
+        }
         sendChats(1);
         world.runFor(delayMs);
         if (leaver.equals("listener")) {
@@ -247,13 +256,62 @@ class ViewChatTest {
         assertReceivedAll(client);
     }
 
-    /** Closes the view at the last version, as a session does. */
+    @Test
+    void deliversChatOfMemberThatJoinsWhileListenerDoesNotReadAndLogsOut() {
+        listener.roster = new Roster(7, 1, List.of(1L));
+        logInSpeaker(FAR_X);
+        speaker.roster = Roster.NONE;
+        CheckedClient client = connectListener();
+        client.writable = false;
+        changeRosters(BOTH, BOTH);
+        sendChats(1);
+        listener.forcedShardId = world.getHomeId();
+        world.runFor(300);
+        client.writable = true;
+        runUntilLastVersion(client, 900);
+
+        assertReceivedAll(client);
+        assertThat(client.reportedRegionIds).contains(world.getHomeId());
+    }
+
+    /** A stranger whose region stays silent delays the last version, and causes no reset. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void awaitsStrangerInOtherRegionAfterLogoutAndResume(boolean regionRecovers) {
+        listener.roster = Roster.NONE;
+        listener.addEvent(new EntityEvent.Teleported(1, 0, 998_000, 0, 0));
+        logInSpeaker(1_002_000);
+        speaker.roster = Roster.NONE;
+        CheckedClient client = connectListener();
+        assertThat(client.findTier(speaker)).isEqualTo(Tier.FIRST);
+        client.disconnect();
+        sendChats(regionRecovers ? 1 : 0);
+        listener.forcedShardId = world.getHomeId();
+        world.runFor(4_000);
+        world.network.blocked = (senderId, _) -> senderId == 2;
+        client.connect(1, world.attachAfterLogout(listener));
+        world.runFor(200);
+        assertThat(client.reportedRegionIds).doesNotContain(world.getHomeId());
+        world.network.blocked = (senderId, _) -> senderId == 2 && !regionRecovers;
+        runUntilLastVersion(client, 1_500);
+
+        assertReceivedAll(client);
+        assertThat(client.reportedRegionIds).contains(world.getHomeId());
+    }
+
     private void logOutListenerAndResume(CheckedClient client) {
         listener.forcedShardId = world.getHomeId();
         world.runFor(300);
         client.connect(2, world.attachAfterLogout(listener));
+        runUntilLastVersion(client, 900);
+    }
+
+    /** Closes the view at the last version, as a session does. */
+    private void runUntilLastVersion(CheckedClient client, int timeoutMs) {
         for (int elapsedMs = 0;
-                elapsedMs < 900 && client.resetCount == 0 && !client.reportedRegionIds.contains(world.getHomeId());
+                elapsedMs < timeoutMs
+                        && client.resetCount == 0
+                        && !client.reportedRegionIds.contains(world.getHomeId());
                 elapsedMs++) {
             world.runFor(1);
         }
@@ -852,6 +910,27 @@ class ViewChatTest {
         client.connect(1);
         world.network.blocked = (_, _) -> false;
         assertChatOrReset(client);
+    }
+
+    /** A region without a quorum delays its notices, which are due by its own time. */
+    @Test
+    @ExpectedFailure("entered after its chat before the reset")
+    void doesNotPassChatThatPrecedesLookbackWhileItsNoticeIsLate() {
+        world.mergesChatNotices = false;
+        world.chatNoticeDelayMs = 11_000;
+        CheckedClient client = connectListener();
+        client.disconnect();
+        logInSpeaker(FAR_X);
+        sendChats(1);
+        world.runFor(8_500);
+        client.connect(1);
+        world.runFor(1_000);
+
+        assertThat(client.findTier(speaker) == null
+                        || client.resetCount > 0
+                        || client.events.stream().anyMatch(EntityEvent.Chatted.class::isInstance))
+                .withFailMessage("the speaker entered after its chat before the reset")
+                .isTrue();
     }
 
     /** The speaker has had an earlier session, whose logout is no longer reported. */
