@@ -2,7 +2,9 @@ package dev.throng.loadtest.check;
 
 import dev.throng.loadtest.history.HistoryRecord;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** What the histories say about one bot's avatar. Times are on the run's axis. */
@@ -75,6 +77,9 @@ final class Avatar {
 
     /** When the client learnt of {@code groupId}. */
     long groupJoinedUs;
+
+    /** By member of its latest roster, since when its client has seen that member listed. */
+    final Map<Long, Long> listedSinceUsByMemberId = new HashMap<>(0);
 
     /** Until when the avatar may be in the world, which can be long after its session. */
     long inWorldUntilUs = Long.MIN_VALUE;

@@ -220,6 +220,8 @@ final class AvatarRegistry {
     }
 
     private void setGroup(Avatar avatar, Roster roster, long timeUs) {
+        avatar.listedSinceUsByMemberId.keySet().retainAll(roster.memberIds());
+        roster.memberIds().forEach(memberId -> avatar.listedSinceUsByMemberId.putIfAbsent(memberId, timeUs));
         if (avatar.groupId == roster.groupId()) {
             return;
         }

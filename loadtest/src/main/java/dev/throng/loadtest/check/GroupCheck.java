@@ -45,11 +45,12 @@ final class GroupCheck implements Check {
         if (anchor == null || snapshots.stream().anyMatch(snapshot -> findAnchor(group, snapshot) != anchor)) {
             return List.of();
         }
-        // A fault can delay the gathering. Members that already share a region move as a unit whatever the faults.
+        // A fault can delay a join or the gathering. After both, members move as a unit whatever the faults.
         List<Avatar> standing = group.members.stream()
                 .filter(member -> snapshots.stream().allMatch(snapshot -> isTogether(snapshot, anchor, member)))
                 .filter(member -> !run.excuses.isGatheringExcused(anchor, member, new Interval(startUs, timeUs))
-                        || member.findRegionId(endUs) == anchor.findRegionId(endUs))
+                        || (member.findRegionId(endUs) == anchor.findRegionId(endUs)
+                                && anchor.listedSinceUsByMemberId.getOrDefault(member.id, Avatar.NEVER) <= endUs))
                 .toList();
         if (!standing.contains(avatar) || wereSeparated(avatar, anchor, endUs, timeUs)) {
             return List.of();

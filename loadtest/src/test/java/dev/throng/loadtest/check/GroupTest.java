@@ -7,6 +7,7 @@ import dev.throng.loadtest.history.FaultKind;
 import dev.throng.loadtest.history.Promise;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.EntityEvent.ActionResult;
 import dev.throng.protocol.game.EntityEvent.Teleported;
 import dev.throng.protocol.game.Input;
@@ -63,6 +64,21 @@ class GroupTest extends SyntheticRunTestBase {
         run.injectFault(FaultKind.PAUSE, 4_000, 6_000, 5);
         run.send(1, 100, TELEPORT, ActionStatus.OK, new Teleported(1, 100, 999_900, 0, 0));
         assertViolates(Promise.P6, "left out avatar 2");
+    }
+
+    /** The party's home shard has yet to commit the second join, so the region cannot move the two as a unit. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void excusesMemberThatRosterLacksOnlyDuringFault(boolean faulted) {
+        run.timingChecked = false;
+        run.emit(1, 10, new EntityEvent.GroupChanged(new Roster(7, 2, List.of(1L))));
+        run.send(1, 100, TELEPORT, ActionStatus.OK, new Teleported(1, 100, 999_900, 0, 0));
+        run.emit(1, 130, new EntityEvent.GroupChanged(new Roster(7, 3, List.of(1L, 2L))));
+        if (faulted) {
+            run.injectFault(FaultKind.PAUSE, 4_000, 6_000, 5);
+        }
+
+        assertThat(run.check().violations().get(Promise.P6)).isEqualTo(faulted ? 0 : 1);
     }
 
     @ParameterizedTest
