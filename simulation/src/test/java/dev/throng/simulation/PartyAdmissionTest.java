@@ -461,6 +461,26 @@ class PartyAdmissionTest {
                 .isGreaterThan(NODE_COUNT * NODE_CAPACITY * 85 / 100);
     }
 
+    /** No party fits on a node, so each waits for its timeout. The strangers split the home shard meanwhile. */
+    @Test
+    @ExpectedFailure("logins without an answer after 5 s")
+    void homeSplitDoesNotRestartTimeoutOfPendingLogin() {
+        startCluster(ClusterProfile.createDataCentre(NODE_COUNT, 40)
+                .withWorldTiming(WorldTiming.DEFAULT.withHomeSplits(1, 10)));
+        List<Player> hosts = new ArrayList<>();
+        for (int index = 1; index <= 30; index++) {
+            hosts.add(logInListedMember(createParty(index, 50), 0));
+            strangers.add(new Player(index, Roster.NONE, getGridPosition(index)));
+            runForMs(300);
+        }
+        runForMs(5_000);
+
+        assertThat(hosts)
+                .filteredOn(host -> host.answerOverdue)
+                .as("logins without an answer after 5 s")
+                .isEmpty();
+    }
+
     /** The earlier login's spawn point is on a full node, so it needs the fallback. */
     @ParameterizedTest
     @ValueSource(ints = {2_700, 3_400, 3_600, 3_700, 3_800, 3_900})
