@@ -9,7 +9,8 @@
 **Cause.** The party's home shard was unavailable from just after the first join until 1.5 s after the teleport. Each avatar's roster listed only itself, so two splits moved them separately.
 The checker took an equal group identifier for membership, and allowed no excuse for members that shared a region.
 
-**Fix.** While a fault excuses the gathering, it also excuses a member that the lowest-id member's roster does not list yet. Without a fault the rule is unchanged.
+**Fix.** While a fault excuses the gathering, it also excuses a member that the lowest-id member's roster does not list yet, if a fault also hit the join. Without a fault the rule is unchanged.
 A first version used the latest roster, which the checker learns 5 s ahead of the records that it judges.
+Its reviewer, a model, found that the second also excused a member that was removed just afterwards, or was missing long before the fault.
 
-**Test.** `GroupTest.excusesMemberThatRosterLacksOnlyDuringFault`, whose case with a fault failed before. The seed now passes.
+**Test.** `GroupTest.excusesMemberThatRosterLacksOnlyIfFaultsHitJoinAndTeleport`. The seed now passes.

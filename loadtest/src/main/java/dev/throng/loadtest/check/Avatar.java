@@ -78,7 +78,7 @@ final class Avatar {
     /** When the client learnt of {@code groupId}. */
     long groupJoinedUs;
 
-    /** By member of its latest roster, since when its client has seen that member listed. */
+    /** By avatar, when its client first saw that one in a roster of {@code groupId}. */
     final Map<Long, Long> listedSinceUsByMemberId = new HashMap<>(0);
 
     /** Until when the avatar may be in the world, which can be long after its session. */

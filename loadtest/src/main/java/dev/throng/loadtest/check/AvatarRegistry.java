@@ -220,7 +220,9 @@ final class AvatarRegistry {
     }
 
     private void setGroup(Avatar avatar, Roster roster, long timeUs) {
-        avatar.listedSinceUsByMemberId.keySet().retainAll(roster.memberIds());
+        if (avatar.groupId != roster.groupId()) {
+            avatar.listedSinceUsByMemberId.clear();
+        }
         roster.memberIds().forEach(memberId -> avatar.listedSinceUsByMemberId.putIfAbsent(memberId, timeUs));
         if (avatar.groupId == roster.groupId()) {
             return;

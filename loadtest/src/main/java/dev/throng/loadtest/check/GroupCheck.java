@@ -50,7 +50,7 @@ final class GroupCheck implements Check {
                 .filter(member -> snapshots.stream().allMatch(snapshot -> isTogether(snapshot, anchor, member)))
                 .filter(member -> !run.excuses.isGatheringExcused(anchor, member, new Interval(startUs, timeUs))
                         || (member.findRegionId(endUs) == anchor.findRegionId(endUs)
-                                && anchor.listedSinceUsByMemberId.getOrDefault(member.id, Avatar.NEVER) <= endUs))
+                                && !isJoinDelayed(run, anchor, member, endUs)))
                 .toList();
         if (!standing.contains(avatar) || wereSeparated(avatar, anchor, endUs, timeUs)) {
             return List.of();
@@ -58,6 +58,13 @@ final class GroupCheck implements Check {
         return standing.stream()
                 .filter(member -> member != avatar && !wereSeparated(avatar, member, endUs, timeUs))
                 .toList();
+    }
+
+    /** Returns whether a fault hit the later join of the two, and the anchor's roster still lacked the member at {@code timeUs}. */
+    private static boolean isJoinDelayed(Run run, Avatar anchor, Avatar member, long timeUs) {
+        long joinedUs = Math.max(anchor.groupJoinedUs, member.groupJoinedUs);
+        return anchor.listedSinceUsByMemberId.getOrDefault(member.id, Avatar.NEVER) > timeUs
+                && run.excuses.isGatheringExcused(anchor, member, new Interval(joinedUs, joinedUs + Run.SECOND_US));
     }
 
     /** Returns whether an earlier teleport moved only one of the two, after {@code startUs} and before {@code actor}'s own. */

@@ -68,17 +68,17 @@ class GroupTest extends SyntheticRunTestBase {
 
     /** The party's home shard has yet to commit the second join, so the region cannot move the two as a unit. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void excusesMemberThatRosterLacksOnlyDuringFault(boolean faulted) {
+    @CsvSource({"600, 6000, 0", "4000, 6000, 1", "100, 200, 1"})
+    void excusesMemberThatRosterLacksOnlyIfFaultsHitJoinAndTeleport(
+            int faultStartMs, int faultEndMs, int expectedCount) {
         run.timingChecked = false;
-        run.emit(1, 10, new EntityEvent.GroupChanged(new Roster(7, 2, List.of(1L))));
-        run.send(1, 100, TELEPORT, ActionStatus.OK, new Teleported(1, 100, 999_900, 0, 0));
-        run.emit(1, 130, new EntityEvent.GroupChanged(new Roster(7, 3, List.of(1L, 2L))));
-        if (faulted) {
-            run.injectFault(FaultKind.PAUSE, 4_000, 6_000, 5);
-        }
+        run.emit(1, 10, new EntityEvent.GroupChanged(new Roster(8, 1, List.of(1L))));
+        run.emit(2, 10, new EntityEvent.GroupChanged(new Roster(8, 1, List.of(2L))));
+        run.send(1, 120, TELEPORT, ActionStatus.OK, new Teleported(1, 120, 999_900, 0, 0));
+        run.emit(1, 150, new EntityEvent.GroupChanged(new Roster(8, 2, List.of(1L, 2L))));
+        run.injectFault(FaultKind.PAUSE, faultStartMs, faultEndMs, 5);
 
-        assertThat(run.check().violations().get(Promise.P6)).isEqualTo(faulted ? 0 : 1);
+        assertThat(run.check().violations().get(Promise.P6)).isEqualTo(expectedCount);
     }
 
     @ParameterizedTest
