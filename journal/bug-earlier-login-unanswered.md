@@ -41,15 +41,14 @@ failover has delayed would be refused before the avatars are counted again.
 
 **Cost.** `AdmissionRequest` has one more field in peer protocol 8. A resumed login has less time in which a split can make room for it.
 
-## An abandoned later login
+## An abandoned later login (open)
 
 **Found by** the admission tester, a model. If the later client closed when the earlier login was 3.7 to 4 s old, that was answered after 5.3 to 6.3 s in 25 of 32 cases.
 
 **Cause.** The fence needed another repetition of the later login, and the challenge needed its refusal. With neither, the earlier login waited for its gateway's backoff.
 
-**Fix.** Every tick decides instead. An earlier login gets a challenge as soon as the later one counts as abandoned, and is fenced at 4 s if the later one was repeated within the last second.
-A new login that is never repeated counts as abandoned after 400 ms, since it may be a delayed copy, which must fence nobody.
+**Attempt.** Every tick decided instead: it challenged an earlier login once the later one counted as abandoned, and fenced it at 4 s if the later one was repeated within the last second.
+The tester's script passed. **It was undone**, since an abandoned login could then fence a live one, which `SessionKnownIssuesTest.abandonedLaterLoginDoesNotFenceDelayedLogin` caught.
+An abandonment takes 1 s to notice, so at 4 s the shard must choose between that wrong answer and a late one.
 
-**Test.** `PartyAdmissionTest.earlierLoginIsAnsweredWithinFiveSecondsIfLaterLoginIsAbandoned`. Without the fix, 18 offsets failed at a close after 3.95 s.
-
-**Cost.** A later login that was abandoned less than 1 s before can fence one that is 4 s old.
+**Test.** `PartyAdmissionTest.earlierLoginIsAnsweredWithinFiveSecondsIfLaterLoginIsAbandoned`, an expected failure.

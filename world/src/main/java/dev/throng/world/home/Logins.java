@@ -34,9 +34,6 @@ final class Logins {
     /** A login that no gateway has repeated for this long yields to an earlier one. */
     private static final long REPLACEMENT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The same for a new login that has never been repeated. Its gateway's first repetition is due after 250 ms. */
-    private static final long FIRST_REPETITION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
-
     /** A login of this age no longer waits behind a later one, since its answer is due within 5 s. */
     private static final long MAX_WAIT_BEHIND_LATER_LOGIN_NS = TimeUnit.SECONDS.toNanos(4);
 
@@ -194,22 +191,7 @@ final class Logins {
         advance(login);
     }
 
-    /** Resumes or fences the logins that wait behind {@code later} without a request, since their gateways back off to over 1 s. */
-    private void advanceEarlierLogins(Login later) {
-        if (later.proposed || later.earlierLoginsBySessionId.isEmpty()) {
-            return;
-        }
-        if (isStale(later)) {
-            later.earlierLoginsBySessionId
-                    .values()
-                    .forEach(earlier -> sendChallenge(earlier.gatewayNodeId, earlier.request));
-            later.earlierLoginsBySessionId.clear();
-        } else if (later.repeated) {
-            fenceOverdueLogins(later);
-        }
-    }
-
-    /** Call it only if {@code later} was repeated recently, since only that shows that it is not a delayed copy. */
+    /** Call it when {@code later} is repeated, since only that shows that it is neither abandoned nor a delayed copy. */
     private void fenceOverdueLogins(Login later) {
         later.earlierLoginsBySessionId.values().removeIf(earlier -> {
             boolean overdue = isOverdue(earlier);
@@ -248,8 +230,7 @@ final class Logins {
     }
 
     private boolean isStale(Login login) {
-        boolean isNew = !login.repeated && login.requestNs - login.startNs < FIRST_REPETITION_TIMEOUT_NS;
-        return context.nanoTime() - login.requestNs >= (isNew ? FIRST_REPETITION_TIMEOUT_NS : REPLACEMENT_TIMEOUT_NS);
+        return context.nanoTime() - login.requestNs >= REPLACEMENT_TIMEOUT_NS;
     }
 
     void onAdmission(WorldMessage.AdmissionReply reply) {
@@ -301,7 +282,6 @@ final class Logins {
                 .removeIf(receivedNs -> context.nanoTime() - receivedNs >= ABANDON_TIMEOUT_NS);
         logins.values().forEach(this::advance);
         logins.values().removeIf(this::finish);
-        logins.values().forEach(this::advanceEarlierLogins);
     }
 
     /** Returns whether {@code request} is recent and follows the avatar's last session. Otherwise it sends a new challenge. */
