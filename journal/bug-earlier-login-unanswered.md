@@ -44,6 +44,7 @@ failover has delayed would be refused before the avatars are counted again.
 ## An abandoned later login (open)
 
 **Found by** the admission tester, a model. If the later client closed when the earlier login was 3.7 to 4 s old, that was answered after 5.3 to 6.3 s in 25 of 32 cases.
+Another tester showed it without parties: in a full cluster, 51 of 300 first logins took over 5 s, and up to 7.6 s.
 
 **Cause.** The fence needed another repetition of the later login, and the challenge needed its refusal. With neither, the earlier login waited for its gateway's backoff.
 

@@ -7,7 +7,7 @@ one at a time. A bug counts as caught only if the failing seed passes without it
 
 ## Results
 
-The simulator catches all 21, last at commit `8a901bd`. The rows are from commit `da20640`, except the two `vote-after` bugs, which are from `89670f5`;
+The simulator catches all 21: `admit-group-in-part` last at commit `8bd5abef`, and the others at `ae09c701`. The rows are from commit `da20640`, except the two `vote-after` bugs, which are from `89670f5`;
 seeds differ between commits. The first 16 ran with `WORKLOAD=OVERLOAD`, and the five of the gateway with all workloads.
 
 | Bug | First failing seed | Caught by |
@@ -56,4 +56,5 @@ seeds differ between commits. The first 16 ran with `WORKLOAD=OVERLOAD`, and the
   `Attachments`, and the voter's incarnation in `Ballot`. The patches now remove both checks.
 - The first `vote-after-rollback` made restarted replicas only report that they count. It was "caught" because no
   recovery election could succeed, which is another bug. The patch now lets them count, as plain Raft does.
+- A regenerated `admit-group-in-part` survived 120 seeds. It made each refused member a straggler, which admits the whole group.
 - `admit-group-in-part` was first "caught" by an unrelated pickup bug of the product. Read the finding, not only the verdict.

@@ -6,8 +6,12 @@ import dev.throng.gateway.view.fixture.CheckedClient;
 import dev.throng.gateway.view.fixture.FakeEntity;
 import dev.throng.gateway.view.fixture.FakeWorld;
 import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.testing.ExpectedFailure;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,5 +48,30 @@ class LogoutCatchUpTest {
                         .filter(EntityEvent.Chatted.class::isInstance)
                         .count())
                 .isEqualTo(5L * crowd.size());
+    }
+
+    /** No own version shows a removal that follows the logout, and only a resume asks the home shard for the roster. */
+    @Test
+    @ExpectedFailure("x of the former member")
+    void showsNoPositionFromAfterRemovalThatFollowsLogout() {
+        world.addRegion(Rectangle.WORLD, 1);
+        FakeEntity listener = world.addEntity(1, 1_000, 1_000);
+        FakeEntity member = world.addEntity(2, 2_000_000, 1_000);
+        listener.roster = new Roster(7, 2, List.of(1L, 2L));
+        member.roster = listener.roster;
+        CheckedClient client = world.connectClient(listener, 1);
+        world.runFor(2_000);
+        client.writable = false;
+        listener.forcedShardId = world.getHomeId();
+        world.runFor(500);
+        member.addEvent(new EntityEvent.GroupChanged(new Roster(7, 3, List.of(2L))));
+        world.runFor(500);
+        member.addEvent(new EntityEvent.Teleported(2, 1, 1_000_000, 0, 0));
+        world.runFor(500);
+
+        client.writable = true;
+        world.runFor(Limits.TICK_MS);
+
+        assertThat(client.decoder.getEntities()).as("x of the former member").noneMatch(seen -> seen.x() > 2_500_000);
     }
 }
