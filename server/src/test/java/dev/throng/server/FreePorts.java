@@ -1,30 +1,18 @@
 package dev.throng.server;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
+import java.io.UncheckedIOException;
 
-/** Finds free loopback ports below the ephemeral range. */
+/** Reserves loopback ports below the ephemeral range. */
 public final class FreePorts {
     private FreePorts() {}
 
-    /** Returns the first of {@code portCount} consecutive free ports. */
-    public static int findRange(int portCount) {
-        while (true) {
-            int firstPort = ThreadLocalRandom.current().nextInt(10_000, 32_000);
-            if (IntStream.range(firstPort, firstPort + portCount).allMatch(FreePorts::isFree)) {
-                return firstPort;
-            }
-        }
-    }
-
-    private static boolean isFree(int port) {
-        try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return true;
+    /** Returns the first port of {@code blockCount} consecutive blocks of {@link LoopbackPorts}. */
+    public static int reserveBlocks(int blockCount) {
+        try {
+            return LoopbackPorts.reserveBlocks(blockCount, 10_000, 32_000);
         } catch (IOException e) {
-            return false;
+            throw new UncheckedIOException(e);
         }
     }
 }

@@ -93,7 +93,7 @@ class ServerStartTest {
                 GatewayCommand.class.getName(),
                 "--node-id=9",
                 "--failure-domain=a",
-                "--zookeeper=127.0.0.1:" + FreePorts.findRange(1),
+                "--zookeeper=127.0.0.1:" + FreePorts.reserveBlocks(1),
                 "--credentials=" + credentials.directory());
         process = new ProcessBuilder(Stream.concat(command, Pattern.compile(" ").splitAsStream(options))
                         .toList())

@@ -1,12 +1,9 @@
 package dev.throng.loadtest.cluster;
 
+import dev.throng.server.LoopbackPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -14,7 +11,7 @@ import java.util.stream.IntStream;
 /** The loopback ports of a local cluster: one block per server. Nodes count up from {@code basePort}, and gateways down. */
 record PortLayout(int basePort) {
     static final String HOST = "127.0.0.1";
-    static final int PORTS_PER_NODE = 8;
+    static final int PORTS_PER_NODE = LoopbackPorts.BLOCK_SIZE;
     static final int ENSEMBLE_SIZE = 5;
 
     private static final int MIN_PORT = 10_000;
@@ -24,7 +21,8 @@ record PortLayout(int basePort) {
     /** Covers the defaults of Linux, macOS and Windows. */
     private static final String DEFAULT_EPHEMERAL_RANGE = "32768 65535";
 
-    private static final int MAX_SEARCH_ATTEMPTS = 100;
+    /** Ports are also reserved for this many nodes, and as many gateways, that are added later. */
+    private static final int SPARE_SERVER_COUNT = 4;
 
     /** The ports from {@code start} up to but excluding {@code end}. */
     record Range(int start, int end) {
@@ -45,36 +43,23 @@ record PortLayout(int basePort) {
         return larger.getSize() >= 2 * portCount ? larger : new Range(MIN_PORT, PORT_LIMIT);
     }
 
+    /** Reserves the ports until this process exits, so that a cluster that starts concurrently selects others. */
     static PortLayout findFree(int nodeCount, int gatewayCount) throws IOException {
-        int portCount = (nodeCount + gatewayCount) * PORTS_PER_NODE;
+        int blockCount = nodeCount + gatewayCount + 2 * SPARE_SERVER_COUNT;
         // Files.readString starts with a one-byte read of a file of size 0, after which this file reports its end.
         Range range = selectRange(
                 Files.isReadable(EPHEMERAL_RANGE_FILE)
                         ? Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst()
                         : DEFAULT_EPHEMERAL_RANGE,
-                portCount);
-        for (int attempt = 0; attempt < MAX_SEARCH_ATTEMPTS; attempt++) {
-            var layout = new PortLayout(ThreadLocalRandom.current().nextInt(range.start(), range.end() - portCount)
-                    + gatewayCount * PORTS_PER_NODE);
-            if (layout.findUsedPort(nodeCount, gatewayCount) == 0) {
-                return layout;
-            }
-        }
-        throw new IOException("found no %d consecutive free ports".formatted(portCount));
+                blockCount * PORTS_PER_NODE);
+        return new PortLayout(LoopbackPorts.reserveBlocks(blockCount, range.start(), range.end())
+                + (gatewayCount + SPARE_SERVER_COUNT) * PORTS_PER_NODE);
     }
 
     /** Returns a port of the layout that cannot be bound, or 0. */
     int findUsedPort(int nodeCount, int gatewayCount) {
-        for (int port = basePort - gatewayCount * PORTS_PER_NODE;
-                port < basePort + nodeCount * PORTS_PER_NODE;
-                port++) {
-            try (var socket = new ServerSocket()) {
-                socket.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
-            } catch (IOException e) {
-                return port;
-            }
-        }
-        return 0;
+        return LoopbackPorts.findUsedPort(basePort - gatewayCount * PORTS_PER_NODE, nodeCount + gatewayCount)
+                .orElse(0);
     }
 
     int getClientPort(int nodeId) {

@@ -394,7 +394,8 @@ class AdminApiTest {
 
     @Test
     void clusterStatusListsUnreachableNodes() throws Exception {
-        var stopped = new NodeDescriptor(2, 1, "domain", "", "", "https://127.0.0.1:" + FreePorts.findRange(1), 3000);
+        var stopped =
+                new NodeDescriptor(2, 1, "domain", "", "", "https://127.0.0.1:" + FreePorts.reserveBlocks(1), 3000);
         control.knownNodes = List.of(new NodeDescriptor(1, 1, "domain", "", "", getAddress(), 3000), stopped);
         AdminMessages.ClusterStatus status =
                 Json.MAPPER.readValue(sendAsAdmin("GET /api/cluster", "").body(), AdminMessages.ClusterStatus.class);

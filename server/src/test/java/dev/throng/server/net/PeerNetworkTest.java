@@ -376,19 +376,19 @@ class PeerNetworkTest {
     @Test
     void refusesPeerOfAnotherCluster() {
         TestNode receiver = startNode(2, null);
-        assertRefused(new TestNode(1, new ClusterIdentity(8, 5, 1), null, FreePorts.findRange(2)), receiver);
+        assertRefused(new TestNode(1, new ClusterIdentity(8, 5, 1), null, FreePorts.reserveBlocks(1)), receiver);
     }
 
     @Test
     void refusesPeerWithOtherDefinition() {
         TestNode receiver = startNode(2, null);
-        assertRefused(new TestNode(1, new ClusterIdentity(7, 6, 1), null, FreePorts.findRange(2)), receiver);
+        assertRefused(new TestNode(1, new ClusterIdentity(7, 6, 1), null, FreePorts.reserveBlocks(1)), receiver);
     }
 
     @Test
     void refusesPeerWithOtherRules() {
         TestNode receiver = startNode(2, null);
-        assertRefused(new TestNode(1, new ClusterIdentity(7, 5, 2), null, FreePorts.findRange(2)), receiver);
+        assertRefused(new TestNode(1, new ClusterIdentity(7, 5, 2), null, FreePorts.reserveBlocks(1)), receiver);
     }
 
     @Test
@@ -467,7 +467,7 @@ class PeerNetworkTest {
     }
 
     private TestNode startNode(int nodeId, @Nullable TlsContexts tls) {
-        return new TestNode(nodeId, IDENTITY, tls, FreePorts.findRange(2));
+        return new TestNode(nodeId, IDENTITY, tls, FreePorts.reserveBlocks(1));
     }
 
     private TlsContexts createTls(String name) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.throng.server.FreePorts;
+import dev.throng.server.LoopbackPorts;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -34,13 +35,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EmbeddedZooKeeperTest {
-    private static final int PORTS_PER_MEMBER = 3;
 
     /** Members stop asynchronously. */
     @TempDir(deletionStrategy = TempDirDeletionStrategy.IgnoreFailures.class)
     Path directory;
 
-    private final int firstPort = FreePorts.findRange(3 * PORTS_PER_MEMBER);
+    private final int firstPort = FreePorts.reserveBlocks(3);
     private final List<EmbeddedZooKeeper> members = new ArrayList<>();
 
     @AfterEach
@@ -118,7 +118,7 @@ class EmbeddedZooKeeperTest {
     }
 
     private int getElectionPort(int memberId) {
-        return firstPort + memberId * PORTS_PER_MEMBER - 1;
+        return firstPort + LoopbackPorts.BLOCK_SIZE * (memberId - 1) + 2;
     }
 
     /** Each ends when its member stops, or has given up binding its election port. */
@@ -152,7 +152,7 @@ class EmbeddedZooKeeperTest {
     }
 
     private String getAddress(int memberId) {
-        return "127.0.0.1:" + (firstPort + PORTS_PER_MEMBER * (memberId - 1));
+        return "127.0.0.1:" + (firstPort + LoopbackPorts.BLOCK_SIZE * (memberId - 1));
     }
 
     private Path getDirectory(int memberId) {

@@ -48,7 +48,16 @@ class NodeRegistryTest {
         var settings = Map.<String, Object>of("clientPortAddress", "127.0.0.1", "admin.enableServer", "false");
         zooKeeper = new TestingServer(
                 new InstanceSpec(
-                        directory.toFile(), FreePorts.findRange(1), -1, -1, false, -1, -1, -1, settings, "127.0.0.1"),
+                        directory.toFile(),
+                        FreePorts.reserveBlocks(1),
+                        -1,
+                        -1,
+                        false,
+                        -1,
+                        -1,
+                        -1,
+                        settings,
+                        "127.0.0.1"),
                 true);
     }
 
