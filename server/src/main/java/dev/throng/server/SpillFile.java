@@ -14,10 +14,9 @@ import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -28,29 +27,30 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves blobs from the heap to an unlinked file, which the page cache holds while memory is free. A blob stays in the heap until it is
- * written, and its extent is reused once its handle has been collected.
+ * written, and its blocks, which need not be adjacent, are reused once its handle has been collected.
  */
 public final class SpillFile implements BlobStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(SpillFile.class);
     private static final Cleaner CLEANER = Cleaner.create();
     private static final long MIN_BYTES_PER_COLLECTION = 256 << 20;
+    private static final int[] NO_BLOCKS = {};
 
     private final FileChannel channel;
     private final Executor writer;
-    private final Map<Integer, Queue<Long>> freeOffsetsByExtentBytes = new ConcurrentHashMap<>();
+    private final Queue<Integer> freeBlockIndexes = new ConcurrentLinkedQueue<>();
 
     // Only the writer uses these.
-    private long fileBytes;
+    private int blockCount;
     private long bytesSinceCollection;
     private boolean writeFailed;
 
     private final class SpilledBlob implements Blob {
         private final int length;
 
-        /** Clearing it publishes {@link #offset} and {@link #checksum}. */
+        /** Clearing it publishes {@link #blockIndexes} and {@link #checksum}. */
         private volatile byte @Nullable [] unwrittenBytes;
 
-        private long offset;
+        private int[] blockIndexes = NO_BLOCKS;
         private int checksum;
 
         SpilledBlob(byte[] bytes) {
@@ -62,6 +62,13 @@ public final class SpillFile implements BlobStore {
         public byte[] readBytes() {
             byte[] bytes = unwrittenBytes;
             return bytes != null ? bytes : readBlob(this);
+        }
+
+        /** Returns the file offset of the byte at {@code buffer}'s position, and limits {@code buffer} to that byte's block. */
+        long limitToBlock(ByteBuffer buffer) {
+            int blockNumber = buffer.position() / Storage.BLOCK_BYTES;
+            buffer.limit(Math.min(length, (blockNumber + 1) * Storage.BLOCK_BYTES));
+            return (long) blockIndexes[blockNumber] * Storage.BLOCK_BYTES + buffer.position() % Storage.BLOCK_BYTES;
         }
     }
 
@@ -92,46 +99,43 @@ public final class SpillFile implements BlobStore {
     }
 
     private void writeBlob(SpilledBlob blob, byte[] bytes) {
-        blob.offset = allocateExtent(blob);
+        blob.blockIndexes = allocateBlocks(blob);
         blob.checksum = computeChecksum(bytes);
         try {
-            for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
-                channel.write(buffer, blob.offset + buffer.position());
+            for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.position() < blob.length; ) {
+                channel.write(buffer, blob.limitToBlock(buffer));
             }
             blob.unwrittenBytes = null;
         } catch (IOException e) {
             if (!writeFailed) {
                 LOGGER.warn(
-                        "Cannot write to the spill file at offset={}, so the data stays in the heap: {}",
-                        blob.offset,
+                        "Cannot write length={} to the spill file, so the data stays in the heap: {}",
+                        blob.length,
                         e.toString());
             }
             writeFailed = true;
         }
     }
 
-    private long allocateExtent(SpilledBlob blob) {
-        int extentBytes = Math.ceilDiv(blob.length, Storage.BLOCK_BYTES) * Storage.BLOCK_BYTES;
-        bytesSinceCollection += extentBytes;
-        if (bytesSinceCollection > Math.max(MIN_BYTES_PER_COLLECTION, fileBytes / 4)) {
+    private int[] allocateBlocks(SpilledBlob blob) {
+        var blockIndexes = new int[Math.ceilDiv(blob.length, Storage.BLOCK_BYTES)];
+        bytesSinceCollection += (long) blockIndexes.length * Storage.BLOCK_BYTES;
+        if (bytesSinceCollection > Math.max(MIN_BYTES_PER_COLLECTION, (long) blockCount * Storage.BLOCK_BYTES / 4)) {
             bytesSinceCollection = 0;
-            // Handles are too small to cause the major collection that frees their extents. ZGC runs it concurrently.
+            // Handles are too small to cause the major collection that frees their blocks. ZGC runs it concurrently.
             System.gc();
         }
-        Queue<Long> freeOffsets =
-                freeOffsetsByExtentBytes.computeIfAbsent(extentBytes, _ -> new ConcurrentLinkedQueue<>());
-        long offset = Objects.requireNonNullElse(freeOffsets.poll(), fileBytes);
-        fileBytes = Math.max(fileBytes, offset + extentBytes);
-        CLEANER.register(blob, () -> freeOffsets.add(offset));
-        return offset;
+        Arrays.setAll(blockIndexes, _ -> Objects.requireNonNullElseGet(freeBlockIndexes.poll(), () -> blockCount++));
+        CLEANER.register(blob, () -> Arrays.stream(blockIndexes).forEach(freeBlockIndexes::add));
+        return blockIndexes;
     }
 
     /** The file is never fsynced, so only the checksum reveals a failed write-back. */
     private byte[] readBlob(SpilledBlob blob) {
         ByteBuffer buffer = ByteBuffer.allocate(blob.length);
         try {
-            while (buffer.hasRemaining()) {
-                if (channel.read(buffer, blob.offset + buffer.position()) < 0) {
+            while (buffer.position() < blob.length) {
+                if (channel.read(buffer, blob.limitToBlock(buffer)) < 0) {
                     throw new IOException("the file ends early");
                 }
             }
@@ -141,7 +145,8 @@ public final class SpillFile implements BlobStore {
             return buffer.array();
         } catch (IOException e) {
             throw new StorageException(
-                    "cannot read length=%d at offset=%d of the spill file: %s".formatted(blob.length, blob.offset, e),
+                    "cannot read length=%d from blockIndex=%d of the spill file: %s"
+                            .formatted(blob.length, blob.blockIndexes[0], e),
                     e);
         } finally {
             Reference.reachabilityFence(blob);

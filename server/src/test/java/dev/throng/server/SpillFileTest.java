@@ -5,16 +5,20 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.throng.replication.storage.BlobStore;
+import dev.throng.replication.storage.Storage;
 import dev.throng.replication.storage.StorageException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +56,20 @@ class SpillFileTest {
 
         assertThat(channel.size()).isLessThan(storedBytes / 2);
         retained.forEach((blob, expected) -> assertThat(blob.readBytes()).isEqualTo(expected));
+    }
+
+    @Test
+    void growingBlobReusesBlocksOfItsSmallerVersions() {
+        var blockCount = new AtomicInteger();
+        await().atMost(Duration.ofSeconds(30)).untilAsserted(() -> {
+            System.gc();
+            long previousFileBytes = channel.size();
+            var bytes = new byte[blockCount.incrementAndGet() * Storage.BLOCK_BYTES];
+            random.nextBytes(bytes);
+
+            assertThat(store.storeBytes(bytes.clone()).readBytes()).isEqualTo(bytes);
+            assertThat(channel.size() - previousFileBytes).as("file growth").isLessThan(bytes.length / 2);
+        });
     }
 
     @Test
