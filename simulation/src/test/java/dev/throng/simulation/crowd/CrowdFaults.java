@@ -75,6 +75,16 @@ final class CrowdFaults {
         }
     }
 
+    /** Pauses the node at random for 20 ms or more, as the run queue of a saturated machine does. */
+    void injectCpuContention(WorldCluster.Node node, double maxStallSeconds, double durationSeconds) {
+        double startSeconds = 0;
+        while (startSeconds < durationSeconds) {
+            double stallSeconds = random.nextDouble(0.02, maxStallSeconds);
+            schedulePause(node, startSeconds, stallSeconds);
+            startSeconds += stallSeconds + random.nextDouble(0.002, maxStallSeconds);
+        }
+    }
+
     private void schedulePause(WorldCluster.Node node, double startSeconds, double durationSeconds) {
         SimulatedThread thread = node.getThread();
         cluster.loop.scheduleAfter(Scenario.toNanos(startSeconds), thread::pause);

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.throng.loadtest.scenario.Fault;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SlowNodeTest {
     private static final int CAPACITY = 300;
     private static final int NODE_COUNT = 10;
+    private static final int CONTENDED_AVATAR_COUNT = 1_300;
     private static final String FIELD = rectangle(27_000, 36_000, 60, 60);
     private static final String ONE_ACTION_PER_SECOND = step(0, "setRates", ", \"actionsPerMinute\": {\"emote\": 60}");
 
@@ -150,6 +152,19 @@ class SlowNodeTest {
     }
 
     @Test
+    void stallsOfAllNodesBelowTheFailureTimeoutMoveNobody() {
+        assertThat(countMovesDuringContention(0.1)).isZero();
+    }
+
+    @Test
+    @ExpectedFailure("moves after false failovers")
+    void stallsOfAllNodesAroundTheFailureTimeoutMoveNobodyTwice() {
+        assertThat(countMovesDuringContention(0.2))
+                .as("moves after false failovers")
+                .isLessThanOrEqualTo(CONTENDED_AVATAR_COUNT);
+    }
+
+    @Test
     void fullClusterKeepsUsingSlowNode() {
         CrowdRun run = createSettledRun(2_450);
         new CrowdFaults(run.cluster, 1).injectFault(Fault.Kind.SLOW_CPU, findBusiestNode(run), 15);
@@ -204,6 +219,13 @@ class SlowNodeTest {
         run.crowd.repeatedAction = new Action.Custom(new byte[1]);
         run.runUntil(20);
         return run;
+    }
+
+    private static long countMovesDuringContention(double maxStallSeconds) {
+        CrowdRun run = createSettledRun(CONTENDED_AVATAR_COUNT);
+        var faults = new CrowdFaults(run.cluster, 1);
+        run.cluster.listRunningNodes().forEach(node -> faults.injectCpuContention(node, maxStallSeconds, 25));
+        return countMoves(run, 20, 55);
     }
 
     private static long countMoves(CrowdRun run, int startSecond, int endSecond) {
