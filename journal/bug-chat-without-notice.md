@@ -41,4 +41,5 @@ and `unreachableRegionOfSessionBeforeDisconnectionCausesNoReset` require that no
 | Case | Attempt | Expected failure |
 | --- | --- | --- |
 | The home shard's leader has changed since the logout | An inherited logout can have any age, and its region may no longer have the departure, so taking it as evidence would reset listeners after an ordinary failover | `reportsExpiredChatWithoutNoticeOfSessionBeforeHomeFailover` |
-| The speaker is still online, and the client resumes again | An unbounded notice needs the session's first version, which no answer has. With version 1 instead, the next view would reset after any failover of over 1 s | `reportsExpiredChatWithoutNoticeOfOnlineSessionAfterTwoResumes` |
+
+A speaker that is still online after a second resume is [checked by the cursor](bug-late-notice-after-long-absence.md).

@@ -1,13 +1,21 @@
-# A member entered after its chat, and the reset came later (open)
+# A resumed view passed chat that preceded its lookback
 
 **Found by** the simulation campaign: `throng simulate --seed 980081 --workload CROSSING` at commit 3b913072 reported "client 36 missed group chat 103 in version 60 of member 37".
+The author of the chat notices, a model, had found a silent variant by reading.
 
-**Cause.** The region of both avatars committed few ticks for 11 s after the chat. The client resumed then, with a cursor that lacked the speaker.
-The own frames were still retained, so the resume needed no reset. The search for missed chat covers 8 s, and relies on notices for older chat.
-A notice is due by the region's time, so this one had not been sent. The speaker entered after the chat. The notice arrived 650 ms later, and the view reset the session.
-So the loss is reported, but the checker rightly judges a chat once the view has passed its version.
+**Cause.** The search for missed chat covers 8 s, and relied on notices for older chat. In the seed, the speaker's region committed few ticks for 11 s, so the notice had not been sent. The speaker entered after the chat, and the reset came 650 ms later.
+In the variant, the speaker's roster lacked the listener, so there was no notice. Its region was unreadable for 11 s, and a second resume discarded the first view's wait.
 
-**Not fixed.** The search would have to cover the speaker's last 2 s of ticks whatever their age. The view dates its own login only within the same 8 s, so that alone could deliver chat from before the login.
-A reset for every cursor that is older than 8 s would not cover a cursor whose own version is recent.
+**Fix.** The cursor itself is the evidence: no view has read an online member that it lacks. Before such a member enters, the view reads its session back to the listener's login or the member's join, or for 10 s.
+It resets the session if it finds an unsent chat without a notice before the lookback, or none of those three starts. It does not send that chat, since the start of the membership has no exact time.
 
-**Test.** `ViewChatTest.doesNotPassChatThatPrecedesLookbackWhileItsNoticeIsLate` is an expected failure.
+| Option | Why it was not built |
+| --- | --- |
+| Store an unbounded notice from version 1 | The next view would reset after any failover of over 1 s |
+| Reset every cursor that is older than 8 s | An idle listener's cursor is that old, and one with a recent own version can lose the chat too |
+
+**Tests.** In `ViewChatTest`, the former expected failures `doesNotPassChatThatPrecedesLookbackWhileItsNoticeIsLate` and `reportsExpiredChatWithoutNoticeOfOnlineSessionAfterTwoResumes`.
+`memberThatPrecedesMembershipCausesNoResetAfterTwoResumes` and `silentSessionThatPrecedesLookbackCausesNoReset` require that no reset is needless. The seed passes at its commit with this fix, which resets client 36 for member 37. It was not run on real processes.
+
+**Cost.** The reset is needless if that session had no chat. That needs a member that no view has shown for 10 s, or a resume between a reset and the members' entries, as in seed 991018 (`OVERLOAD`), which had a second reset after 14 ms.
+A member that joined during an absence can wait for one more fetch.

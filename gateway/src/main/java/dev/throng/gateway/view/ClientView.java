@@ -33,6 +33,11 @@ public final class ClientView {
     /** The retained frames do not reach further back, and the view's handles must not be held for ever. */
     private static final long MAX_UNWRITABLE_NS = StreamRequest.RETAINED_FRAME_COUNT * Limits.TICK_NS;
 
+    /** A client that is unwritable this long after its logout can have been removed from its party before it reads again. */
+    private static final long MEMBERSHIP_TIMEOUT_MS = 200;
+
+    private static final long NO_TIME_MS = Long.MAX_VALUE;
+
     private final ViewContext context;
     private final ByteWriter writer;
     private final ViewOwner owner;
@@ -71,6 +76,9 @@ public final class ClientView {
     private boolean closed;
     /** When the view last sent a frame or found its client unwritable. Any time since then is the gateway's own delay. */
     private long servedMs;
+
+    /** When the view first found its avatar's logout in the mirror. */
+    private long logoutMs = NO_TIME_MS;
 
     private long nextSummaryMs;
     private long nextDemandMs;
@@ -234,6 +242,9 @@ public final class ClientView {
             return 0;
         }
         readOwnAvatar();
+        if (own.status == EntityStatus.GONE && isOwnAvatarMirrored()) {
+            logoutMs = Math.min(logoutMs, nowMs);
+        }
         if (nowMs + HALF_TICK_MS >= nextDemandMs) {
             nextDemandMs = nowMs + DEMAND_INTERVAL_MS;
             renewDemand();
@@ -241,7 +252,7 @@ public final class ClientView {
         long lateTickCount = Math.max(0, (nowMs - servedMs) / Limits.TICK_MS - 1);
         servedMs = nowMs;
         if (!owner.isWritable()) {
-            onUnwritable();
+            onUnwritable(nowMs);
             return 0;
         }
         writableNs = context.runningClock.getLatestNs();
@@ -269,7 +280,10 @@ public final class ClientView {
         return frameBytes;
     }
 
-    private void onUnwritable() {
+    private void onUnwritable(long nowMs) {
+        if (nowMs - MEMBERSHIP_TIMEOUT_MS >= logoutMs && !interests.hasEndedMemberships()) {
+            interests.endMemberships(logoutMs);
+        }
         if (frameTimer != null) {
             frameTimer.onUnwritable();
         }

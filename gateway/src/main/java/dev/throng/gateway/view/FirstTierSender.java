@@ -360,7 +360,7 @@ final class FirstTierSender {
     /** Returns {@code gap}, unless a later membership or trade would show where the entity was as a stranger, out of range. */
     private int countBeforeStranger(int index, int gap) {
         boolean hasChat = countThroughGroupChat(gap) > 0;
-        if (!interests.isRelated(entity.base.id) && !hasChat) {
+        if (!interests.isRelated(entity.base.id) && !hasChat && interests.countVersionsBeforeLogout(gap) == 0) {
             return gap;
         }
         boolean verified = !list.hasFlag(index, FirstTierList.UNVERIFIED);
@@ -378,7 +378,7 @@ final class FirstTierSender {
     /** Returns how many versions a former member or trade partner owes the client, of which {@code inRangeCount} need no such claim. */
     private int countOwedVersions(int gap, int inRangeCount) {
         return Math.max(
-                countThroughGroupChat(gap),
+                Math.max(countThroughGroupChat(gap), interests.countVersionsBeforeLogout(gap)),
                 interests.closedTrades.countThroughClose(context.history, gap, inRangeCount));
     }
 

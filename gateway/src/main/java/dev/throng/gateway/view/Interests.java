@@ -17,6 +17,7 @@ import dev.throng.protocol.game.Trade;
 import dev.throng.protocol.node.MembershipChange;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,6 +65,12 @@ final class Interests {
 
     /** By former member, when the view learned that its roster has dropped that avatar. */
     private final Map<Long, Long> membershipEndTimesMsById = new HashMap<>(0);
+
+    /** The members that {@link #endMemberships} has turned into former members. */
+    private final Set<Long> lastMemberIds = new HashSet<>(0);
+
+    /** The time of {@link #endMemberships}, or {@link Mirror#NEVER_MS}. */
+    private long logoutMs = Mirror.NEVER_MS;
 
     private long appliedVersion;
     private long viewerPosition;
@@ -129,6 +136,36 @@ final class Interests {
                 .toList();
         members.setRoster(new Roster(roster.groupId(), roster.version(), retainedIds));
         roster.memberIds().forEach(this::addFormerMember);
+    }
+
+    /**
+     * Treats every member as a former member, whose versions are owed up to {@code newLogoutMs}. No own version shows a removal that
+     * follows the logout.
+     */
+    void endMemberships(long newLogoutMs) {
+        logoutMs = newLogoutMs;
+        lastMemberIds.clear();
+        for (int index = 0; index < members.size(); index++) {
+            lastMemberIds.add(members.getId(index));
+        }
+        retainMembers(Roster.NONE);
+        changed = true;
+    }
+
+    boolean hasEndedMemberships() {
+        return logoutMs != Mirror.NEVER_MS;
+    }
+
+    /** Returns how many of the {@code gap} found versions, oldest first, are of a member and precede {@link #endMemberships}. */
+    int countVersionsBeforeLogout(int gap) {
+        if (!hasEndedMemberships() || !lastMemberIds.contains(context.history.getEntityId())) {
+            return 0;
+        }
+        int count = 0;
+        while (count < gap && context.history.getTimeMs(gap - 1 - count) <= logoutMs) {
+            count++;
+        }
+        return count;
     }
 
     boolean isFormerMember(long entityId) {
@@ -223,6 +260,9 @@ final class Interests {
                 }
                 chatFilter.setRosterVersion(roster.version());
                 members.setRoster(roster);
+                if (hasEndedMemberships()) {
+                    endMemberships(logoutMs);
+                }
                 rosterChanged = true;
                 changed = true;
             }

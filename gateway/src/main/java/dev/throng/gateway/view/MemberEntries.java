@@ -3,15 +3,18 @@ package dev.throng.gateway.view;
 import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.mirror.EntityStatus;
 import dev.throng.gateway.mirror.EntityTable;
+import dev.throng.gateway.mirror.HistoryReader;
 import dev.throng.gateway.mirror.LogoutTable;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.stream.EntityState;
+import dev.throng.gateway.stream.StreamRequest;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.ChatNotice;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 
@@ -37,6 +40,16 @@ final class MemberEntries {
 
     /** The notice of an older chat has arrived, unless a fault has delayed it. A late one causes a reset. */
     private static final long NOTICE_TIMEOUT_MS = 2 * ChatNotice.Key.INTERVAL_MS + ChatNotice.Key.DELAY_MS;
+
+    /** The time before a resume in which an online member without an entry must have logged in or joined. */
+    private static final long MAX_UNREAD_SESSION_MS = (long) StreamRequest.RETAINED_FRAME_COUNT * Limits.TICK_MS;
+
+    /** What a member's session has before the lookback of a resume. */
+    private enum EarlierChat {
+        NONE,
+        PENDING,
+        POSSIBLE
+    }
 
     private final ViewContext context;
     private final ViewLists lists;
@@ -68,6 +81,7 @@ final class MemberEntries {
     /** The client of a view without a cursor is not owed earlier chats. */
     private final long sinceMs;
 
+    private long firstSearchMs = Long.MAX_VALUE;
     private long dueMs;
     private boolean waiting;
     private boolean resetRequired;
@@ -121,6 +135,7 @@ final class MemberEntries {
     /** Returns whether a member has entered at an earlier version than its latest. */
     boolean enterMembers(long nowMs) {
         dueMs = nowMs + SEARCH_INTERVAL_MS - ClientView.HALF_TICK_MS;
+        firstSearchMs = Math.min(firstSearchMs, nowMs);
         waiting = false;
         unreadIds.clear();
         interests.drainEntryCandidates((avatarId, sentVersion) -> {
@@ -239,6 +254,19 @@ final class MemberEntries {
             waiting = true;
             return false;
         }
+        EarlierChat earlierChat = resumed
+                        && member
+                        && latest.isInWorld()
+                        && search.sessionPartlyRead
+                        && !noticed
+                        && firstUnreadVersion == 0
+                        && startTimesMsById.getOrDefault(avatarId, nowMs) == firstSearchMs
+                ? findEarlierChat(latest, checkedVersion, searchSinceMs)
+                : EarlierChat.NONE;
+        if (earlierChat == EarlierChat.PENDING) {
+            waiting = true;
+            return false;
+        }
         EntityState entryState = search.entryState;
         // An entry would make the cursor claim versions that no search has read.
         boolean skipsVersions = member
@@ -247,6 +275,7 @@ final class MemberEntries {
                 && (firstUnreadVersion != 0
                         || nowMs - startTimesMsById.getOrDefault(avatarId, nowMs) > MIN_EXPIRY_WAIT_MS);
         if (skipsVersions
+                || earlierChat == EarlierChat.POSSIBLE
                 || mayOweUndatedChat(search, latest, searchSinceMs)
                 || search.owedVersion <= shownVersion
                 || (noticed && entryState == null)) {
@@ -266,6 +295,42 @@ final class MemberEntries {
         }
         checkedVersionsById.put(avatarId, latest.version);
         return !member && !lastChatAwaited && latest.isInWorld();
+    }
+
+    /**
+     * Checks the versions before {@code searchSinceMs} of an online member that the cursor lacks. No earlier view has read them, and their
+     * notices can be late or missing. Their chat is not sent, since the start of the membership has no exact time.
+     */
+    private EarlierChat findEarlierChat(EntitySnapshot latest, long checkedVersion, long searchSinceMs) {
+        long minTimeMs = openedMs - MAX_UNREAD_SESSION_MS;
+        OptionalLong startMs = ownHistory.findMembershipStartMs(latest.base.id, minTimeMs);
+        if (startMs.isEmpty()) {
+            return EarlierChat.PENDING;
+        } else if (startMs.getAsLong() >= searchSinceMs) {
+            return EarlierChat.NONE;
+        } else if (!ownHistory.tryLoad() || lists.first.hasFlag(0, FirstTierList.UNVERIFIED)) {
+            // The own versions after the cursor can have the chat's notice.
+            return EarlierChat.PENDING;
+        }
+        HistoryReader history = context.history;
+        HistoryReader.Result result = history.findVersionsSince(
+                latest, latest.version - checkedVersion, Math.max(minTimeMs, startMs.getAsLong()));
+        if (result == HistoryReader.Result.PENDING) {
+            return EarlierChat.PENDING;
+        }
+        for (int age = 0; age < history.getFoundCount(); age++) {
+            long timeMs = history.getTimeMs(age);
+            if (timeMs < searchSinceMs
+                    && timeMs >= startMs.getAsLong()
+                    && VersionWriter.findChatGroupId(interests.chatFilter, history, age) != 0
+                    && !interests.sentChats.containsVersion(latest.base.id, latest.version - age)) {
+                return EarlierChat.POSSIBLE;
+            }
+        }
+        boolean complete = result == HistoryReader.Result.DISCONTINUED
+                || latest.version - history.getFoundCount() <= checkedVersion
+                || startMs.getAsLong() != Mirror.NEVER_MS;
+        return complete ? EarlierChat.NONE : EarlierChat.POSSIBLE;
     }
 
     /** Only a notice that has reached this session shows that a chat can follow the login. */

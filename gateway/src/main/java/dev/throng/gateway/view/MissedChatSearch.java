@@ -39,6 +39,9 @@ final class MissedChatSearch {
     /** Whether it has found a group chat whose roster lacks the client. Only the own versions tell whether that is owed. */
     boolean hasUnlistedChat;
 
+    /** Whether the latest session has versions after {@code checkedVersion} that it has not read. */
+    boolean sessionPartlyRead;
+
     private final NoticeFilter noticeFilter;
 
     /**
@@ -82,6 +85,8 @@ final class MissedChatSearch {
             pending = result == HistoryReader.Result.PENDING;
             expired = result == HistoryReader.Result.EXPIRED;
             complete = result == HistoryReader.Result.COMPLETE || earlierVersion <= checkedVersion;
+            sessionPartlyRead |=
+                    end == latest && result != HistoryReader.Result.DISCONTINUED && earlierVersion > checkedVersion;
             if (!pending) {
                 scanVersions(
                         history,

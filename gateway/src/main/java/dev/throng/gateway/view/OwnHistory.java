@@ -11,6 +11,7 @@ import dev.throng.protocol.node.ChatNotice;
 import dev.throng.protocol.node.MembershipChange;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** What a resumed view learns from its own avatar's versions before the resume, since a cursor has no times. */
 final class OwnHistory {
@@ -101,6 +102,24 @@ final class OwnHistory {
             interests.chatFilter.extendMembership(Math.max(loginMs, unchangedSinceMs));
         }
         return true;
+    }
+
+    /**
+     * Returns the time of the latest own version since {@code sinceMs} that starts the session or can have added {@code memberId} to the
+     * roster, or {@link Mirror#NEVER_MS}. It is empty while frames are being fetched. It replaces the found versions.
+     */
+    OptionalLong findMembershipStartMs(long memberId, long sinceMs) {
+        HistoryReader history = context.history;
+        HistoryReader.Result result =
+                history.findVersionsSince(context.ownSnapshot, HistoryReader.MAX_VERSION_COUNT, sinceMs);
+        boolean changed = interests.membership.hasChangeOf(memberId);
+        for (int age = 0; age < history.getFoundCount(); age++) {
+            if (hasEvent(history, age, EntityEvent.SessionStarted.class)
+                    || (changed && hasEvent(history, age, EntityEvent.GroupChanged.class))) {
+                return OptionalLong.of(history.getTimeMs(age));
+            }
+        }
+        return result == HistoryReader.Result.PENDING ? OptionalLong.empty() : OptionalLong.of(Mirror.NEVER_MS);
     }
 
     /** Returns when the session started, or the start of the lookback if that is later. */

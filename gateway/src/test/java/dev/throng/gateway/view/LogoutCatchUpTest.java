@@ -9,10 +9,10 @@ import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Rectangle;
-import dev.throng.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client logs out while its view is several frames' worth of versions behind. */
@@ -52,7 +52,6 @@ class LogoutCatchUpTest {
 
     /** No own version shows a removal that follows the logout, and only a resume asks the home shard for the roster. */
     @Test
-    @ExpectedFailure("x of the former member")
     void showsNoPositionFromAfterRemovalThatFollowsLogout() {
         world.addRegion(Rectangle.WORLD, 1);
         FakeEntity listener = world.addEntity(1, 1_000, 1_000);
@@ -73,5 +72,47 @@ class LogoutCatchUpTest {
         world.runFor(Limits.TICK_MS);
 
         assertThat(client.decoder.getEntities()).as("x of the former member").noneMatch(seen -> seen.x() > 2_500_000);
+    }
+
+    /** The member's roster never shows the removal. With {@code joinsInCatchUp}, an unsent own version adds the member. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void sendsDistantMemberOnlyUpToLogout(boolean joinsInCatchUp, boolean logsInDuringCatchUp) {
+        world.addRegion(Rectangle.WORLD, 1);
+        var both = new Roster(7, 2, List.of(1L, 2L));
+        FakeEntity listener = world.addEntity(1, 1_000, 1_000);
+        FakeEntity member = world.addEntity(2, 2_000_000, 1_000);
+        listener.roster = joinsInCatchUp ? new Roster(7, 1, List.of(1L)) : both;
+        member.roster = joinsInCatchUp ? Roster.NONE : both;
+        member.forcedShardId = logsInDuringCatchUp ? world.getHomeId() : -1;
+        CheckedClient client = world.connectClient(listener, 1);
+        world.runFor(2_000);
+        client.writable = false;
+        if (logsInDuringCatchUp) {
+            world.logIn(member);
+        }
+        if (joinsInCatchUp) {
+            listener.addEvent(new EntityEvent.GroupChanged(both));
+            member.addEvent(new EntityEvent.GroupChanged(both));
+        }
+        world.runFor(500);
+        member.addEvent(new EntityEvent.Chatted(1, 7, "before the logout"));
+        world.runFor(2_000);
+        long versionAtLogout = member.version();
+        listener.forcedShardId = world.getHomeId();
+        world.runFor(500);
+        member.addEvent(new EntityEvent.Teleported(2, 1, 1_000_000, 0, 0));
+        world.runFor(500);
+
+        client.writable = true;
+        world.runFor(500);
+
+        assertThat(client.maxSeenX).as("maxSeenX").isLessThan(2_500_000);
+        assertThat(client.leftVersions.getLast()).isBetween(versionAtLogout, versionAtLogout + 2);
+        assertThat(client.events)
+                .filteredOn(EntityEvent.Chatted.class::isInstance)
+                .hasSize(1);
+        assertThat(client.reportedRegionIds).contains(world.getHomeId());
+        assertThat(client.resetCount).isZero();
     }
 }

@@ -897,7 +897,6 @@ class ViewChatTest {
     }
 
     @Test
-    @ExpectedFailure("neither the chat nor a reset")
     void reportsExpiredChatWithoutNoticeOfOnlineSessionAfterTwoResumes() {
         CheckedClient client = connectListener();
         client.disconnect();
@@ -912,9 +911,43 @@ class ViewChatTest {
         assertChatOrReset(client);
     }
 
+    /** The member has long been online, and the resumed view has no entry of it since the listener has just logged in or joined. */
+    @ParameterizedTest
+    @CsvSource({"true, 100", "true, 4300", "false, 100", "false, 4300"})
+    void memberThatPrecedesMembershipCausesNoResetAfterTwoResumes(boolean logsIn, int resumeDelayMs) {
+        listener.roster = logsIn ? BOTH : Roster.NONE;
+        logInSpeaker(FAR_X);
+        speaker.roster = logsIn ? BOTH : new Roster(7, 1, List.of(2L));
+        world.runFor(12_000);
+        world.network.blocked = (senderId, _) -> senderId == 2;
+        listener.addEvent(logsIn ? new EntityEvent.SessionStarted(1) : new EntityEvent.GroupChanged(BOTH));
+        CheckedClient client = logsIn ? null : world.connectClient(listener, 1);
+        world.runFor(Limits.TICK_MS);
+        client = logsIn ? world.connectClient(listener, 1) : client;
+        for (int resume = 0; resume < 2; resume++) {
+            world.runFor(resumeDelayMs);
+            client.connect(1);
+        }
+        world.network.blocked = (_, _) -> false;
+
+        assertReceivedAll(client);
+        assertThat(client.findTier(speaker)).isEqualTo(Tier.FIRST);
+    }
+
+    @Test
+    void silentSessionThatPrecedesLookbackCausesNoReset() {
+        CheckedClient client = connectListener();
+        client.disconnect();
+        logInSpeaker(FAR_X);
+        world.runFor(8_500);
+        client.connect(1);
+
+        assertReceivedAll(client);
+        assertThat(client.findTier(speaker)).isEqualTo(Tier.FIRST);
+    }
+
     /** A region without a quorum delays its notices, which are due by its own time. */
     @Test
-    @ExpectedFailure("entered after its chat before the reset")
     void doesNotPassChatThatPrecedesLookbackWhileItsNoticeIsLate() {
         world.mergesChatNotices = false;
         world.chatNoticeDelayMs = 11_000;
