@@ -110,6 +110,25 @@ class EditableRecord {
     this.faults.push({ action: "kill", nodeIds, startMs: 4000, endMs: 5000 });
   }
 
+  /**
+   * Stops the nodes just after input 80 is due at 4 s, restores them at 5 s, and extends the record to 30 s. Only session 3
+   * is open then. It gets its versions from 80 to `lastVersion` at 6 s, and ends at `endedMs`.
+   */
+  restoreWorld(lastVersion: number, endedMs: number): void {
+    const lastDeliveryMs = lastVersion * 50 + DELIVERY_MS;
+    this.remove(
+      ({ timeMs, session, observation }) =>
+        timeMs > 4000 && (session !== 3 || (observation.type !== "input" && timeMs > lastDeliveryMs)),
+    );
+    this.stallSession(2000);
+    const expiry: Observation = { type: "sessionEnded", code: 4003, reason: "" };
+    for (const { session } of this.entries.filter(({ observation }) => observation.type === "session"))
+      if (session !== 3) this.add(4000, session, expiry);
+    if (endedMs < Infinity) this.add(endedMs, 3, expiry);
+    this.add(5000, 0, { type: "restore", stoppedMs: 4010 });
+    this.add(30_000, 0, createStatus());
+  }
+
   /** Adds a login of avatar 21 that ends with `code`. */
   addFailedLogin(partyId: number, durationMs: number, code: number): void {
     this.add(1000, 21, { type: "session", avatarId: 21, partyId, isFinal: false });
@@ -193,7 +212,8 @@ const scriptEdits: { [rule: string]: (script: Script) => unknown } = {
 const recordEdits: { [rule: string]: (record: EditableRecord) => unknown } = {
   "conflicting-state": (record) => (record.findUpdates(1, 3)[20].state.ownerNodeId = 2),
   "wrong-access-decision": (record) => record.add(0, 0, { type: "access", name: "", expected: 401, actual: 200 }),
-  "session-survived-restore": (record) => record.add(3000, 0, { type: "restore" }),
+  "session-survived-restore": (record) => record.add(3000, 0, { type: "restore", stoppedMs: 2000 }),
+  "session-not-ended-after-restore": (record) => record.restoreWorld(79, Infinity),
   "conflicting-events": (record) => (record.findUpdates(1, 3)[10].events = []),
   "conflicting-private-state": (record) =>
     record.add(9000, 1, { ...record.findUpdates(1, 1)[20], isShadow: true, lastInputSequence: 19 }),
@@ -331,9 +351,41 @@ for (const [restoreMs, isViolation] of [
   test(`${isViolation ? "rejects" : "accepts"} an expiry of a session from 1000 to 1100 ms with a restore at ${restoreMs} ms`, () => {
     const record = createRecord();
     record.addFailedLogin(0, 100, 4003);
-    record.add(restoreMs, 0, { type: "restore" });
+    record.add(restoreMs, 0, { type: "restore", stoppedMs: restoreMs });
     assert.equal(findViolatedRules(record).includes("session-ended-without-cause"), isViolation);
   });
+
+const findRestoreRules = (record: EditableRecord) => findViolatedRules(record).filter((rule) => /restore/.test(rule));
+
+for (const [name, lastVersion, absenceStartMs, isViolation] of [
+  ["no acknowledgement", 79, undefined, false],
+  ["an acknowledgement of its backlog", 80, undefined, true],
+  ["an acknowledgement of its backlog in an absence that began after the restore", 80, 5500, true],
+  ["a buffered acknowledgement in an absence", 80, 3900, false],
+  ["an acknowledgement in an absence of an input that was due after the stop", 81, 3900, true],
+] as const)
+  test(`${isViolation ? "rejects" : "accepts"} a session that after a restore gets ${name}`, () => {
+    const record = createRecord();
+    record.restoreWorld(lastVersion, 7000);
+    if (absenceStartMs) record.add(absenceStartMs, 3, { type: "absence", durationMs: 6000 - absenceStartMs });
+    assert.deepEqual(findRestoreRules(record), isViolation ? ["session-survived-restore"] : []);
+  });
+
+const restoreDeadlines: [name: string, deadlineMs: number, edit: (record: EditableRecord) => void][] = [
+  ["no excuse", 10_000, () => {}],
+  ["an outage until 15 s", 20_000, (record) => record.failNode([1, 2, 3])],
+  ["an absence until 12 s", 18_000, (record) => record.add(4000, 3, { type: "absence", durationMs: 8000 })],
+  ["a stall of the audit", 12_000, (record) => record.add(8000, 0, { type: "stall", durationMs: 2000 })],
+];
+
+for (const [name, deadlineMs, edit] of restoreDeadlines)
+  for (const endedMs of [deadlineMs - 100, deadlineMs + 100])
+    test(`${endedMs > deadlineMs ? "rejects" : "accepts"} endedMs=${endedMs} after a restore at 5 s and ${name}`, () => {
+      const record = createRecord();
+      record.restoreWorld(79, endedMs);
+      edit(record);
+      assert.deepEqual(findRestoreRules(record), endedMs > deadlineMs ? ["session-not-ended-after-restore"] : []);
+    });
 
 for (const [rule, records] of Object.entries(rulesRecords))
   for (const [name, create] of Object.entries(records)) test(`rejects ${name}`, () => assertRejected(create(), rule));

@@ -1,5 +1,5 @@
 /** P1 and P6: how sessions start and end, how groups are admitted, and how fast requests are answered. */
-import { CloseCode, MAX_GROUP_SIZE, type Roster } from "../protocol/messages";
+import { CloseCode, MAX_GROUP_SIZE, type Roster, TICK_MS } from "../protocol/messages";
 import { describeOutcome, getEvents } from "./avatar-log";
 import type { Context } from "./context";
 import { getGatewayIds } from "./failure-hits";
@@ -46,11 +46,26 @@ export function checkSessions(context: Context): void {
   checkRosters(context);
 }
 
-/** A restored world applies no input of an earlier session. */
-function checkRestores({ history, findings }: Context, session: SessionHistory): void {
-  const restore = history.getNotes("restore").find(({ timeMs }) => timeMs > session.attachedMs);
-  const input =
-    restore && session.inputs.find(({ dueMs, acknowledgedMs }) => dueMs > restore.timeMs && acknowledgedMs < Infinity);
+function checkRestores(context: Context, session: SessionHistory): void {
+  const restore = context.history.getNotes("restore").find(({ timeMs }) => timeMs > session.attachedMs);
+  if (!restore) return;
+  checkInputsAfterRestore(context, session, restore.stoppedMs, restore.timeMs);
+  checkEndAfterRestore(context, session, restore.timeMs);
+}
+
+/** Only the former world acknowledges an earlier session's inputs, and only an absent client reads that after `restoredMs`. */
+function checkInputsAfterRestore(
+  { findings }: Context,
+  session: SessionHistory,
+  stoppedMs: number,
+  restoredMs: number,
+): void {
+  const input = session.inputs
+    .slice(0, session.acknowledgedCount)
+    .find(
+      ({ dueMs, acknowledgedMs }) =>
+        dueMs > stoppedMs || (acknowledgedMs > restoredMs && !isAbsent(session, restoredMs, restoredMs)),
+    );
   if (input)
     findings.reportSafety(
       "P1",
@@ -58,6 +73,26 @@ function checkRestores({ history, findings }: Context, session: SessionHistory):
       input.acknowledgedMs,
       `${describeSession(session)} had sequence=${input.sequence} acknowledged`,
     );
+}
+
+/** The deadline is that of a fenced session. It starts once the cluster is in service and the client is present. */
+function checkEndAfterRestore(
+  { history, faults, findings }: Context,
+  session: SessionHistory,
+  restoredMs: number,
+): void {
+  if (session.endedMs > restoredMs) findings.addEvidence("sessionsOpenAtRestore");
+  for (let startMs = restoredMs; ; startMs += TICK_MS) {
+    const endMs = startMs + FENCING_TIMEOUT_MS + faults.getStalledMs(startMs, startMs + FENCING_TIMEOUT_MS);
+    if (Math.min(session.endedMs, history.durationMs) <= endMs) return;
+    if (faults.isInService(startMs, endMs) && !isAbsent(session, startMs, endMs))
+      return findings.reportDeadline(
+        "P1",
+        "session-not-ended-after-restore",
+        endMs,
+        `${describeSession(session)} outlived the restore at ${Math.round(restoredMs)} ms`,
+      );
+  }
 }
 
 function checkSessionEnd(context: Context, session: SessionHistory): void {

@@ -44,8 +44,9 @@ export class Operator {
         return this.stopMajority();
       case "backup":
         return this.restartCluster(async () => {
+          const stoppedMs = recorder.getTimeMs();
           await Promise.all(cluster.nodes.map((node) => this.restoreBackup(node)));
-          recorder.writeNote({ type: "restore" });
+          recorder.writeNote({ type: "restore", stoppedMs });
         });
       case "rules": {
         const revision = await cluster.installNextRules();

@@ -55,8 +55,8 @@ export type Note =
   | { type: "access"; name: string; expected: number | boolean; actual: number | boolean }
   /** Nodes that start from now on run this revision of the audit's rules. */
   | { type: "rules"; revision: number }
-  /** Every node is stopped, and its data directory has been restored from a backup. */
-  | { type: "restore" }
+  /** Every node has been stopped since `stoppedMs`, and its data directory has been restored from a backup. */
+  | { type: "restore"; stoppedMs: number }
   | { type: "fault"; fault: Fault }
   | { type: "status"; status: NodeStatus }
   | { type: "clusterFailure"; detail: string }
