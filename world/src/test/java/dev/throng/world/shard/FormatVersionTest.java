@@ -21,13 +21,19 @@ class FormatVersionTest {
     /** Only the current version's snapshots are written, so older versions have no digest. */
     private static final Map<Integer, String> SNAPSHOT_DIGESTS_BY_VERSION = Map.of(5, "aa783020");
 
+    private static final Map<Integer, String> GRANT_FRAME_DIGESTS_BY_VERSION =
+            Map.of(2, "f2c956a", 3, "f2c956a", 4, "f2c956a", 5, "a0b4768d");
+    private static final Map<Integer, String> GRANT_HASH_DIGESTS_BY_VERSION =
+            Map.of(2, "bc16f2e331b59d3d", 3, "88f3e09440e1f288", 4, "31dc4c133d649e47", 5, "b68a15bd115a894c");
+    private static final Map<Integer, String> GRANT_SNAPSHOT_DIGESTS_BY_VERSION = Map.of(5, "e596a975");
+
     private static final String FAILURE_MESSAGE = """
             formatVersion=%d has %s=%s, expected %s.
             If you changed what applying an entry does, or the layout of entries or snapshots: raise \
             Entry.FORMAT_VERSION, keep the old rule for entries of older versions (as Memberships does), and add the new \
             version's digests to this test. Otherwise an upgraded node replays acknowledged entries to another state.
             Replace a pinned digest only if your commit changes no rule, but just \
-            the entries that the script commits (ReplayScript, TestWorld, ChannelPump) or a client-facing encoding.""";
+            the entries that the script commits (ReplayScript, GrantScript, TestWorld, ChannelPump) or a client-facing encoding.""";
 
     static IntStream listReadableVersions() {
         return IntStream.rangeClosed(Entry.MIN_FORMAT_VERSION, Entry.FORMAT_VERSION);
@@ -46,6 +52,21 @@ class FormatVersionTest {
         String digest = ReplayScript.run(Entry.FORMAT_VERSION).snapshotDigest();
 
         assertPinned(Entry.FORMAT_VERSION, "snapshotDigest", digest, SNAPSHOT_DIGESTS_BY_VERSION);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listReadableVersions")
+    void grantsOfEachVersionProducePinnedFramesAndStateHashes(int formatVersion) {
+        ReplayScript.Result result = ReplayScript.runGrants(formatVersion);
+        assertPinned(formatVersion, "grantFrameDigest", result.frameDigest(), GRANT_FRAME_DIGESTS_BY_VERSION);
+        assertPinned(formatVersion, "grantHashDigest", result.hashDigest(), GRANT_HASH_DIGESTS_BY_VERSION);
+    }
+
+    @Test
+    void grantsOfCurrentVersionProducePinnedSnapshots() {
+        String digest = ReplayScript.runGrants(Entry.FORMAT_VERSION).snapshotDigest();
+
+        assertPinned(Entry.FORMAT_VERSION, "grantSnapshotDigest", digest, GRANT_SNAPSHOT_DIGESTS_BY_VERSION);
     }
 
     @Test

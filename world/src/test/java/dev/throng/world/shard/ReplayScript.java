@@ -65,6 +65,15 @@ final class ReplayScript {
         return new ReplayScript().runSteps(formatVersion);
     }
 
+    /** Runs a fixed sequence of accepted, repeated and refused grants on a new world. */
+    static Result runGrants(int formatVersion) {
+        var script = new ReplayScript();
+        script.world.setFormatVersion(formatVersion);
+        script.world.setVersionListener(script::digestVersion);
+        new GrantScript(script.world, formatVersion, script::digestState).commitGrants();
+        return script.finishRun();
+    }
+
     private Result runSteps(int formatVersion) {
         world.setFormatVersion(formatVersion);
         world.setVersionListener(this::digestVersion);
@@ -82,6 +91,10 @@ final class ReplayScript {
                 world.settle();
             }
         }
+        return finishRun();
+    }
+
+    private Result finishRun() {
         world.settle();
         digestState();
         return new Result(
