@@ -10,5 +10,9 @@
 replies and split steps wait until none is left. A region tracks about 4,096 chat notices in an entry, and queues no repeated request to coalesce leaves. Channel messages, inputs, session changes and rules outcomes already had limits, and releases are bounded by the region's entities.
 
 **Tests.** `StalledHomeLeaderTest` and `AttachmentsTest.chatNoticesOfManyAvatarsAreTrackedOverSeveralEntries` failed without the fix. The tester's script then passed on five real nodes, with the same leader throughout the stall.
+`StalledRegionLeaderTest` fails if a repeated request to coalesce leaves is queued.
+
+**Second run.** A new script stalled the `fdatasync` of three followers for 180 s, while 1,000 callers repeated their grants on five real nodes. Before the fix, the leader halted with `entryBytes=11983108`.
+At fbbf525f it stayed the leader, all grants were answered within 1 s of the stall's end, and the avatar had each item once.
 
 **Cost.** A grant beyond the 2,048 of one entry waits 250 ms for its repetition. Any other backlog takes several entries.
