@@ -21,6 +21,7 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldNotice;
+import dev.throng.testing.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -458,6 +459,19 @@ class ViewFaultsTest {
         world.getNode(2).stepClock(3_600_000);
         world.runFor(1_000);
         assertThat(client.staleMarkCount).as("stale marks after the step").isZero();
+    }
+
+    /** Such a step is no stall of the running clock, so it starts no grace period. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 1_000})
+    @ExpectedFailure("stale marks after the short step")
+    void marksNothingAfterShortStepOfGatewayClock(int stepMs) {
+        createWorld(1, 50);
+        CheckedClient client = connectAndSettle(2);
+        assertThat(client.staleMarkCount).isZero();
+        world.getNode(2).stepClock(stepMs);
+        world.runFor(1_000);
+        assertThat(client.staleMarkCount).as("stale marks after the short step").isZero();
     }
 
     @Test
