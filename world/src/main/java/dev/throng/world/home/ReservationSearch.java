@@ -134,7 +134,7 @@ final class ReservationSearch {
         requestSent = true;
         long nowNs = context.nanoTime();
         if (nowNs - fallbackNs >= 0) {
-            fallbackNs = nowNs + FALLBACK_INTERVAL_NS;
+            fallbackNs = nowNs + computeFallbackIntervalNs(nowNs);
             // Only the spawn point's owner can tell whether a cluster this full refuses the entry.
             boolean asksOwner = !askedWhileFull && entersFullCluster();
             askedWhileFull |= asksOwner;
@@ -194,6 +194,14 @@ final class ReservationSearch {
         }
         endWithoutRoom();
         return false;
+    }
+
+    /**
+     * Returns how long the next node has to answer. A later grant is discarded, so the interval of an overdue search doubles until
+     * starved nodes answer within it. No attempt within the 5 s of a login is delayed.
+     */
+    private long computeFallbackIntervalNs(long nowNs) {
+        return Math.clamp(nowNs - startNs - FULL_CLUSTER_TIMEOUT_NS, FALLBACK_INTERVAL_NS, FALLBACK_DELAY_NS);
     }
 
     /** Returns whether the search is for an entry that a hotspot would refuse. */
