@@ -2,7 +2,13 @@ package dev.throng.server.registry;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +16,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A ZooKeeper member that stops if a quorum has elected a leader of a lower epoch than its own, as restored or emptied members do.
  * ZooKeeper would refuse that leader indefinitely, and the member's obsolete data would win the next election.
+ *
+ * <p>As a leader it takes its epoch from the clock. A member that was stopped while the others were restored or put back then loses
+ * every later election, although their epochs have restarted.
  */
 final class EpochCheckingPeer extends QuorumPeer {
+    private static final Instant EPOCH_ORIGIN = Instant.parse("2020-01-01T00:00:00Z");
+
+    /** An epoch has 31 bits, and a wrong clock must not exhaust them. */
+    private static final long MAX_CLOCK_EPOCH = 1L << 30;
+
     private volatile boolean obsolete;
 
     EpochCheckingPeer() throws SaslException {}
@@ -19,6 +33,22 @@ final class EpochCheckingPeer extends QuorumPeer {
     /** Returns whether the member has stopped because its data is not from the elected leader's history. */
     boolean isObsolete() {
         return obsolete;
+    }
+
+    static long computeClockEpoch(Instant time) {
+        return Math.clamp(Duration.between(EPOCH_ORIGIN, time).toSeconds(), 0, MAX_CLOCK_EPOCH);
+    }
+
+    /** Only the proposal is raised, since a member whose stored epoch were ahead would refuse an established leader. */
+    @Override
+    protected Leader makeLeader(FileTxnSnapLog logFactory) throws IOException, X509Exception {
+        return new Leader(this, new LeaderZooKeeperServer(logFactory, this, getZkDb())) {
+            @Override
+            public long getEpochToPropose(long memberId, long lastAcceptedEpoch)
+                    throws InterruptedException, IOException {
+                return super.getEpochToPropose(memberId, Math.max(lastAcceptedEpoch, computeClockEpoch(Instant.now())));
+            }
+        };
     }
 
     /** Receives the result of each election, or null if the member stopped during it. */

@@ -10,6 +10,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -48,22 +49,36 @@ class EmbeddedZooKeeperTest {
         members.forEach(member -> member.setSuspended(true));
     }
 
-    /** Members 1 and 2 are empty, as after a restore, and start at epoch 1. Member 3 has stored transactions of {@code storedEpoch}. */
+    /** Members 1 and 2 are empty, as after a restore. Member 3 has stored transactions of {@code storedEpoch}, which can exceed that of the clock. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 4})
+    @ValueSource(ints = {1, 4, 2_000_000_000})
     void memberWithDataOfEarlierEnsembleServesThatOfItsLeader(int storedEpoch) throws Exception {
-        var earlier = new DataTree();
-        earlier.lastProcessedZxid = ZxidUtils.makeZxid(storedEpoch, 2);
-        earlier.createNode("/earlier", new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, 0, -1, earlier.lastProcessedZxid, 0);
-        var files = new FileTxnSnapLog(getDirectory(3).toFile(), getDirectory(3).toFile());
-        var _ = files.save(earlier, new ConcurrentHashMap<>(), true);
-        files.close();
+        storeEarlierData(storedEpoch);
 
         startMember(1);
         startMember(2);
         try (CuratorFramework client = connect(1)) {
             client.create().idempotent().forPath("/current");
         }
+        startMember(3);
+        try (CuratorFramework client = connect(3)) {
+            assertThat(client.getChildren().forPath("/")).containsOnly("zookeeper", "current");
+        }
+    }
+
+    /** Member 3 last ran a minute ago. It stays stopped while members 1 and 2 run without its data, and returns when member 1 is lost. */
+    @Test
+    void memberThatWasStoppedDuringUndoLosesLaterElection() throws Exception {
+        storeEarlierData(EpochCheckingPeer.computeClockEpoch(Instant.now().minusSeconds(60)));
+        startMember(1);
+        startMember(2);
+        try (CuratorFramework client = connect(2)) {
+            client.create().idempotent().forPath("/current");
+            members.getFirst().setSuspended(true);
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> !client.getZookeeperClient().isConnected());
+        }
+
         startMember(3);
         try (CuratorFramework client = connect(3)) {
             assertThat(client.getChildren().forPath("/")).containsOnly("zookeeper", "current");
@@ -92,6 +107,15 @@ class EmbeddedZooKeeperTest {
 
         assertThat(listener.join(Duration.ofMinutes(1))).isTrue();
         waitUntilElectionPortIsBound(3);
+    }
+
+    private void storeEarlierData(long storedEpoch) throws Exception {
+        var earlier = new DataTree();
+        earlier.lastProcessedZxid = ZxidUtils.makeZxid(storedEpoch, 2);
+        earlier.createNode("/earlier", new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, 0, -1, earlier.lastProcessedZxid, 0);
+        var files = new FileTxnSnapLog(getDirectory(3).toFile(), getDirectory(3).toFile());
+        var _ = files.save(earlier, new ConcurrentHashMap<>(), true);
+        files.close();
     }
 
     /** Starts member 3 once the others have a quorum, and returns its election listener. */
