@@ -150,7 +150,9 @@ public final class Gateway implements Component {
             }
             context.voice().refresh(nowNs);
             rendezvous.expireEntries(nowNs);
+            shared.inputEvidence.removeExpired(nowNs);
         }
+        dueNs = Math.min(dueNs, context.evidenceQueries().poll(nowNs));
         context.link().flush();
         dueNs = Math.min(dueNs, context.voice().poll(nowNs, context.mirror().getTickTimeNs()));
         dueNs = Math.min(dueNs, context.mirror().poll());
@@ -235,7 +237,7 @@ public final class Gateway implements Component {
                 avatars.notifySessions(
                         superseded.avatarId(), session -> session.onLoginSuperseded(superseded.sessionId()));
             case WorldNotice.Offline offline ->
-                avatars.notifySessions(offline.avatarId(), session -> session.onOffline(offline.sessionId()));
+                avatars.notifySessions(offline.avatarId(), session -> session.onOffline(offline));
             case WorldNotice.LogoutApplied logout ->
                 avatars.notifySessions(logout.state().avatarId(), session -> session.onLogoutApplied(logout));
             case WorldNotice.Attached attached ->
@@ -283,6 +285,14 @@ public final class Gateway implements Component {
                         senderNodeId, presence, environment.clock().nanoTime());
             case PeerMessage.Placements placements -> placements.placements().forEach(context.voice()::onPlacement);
             case PeerMessage.VoiceBatch batch -> context.voice().onBatch(batch);
+            case PeerMessage.EvidenceQuery query ->
+                context.evidenceQueries()
+                        .onQuery(
+                                senderNodeId,
+                                query,
+                                shared.inputEvidence,
+                                environment.clock().nanoTime());
+            case PeerMessage.EvidenceReply reply -> context.evidenceQueries().onReply(reply);
         }
     }
 }

@@ -56,6 +56,10 @@ final class InputRelay implements Prefetchable {
         return queue.getAcknowledgedSequence();
     }
 
+    long getLastSequence() {
+        return queue.getLastSequence();
+    }
+
     /** Returns whether a relayed logout is among the inputs up to {@code lastInputSequence}. */
     boolean isLogoutApplied(long lastInputSequence) {
         return logoutSequence <= lastInputSequence;

@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import dev.throng.gateway.PeerMessage.SessionKey;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.view.ClientView;
 import dev.throng.gateway.view.ViewOwner;
@@ -37,6 +38,14 @@ final class Session implements ViewOwner {
         /** Has lost its view, and relays inputs until the client resumes in a new session object. */
         RESET_REQUIRED,
         CLOSED
+    }
+
+    /** Whether another gateway has {@link InputEvidence} of a resume whose session has expired. */
+    private enum EvidenceState {
+        NOT_QUERIED,
+        PENDING,
+        FOUND,
+        NOT_FOUND
     }
 
     private static final long PENDING_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -89,6 +98,10 @@ final class Session implements ViewOwner {
     /** The running time of the latest answer or acknowledgement from the owner, or of the start. */
     private long ownerHeardNs;
 
+    private InputEvidence.Sampler inputSampler;
+    private long inputSampleDueNs = Long.MIN_VALUE;
+    private EvidenceState evidenceState = EvidenceState.NOT_QUERIED;
+
     private @Nullable ClientView view;
     private int sessionEpoch;
     private int otherSessionEpoch;
@@ -123,6 +136,7 @@ final class Session implements ViewOwner {
         voice = new SessionVoice(context, channel, identity.avatarId());
         placement = new SessionPlacement(context, channel);
         heartbeat = new SessionHeartbeat(context.cluster().health(), channel, startNs);
+        inputSampler = context.shared().inputEvidence.createSampler(createKey(), 0, startNs);
     }
 
     long getSessionId() {
@@ -169,6 +183,7 @@ final class Session implements ViewOwner {
         cursor = resume.cursor();
         pinnedIds.addAll(resume.pinnedIds());
         relay.acknowledge(resume.acknowledgedSequence());
+        inputSampler = context.shared().inputEvidence.createSampler(createKey(), relay.getLastSequence(), startNs);
         context.views().prefetchRegions(cursor);
         startSearch(resume.regionId());
     }
@@ -210,9 +225,22 @@ final class Session implements ViewOwner {
         }
     }
 
-    void onOffline(long askingSessionId) {
-        if (search != null && state != State.LOGGING_IN && askingSessionId == sessionId) {
+    void onOffline(WorldNotice.Offline offline) {
+        if (search == null || state == State.LOGGING_IN || offline.sessionId() != sessionId) {
+            return;
+        }
+
+        if (!offline.restorable() || state != State.RESUMING || evidenceState == EvidenceState.NOT_FOUND) {
             closeOffline(false);
+        } else if (evidenceState == EvidenceState.NOT_QUERIED) {
+            evidenceState = EvidenceState.PENDING;
+            SessionKey key = createKey();
+            context.cluster()
+                    .tasks()
+                    .execute(() -> context.cluster()
+                            .evidenceQueries()
+                            .startQuery(
+                                    key, context.nanoTime(), found -> channel.execute(() -> onEvidenceResult(found))));
         }
     }
 
@@ -333,8 +361,13 @@ final class Session implements ViewOwner {
 
     void checkTimeouts(long nowNs, long runningNs) {
         heartbeat.poll(frameSent && state == State.STREAMING, nowNs);
-        if (state != State.LOGGING_IN && runningNs - ownerHeardNs >= OWNER_SILENCE_TIMEOUT_NS) {
+        boolean ownerSilent = state != State.LOGGING_IN && runningNs - ownerHeardNs >= OWNER_SILENCE_TIMEOUT_NS;
+        if (ownerSilent) {
             context.shared().restorationDeadlineNs = nowNs + RESTORATION_WINDOW_NS;
+        }
+        if (nowNs >= inputSampleDueNs) {
+            inputSampleDueNs = nowNs + InputEvidence.SAMPLE_INTERVAL_NS;
+            inputSampler.sampleInputs(relay.getLastSequence(), relay.getAcknowledgedSequence(), ownerSilent, nowNs);
         }
 
         if (search != null) {
@@ -479,7 +512,20 @@ final class Session implements ViewOwner {
     private boolean isRestorable() {
         return (state == State.RESUMING || relay.hasInputsInFlight())
                 && channel.getIdleNs() < TimeUnit.MILLISECONDS.toNanos(Limits.LOGOUT_TIMEOUT_MS)
-                && context.nanoTime() < context.shared().restorationDeadlineNs;
+                && (context.nanoTime() < context.shared().restorationDeadlineNs
+                        || (state == State.RESUMING && evidenceState == EvidenceState.FOUND));
+    }
+
+    /** Asks the home shard again in either case, since the client's earlier gateway may have restored the session meanwhile. */
+    private void onEvidenceResult(boolean found) {
+        evidenceState = found ? EvidenceState.FOUND : EvidenceState.NOT_FOUND;
+        if (state == State.RESUMING) {
+            context.locateAvatar(identity.avatarId());
+        }
+    }
+
+    private SessionKey createKey() {
+        return new SessionKey(identity.avatarId(), sessionId);
     }
 
     /** Acts only on what the region has shown. Its silence, or a late thread here, would otherwise cause more work for both. */

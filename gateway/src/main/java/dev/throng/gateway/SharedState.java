@@ -12,6 +12,7 @@ final class SharedState {
     final GatewayOptions options;
     final TokenVerifier verifier;
     final AvatarConnections avatars = new AvatarConnections();
+    final InputEvidence inputEvidence = new InputEvidence();
     final AtomicInteger connectionCount = new AtomicInteger();
     final AtomicInteger sessionCount = new AtomicInteger();
 

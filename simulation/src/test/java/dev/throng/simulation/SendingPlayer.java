@@ -23,6 +23,9 @@ final class SendingPlayer implements ClientListener {
     /** The length of each input, in centimetres. */
     int stepLength;
 
+    /** While set, the client keeps its connections but sends no input. */
+    boolean paused;
+
     @Nullable
     CloseReason closeReason;
 
@@ -61,7 +64,7 @@ final class SendingPlayer implements ClientListener {
     }
 
     private void sendInput() {
-        if (closeReason == null && client.getState() != null) {
+        if (!paused && closeReason == null && client.getState() != null) {
             sentSequence = Math.max(sentSequence, client.sendInput(new Input(stepLength, 0, 0, 0, null)));
             maxUnacknowledgedCount = Math.max(maxUnacknowledgedCount, getUnacknowledgedCount());
         }

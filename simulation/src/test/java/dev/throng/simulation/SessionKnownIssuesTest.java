@@ -331,19 +331,123 @@ class SessionKnownIssuesTest {
         assertPlaying(player);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
+    @Test
+    void restoresSessionThatLeavesIsolatedDedicatedGatewayAsItsLinksHeal() {
+        assertSessionSurvivesLeavingIsolatedGateway(true);
+    }
+
+    @Test
     @ExpectedFailure("but was: EXPIRED")
-    void restoresSessionThatLeavesIsolatedDedicatedGateway(boolean linksHeal) {
+    void restoresSessionThatLeavesDedicatedGatewayThatStaysIsolated() {
+        assertSessionSurvivesLeavingIsolatedGateway(false);
+    }
+
+    /** The client sends nothing from {@code pauseStartMs} after the links broke, and moves at {@code moveMs}, when they heal. */
+    @ParameterizedTest
+    @CsvSource({
+        "10000, 50000, 70000, true",
+        "20000, 55000, 75000, true",
+        "10000, 61000, 71000, false",
+        "10000, 61000, 90000, false",
+        "0, 61000, 90000, false"
+    })
+    void movedSessionIsRestoredOnlyWithoutPauseOfLogoutTimeout(
+            int pauseStartMs, int pauseMs, int moveMs, boolean restored) {
         startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
         SendingPlayer player = startPlayer();
-        SimulatedNode isolated = cluster.getGateways().getFirst();
         List<Runnable> portHeals = obstructClientPorts(cluster.getGateways().subList(1, 2));
-        List<Runnable> linkHeals = cutLinks(
+        List<Runnable> linkHeals = isolateServer(cluster.getGateways().getFirst());
+        runForMs(pauseStartMs);
+        player.paused = true;
+        runForMs(pauseMs);
+        player.paused = false;
+        runForMs(moveMs - pauseStartMs - pauseMs);
+
+        moveToSecondGateway(player, portHeals, linkHeals);
+
+        if (restored) {
+            assertPlaying(player);
+        } else {
+            assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
+        }
+    }
+
+    @Test
+    void absentClientGainsNoRestorationFromResumeOnIsolatedGateway() {
+        startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
+        SendingPlayer player = startPlayer();
+        List<Runnable> portHeals = obstructClientPorts(cluster.getGateways().subList(1, 2));
+        player.client.reconnect(70_000);
+        runForMs(65_000);
+        List<Runnable> linkHeals = isolateServer(cluster.getGateways().getFirst());
+        runForMs(17_000);
+        assertThat(cluster.getGateways()
+                        .getFirst()
+                        .findProcess()
+                        .orElseThrow()
+                        .getGateway()
+                        .getSessionCount())
+                .as("sessions of the isolated gateway")
+                .isOne();
+
+        moveToSecondGateway(player, portHeals, linkHeals);
+
+        assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
+    }
+
+    @Test
+    void evidenceOfAnotherSessionRestoresNoAbsentClient() {
+        startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
+        SendingPlayer sending = startPlayer();
+        var absent = new SendingPlayer(cluster, AVATAR_ID + 1, SPAWN);
+        List<Runnable> portHeals = obstructClientPorts(cluster.getGateways().subList(1, 2));
+        List<Runnable> linkHeals = isolateServer(cluster.getGateways().getFirst());
+        runForMs(8_000);
+        absent.client.reconnect(63_000);
+        runForMs(62_000);
+
+        moveToSecondGateway(sending, portHeals, linkHeals);
+
+        assertThat(absent.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
+        assertPlaying(sending);
+    }
+
+    @Test
+    void resumeOfAbsentClientEndsWithinOneSecondIfAllGatewaysAnswer() {
+        startCluster(ClusterProfile.createDataCentre(5, 100));
+        SendingPlayer player = startPlayer();
+        player.client.reconnect(70_000);
+        runForMs(71_000);
+
+        assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
+    }
+
+    /** The first gateway loses the connection, so that it does not restore the session itself. */
+    private void moveToSecondGateway(SendingPlayer player, List<Runnable> portHeals, List<Runnable> linkHeals) {
+        assertThat(player.closeReason).as("close reason before the move").isNull();
+        assertThat(countAvatars()).as("online avatars before the move").isZero();
+        cluster.getGateways().getFirst().getClientPort().resetConnections();
+        cluster.getGateways().getFirst().getClientPort().obstruct();
+        runForMs(100);
+        portHeals.forEach(Runnable::run);
+        linkHeals.forEach(Runnable::run);
+        runForMs(20_000);
+    }
+
+    private List<Runnable> isolateServer(SimulatedNode isolated) {
+        return cutLinks(
                 List.of(isolated),
                 cluster.getServers().stream()
                         .filter(server -> !server.equals(isolated))
                         .toList());
+    }
+
+    private void assertSessionSurvivesLeavingIsolatedGateway(boolean linksHeal) {
+        startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
+        SendingPlayer player = startPlayer();
+        SimulatedNode isolated = cluster.getGateways().getFirst();
+        List<Runnable> portHeals = obstructClientPorts(cluster.getGateways().subList(1, 2));
+        List<Runnable> linkHeals = isolateServer(isolated);
         runForMs(65_000);
         assertThat(countAvatars()).as("online avatars after the logout timeout").isZero();
 
@@ -368,10 +472,10 @@ class SessionKnownIssuesTest {
         assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
     }
 
-    /** Gossip still reaches the client's earlier gateways, so no other one can tell that they are cut off. */
-    @Test
-    @ExpectedFailure("but was: EXPIRED")
-    void restoresSessionThatLeavesGatewaysTwoRelaysFromLeader() {
+    /** The client moves to one of the first {@code openPortCount} nodes. No single relay joins the first to the client's earlier gateway. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void restoresSessionThatLeavesGatewaysTwoRelaysFromLeader(int openPortCount) {
         startCluster(ClusterProfile.createDataCentre(7, 100));
         SendingPlayer player = startPlayer();
         List<SimulatedNode> nodes = listNodesFromOwner(player);
@@ -383,7 +487,7 @@ class SessionKnownIssuesTest {
                 .as("session is open before its move")
                 .isTrue();
 
-        portHeals.subList(0, 3).forEach(Runnable::run);
+        portHeals.subList(0, openPortCount).forEach(Runnable::run);
         obstructClientPorts(nodes.subList(4, 7));
 
         assertPlaying(player);

@@ -61,9 +61,17 @@ public sealed interface WorldNotice {
     @Tag(7)
     record LoginSuperseded(long avatarId, long sessionId) implements WorldNotice {}
 
-    /** The avatar was offline in an entry that its home shard proposed after {@code sessionId} had asked to resume. */
+    /**
+     * The avatar was offline in an entry that its home shard proposed after {@code sessionId} had asked to resume.
+     *
+     * @param restorable whether that session is the avatar's last and has expired, and the request did not ask to restore it
+     */
     @Tag(8)
-    record Offline(long avatarId, long sessionId) implements WorldNotice {}
+    record Offline(long avatarId, long sessionId, boolean restorable) implements WorldNotice {
+        public Offline(long avatarId, long sessionId) {
+            this(avatarId, sessionId, false);
+        }
+    }
 
     /** Replaces {@link Offline} if the logout of {@code sessionId} was applied, and no session has had the avatar since. */
     @Tag(21)

@@ -263,7 +263,10 @@ public final class HomeLeader implements ShardLeader {
                     context.sendToGateway(
                             gatewayNodeId,
                             finalState == null
-                                    ? new WorldNotice.Offline(attach.avatarId(), attach.sessionId())
+                                    ? new WorldNotice.Offline(
+                                            attach.avatarId(),
+                                            attach.sessionId(),
+                                            state.needsRestorationRequest(attach))
                                     : new WorldNotice.LogoutApplied(
                                             attach.sessionId(),
                                             finalState,

@@ -366,9 +366,17 @@ public final class HomeState implements ShardState {
 
     /** Returns whether {@code attach} asks to restore the offline avatar's last session, and that ended by the logout timeout. */
     boolean canRestoreSession(GatewayRequest.Attach attach) {
+        return attach.minRestoredSequence() != GatewayRequest.Attach.NO_RESTORATION && matchesExpiredSession(attach);
+    }
+
+    /** Returns whether {@code attach} is of the offline avatar's expired session, but does not ask to restore it. */
+    boolean needsRestorationRequest(GatewayRequest.Attach attach) {
+        return attach.minRestoredSequence() == GatewayRequest.Attach.NO_RESTORATION && matchesExpiredSession(attach);
+    }
+
+    private boolean matchesExpiredSession(GatewayRequest.Attach attach) {
         Avatar avatar = offlineAvatars.get(attach.avatarId());
-        return attach.minRestoredSequence() != GatewayRequest.Attach.NO_RESTORATION
-                && avatar != null
+        return avatar != null
                 && avatar.isExpiredSession(attach.sessionId())
                 && avatar.getSessionEpoch() == attach.replacedSessionEpoch() + 1
                 && avatar.lastInputSequence() >= attach.minRestoredSequence();

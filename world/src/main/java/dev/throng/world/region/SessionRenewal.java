@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
  * then prove nothing. A partition looks like dead nodes, so the side with the majority gives up after a time.
  *
  * <p>Missing dedicated gateways count too. They serve nobody without nodes, but their clients may reach no others, and a gateway that has
- * seen no outage does not restore an expired session.
+ * seen no outage restores an expired session only if it reaches the one that the client has left.
  *
  * <p>A missing node is replaced once every shard is available here and none has it as a member. It then never makes this side the minority,
  * and does not count at all if it has not run since the whole cluster restarted.
