@@ -230,6 +230,8 @@ final class Session implements ViewOwner {
             return;
         }
 
+        // The home shard owns an offline avatar, so the wait for evidence is no outage.
+        ownerHeardNs = context.runningClock().getLatestNs();
         if (!offline.restorable() || state != State.RESUMING || evidenceState == EvidenceState.NOT_FOUND) {
             closeOffline(false);
         } else if (evidenceState == EvidenceState.NOT_QUERIED) {

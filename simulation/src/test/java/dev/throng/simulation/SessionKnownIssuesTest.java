@@ -422,6 +422,23 @@ class SessionKnownIssuesTest {
         assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
     }
 
+    /** The short outage and the wait for the crashed gateway together exceed the silence that counts as an outage. */
+    @Test
+    void waitForCrashedGatewayAfterShortOutageRestoresNoAbsentClient() {
+        startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
+        SendingPlayer player = startPlayer();
+        player.client.reconnect(70_000);
+        cluster.getGateways().getFirst().stop(false);
+        runForMs(69_900);
+        List<Runnable> heals = isolateServer(cluster.getGateways().getLast());
+        runForMs(3_000);
+
+        heals.forEach(Runnable::run);
+        runForMs(10_000);
+
+        assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
+    }
+
     /** The first gateway loses the connection, so that it does not restore the session itself. */
     private void moveToSecondGateway(SendingPlayer player, List<Runnable> portHeals, List<Runnable> linkHeals) {
         assertThat(player.closeReason).as("close reason before the move").isNull();
