@@ -18,6 +18,5 @@ and each fallback node 300 ms. Advertisements omit reservations, so a node that 
 ## Leads that were not reproduced
 
 - The same tester saw one login without an answer for 30 s at 62% of the capacity, while six clusters shared nine CPUs. No server log was kept. With six CPUs for one cluster, the slowest login of that
-  script took 3.0 s, here and in 0.2.0 (one run each, CPU steal under 1% in the first). That is the fallback after 2.5 s. By reading, starvation can prolong a search below 85% without limit: a grant that takes over
-  300 ms is discarded if the search has moved on to another node.
+  script took 3.0 s, here and in 0.2.0 (one run each, CPU steal under 1% in the first). That is the fallback after 2.5 s. [Slow grants](bug-slow-grants-prolong-login.md) could prolong a search that much.
 - The admission tester saw a burst of large parties without answers after 5 s, while three clusters shared six CPUs and single logins took 2 s. In 44 simulated bursts of 12 or 16 parties, the slowest answer took 4.5 s. [A home split](bug-home-split-restarts-login-timeout.md) can add to that.

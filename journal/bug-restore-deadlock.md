@@ -26,6 +26,9 @@ If that other run is earlier, its archive belongs to the backup. If it is later,
 The majority rule therefore already admits an earlier archive if most members never heard of the node's later run (`lateNodeOfEarlierBackupWaitsAfterOverlappingPartialRestarts`, an expected failure, not tried on real processes).
 All three cases need ordered runs, which existing archives lack, and which would change the formats of `peers.json` and the registry.
 
+Nonces that encode their order would fit those formats, and were examined but not built. They help no existing archive. And `peers.json` omits a run that was under 500 ms long or heard no peer, although a peer may have
+recorded it, so refusing a node of which any member knows a later run could stall the restore of one backup.
+
 ## Tests and cost
 
 `NodeIdentityTest.publishesBackupNoncesOfNodesThatHaveNotJoined` and `JoinPolicyTest.nodeThatCreatorCountedJoinsAlthoughItMatchesNoOtherMember`. A joining node's registry entry has one nonce per node; a reader samples 16 such entries.

@@ -23,9 +23,8 @@ If the gateway reaches the home shard but not the region, the credit can expire 
 - `restoresNoSessionAfterAnotherLogin` asserted before its links had healed. Its replacement fails without the home shard's check, and `restoresSessionThatResumesAfterLinksHeal` is its control.
 - Evidence for each session would spare the restoration of an absent client, but lose the inputs of a client that has just come from another cut-off gateway. It was not built.
 
-**Still open: a move to another gateway.** A client that leaves its cut-off gateway for a healthy one gets `EXPIRED`, since that one has no evidence of its own.
-`restoresSessionThatMovesToGatewayWithoutOutage`, `restoresSessionThatLeavesIsolatedDedicatedGateway` and `restoresSessionThatLeavesGatewaysTwoRelaysFromLeader` are expected to fail.
+**A move to another gateway.** A client that left its cut-off gateway for a healthy one got `EXPIRED`, since that one had no evidence of its own.
 
 An attempt counted a gateway that had been suspected for 30 s as evidence at every other one, and the first two tests passed. **It was undone.** A crashed gateway looks the same, so
 for up to 17 minutes after an ordinary fault, a client that was really away got its session back, with the movement credit and without admission.
-`restoresNoSessionOfAbsentClientAfterGatewayCrash` guards that. Gateways could advertise their evidence once they are reachable again, which was not tried.
+`restoresNoSessionOfAbsentClientAfterGatewayCrash` guards that. The new gateway now [asks for evidence of the session](bug-moved-client-not-restored.md).

@@ -276,7 +276,7 @@ class NodeRegistryTest {
         gateway.waitForReplacement();
     }
 
-    /** A ZooKeeper member that was stopped during the undo wins a later election, when node 1 is lost. */
+    /** A ZooKeeper member that was stopped during the undo wins a later election because of a wrong clock, when node 1 is lost. */
     @Test
     @ExpectedFailure("registered after the undone restore returned")
     void undoneRestoreStaysUndoneWithTwoOfItsNodes() throws Exception {
