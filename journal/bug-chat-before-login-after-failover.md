@@ -21,10 +21,14 @@ A replayed or restored login has no usable time. The view then takes an offline 
 After such a resume, an offline speaker's chat waits up to 1.5 s for its notice. The log has no commit times, so two cases remain, each with an expected failure in `ViewChatTest`:
 
 - The notice of a chat up to 1.5 s before the login arrives after it, and after the cursor if the client disconnects at once (`deliversNoChatJustBeforeLoginThatNewLeaderHasRestored`). An online speaker outside the cursor is not filtered, since its entry would pass a chat whose notice is on its way.
-- A follower that steadily lags by over 250 ms dates the login too late, and a resumed view skips the unsent chat of that time, if that follower became the leader before the chat's notice arrived (`deliversChatAfterLoginIfLaggingFollowerTakesOverBeforeNotice`).
+- A follower that steadily lags by over 250 ms dates the login too late, and a resumed view skips the unsent chat of that time, if that follower became the leader before the chat's notice arrived, and the home shard has no earlier time (`deliversChatAfterLoginThatRegionAndHomeShardHaveDatedLate`).
 
 If the follower has applied the notice too, its lag cancels in the interval between the two. A notice at least 1 s after the login can be of a later chat, so the view resets the session instead of skipping it
 (`deliversChatAfterLoginThatLaggingFollowerHasDatedLate`, a former expected failure). The reset is needless for a chat from 250 to 500 ms before the login, whose notice falls between a disconnection and a later failover.
+
+For a notice that follows the failover, the view asks the home shard, whose replicas record when they applied each login. It resets the session if an unsent chat lies between that time and the follower's
+(`deliversChatAfterLoginIfLaggingFollowerTakesOverBeforeNotice`, a former expected failure; not run on real processes). Such a notice stays open for one more round trip, and peer protocol 8 has the login's age.
+The home shard has no earlier time if its leader lagged too or has replayed the login, or if the login replaced an online session. Its time is only an upper bound, so it cannot exclude a chat from before an undated login.
 
 | Option | Why it was not built |
 | --- | --- |

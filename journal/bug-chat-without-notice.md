@@ -36,10 +36,19 @@ A new test showed a second loss, which needed no fault: after an absence of 4 s,
 The tests are `reportsExpiredChatWithoutNoticeOfSessionWithinDisconnection` and `deliversChatWithoutNoticeOfSessionWithinDisconnection`, which both failed before. `sessionWithinDisconnectionCausesNoResetIfItsRegionAnswersLate`
 and `unreachableRegionOfSessionBeforeDisconnectionCausesNoReset` require that no reset is needless.
 
+A speaker that is still online after a second resume is [checked by the cursor](bug-late-notice-after-long-absence.md).
+
+## After a failover of the home shard
+
+A new leader reported the earlier logouts without an age, so they were no evidence. Every replica now records when it applied a logout, which is never before its commit.
+A replay makes that time far too late, and an old logout's region no longer has the departure. So an inherited time opens a notice only after 3 s of silence, instead of 1 s.
+
+The tests are the former expected failure `reportsExpiredChatWithoutNoticeOfSessionBeforeHomeFailover`, `oldLogoutCausesNoResetAfterHomeFailover` and `RecentLogoutsTest`. It was not run on real processes.
+A resumed listener is now reset needlessly if a member's old logout has just been replayed, and its region is silent for 3 s. None of 136 campaign seeds opened such a notice.
+
 ## Open
 
-| Case | Attempt | Expected failure |
+| Case | Why no fix was built | Expected failure |
 | --- | --- | --- |
-| The home shard's leader has changed since the logout | An inherited logout can have any age, and its region may no longer have the departure, so taking it as evidence would reset listeners after an ordinary failover | `reportsExpiredChatWithoutNoticeOfSessionBeforeHomeFailover` |
-
-A speaker that is still online after a second resume is [checked by the cursor](bug-late-notice-after-long-absence.md).
+| The home shard's leader has no report: it started from a later snapshot, or got the speaker in a split | The stored avatar has a last version, but neither the region nor the time of its logout. Taking that alone as evidence would reset every resumed listener with an offline member | `reportsChatWithoutNoticeOfSessionWhoseLogoutHasNoReport` |
+| The session ended in an absence, its region is unreadable, and the client resumes again before a notice is stored | The second cursor is later than the logout. Ignoring the cursor would reset a listener for a session that it has read, which `unreachableRegionOfSessionBeforeDisconnectionCausesNoReset` forbids | `reportsExpiredChatWithoutNoticeOfEndedSessionAfterTwoResumes` |

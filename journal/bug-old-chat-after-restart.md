@@ -16,8 +16,9 @@ Such a chat waits up to 1.5 s for its notice. If the speaker's roster did not li
 [age of the logout](bug-chat-without-notice.md), less a tick for each later version, puts the chat within the membership. That is only a bound, so sending the chat could show a later member what preceded its join.
 The test is `deliversRestoredChatWithoutNoticeOfOfflineSpeaker`, which was an expected failure.
 
-Two expected failures remain. Both cases pass if the new leader has applied the frames on time.
+A home shard's new leader [now has that age too](bug-chat-without-notice.md#after-a-failover-of-the-home-shard), so `deliversRestoredChatWithoutNoticeOfOfflineSpeakerAfterHomeFailover` passes. If it has replayed the logout, the reset can be for a chat from before the join.
 
-- `deliversRestoredChatWithoutNoticeOfOfflineSpeakerAfterHomeFailover`: the logout has no age.
+One expected failure remains. It passes if the new leader has applied the frames on time.
+
 - `deliversNoOldChatOfOnlineSpeakerThatRegionHasRestored`: the speaker's region has no leader during a member's login, and the restore dates the chat after that login. The chat's notice is no evidence,
   since the region sends it after the outage. No committed fact orders the two. A reset was considered and not built: after a power cut it would hit the members whose chat does follow their login too.

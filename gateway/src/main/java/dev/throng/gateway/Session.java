@@ -481,6 +481,11 @@ final class Session implements ViewOwner {
     }
 
     @Override
+    public void onMirroredGroupChange(long groupId) {
+        voice.setMirroredGroupId(groupId);
+    }
+
+    @Override
     public void onSessionStarted(int startedSessionEpoch) {
         if (startedSessionEpoch > sessionEpoch) {
             context.tasks().execute(this::closeFenced);

@@ -27,6 +27,10 @@ final class SessionVoice {
     private @Nullable List<GatewayMessage.Voice> earlyFrames = new ArrayList<>();
 
     private long groupId;
+
+    /** The group in the avatar's latest version. The roster follows only when the client has read that version. */
+    private long mirroredGroupId;
+
     private long[] sortedMemberIds = {};
 
     SessionVoice(SessionContext context, ClientChannel channel, long avatarId) {
@@ -39,6 +43,7 @@ final class SessionVoice {
 
     void start(Roster initialRoster, boolean resumed) {
         setRoster(initialRoster);
+        mirroredGroupId = groupId;
         if (groupId != 0) {
             if (resumed) {
                 callRelay(relay -> {
@@ -49,6 +54,10 @@ final class SessionVoice {
             Objects.requireNonNull(earlyFrames).forEach(this::publishFrame);
         }
         earlyFrames = null;
+    }
+
+    void setMirroredGroupId(long newMirroredGroupId) {
+        mirroredGroupId = newMirroredGroupId;
     }
 
     void setRoster(Roster roster) {
@@ -91,6 +100,7 @@ final class SessionVoice {
         if (frame.speakerId() != avatarId) {
             context.tasks().executeLazily(() -> {
                 if (groupId == frame.groupId()
+                        && mirroredGroupId == groupId
                         && Arrays.binarySearch(sortedMemberIds, frame.speakerId()) >= 0
                         && !channel.offerWithNextFrame(frame.message())) {
                     context.counters().increment(Counter.VOICE_FRAMES_DROPPED);

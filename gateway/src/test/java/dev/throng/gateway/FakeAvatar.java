@@ -17,7 +17,6 @@ import java.util.List;
 /** An avatar of the {@link FakeWorld}. */
 final class FakeAvatar implements PublishedEntity {
     final long id;
-    final Roster roster;
     final List<Long> itemIds = new ArrayList<>();
     final List<EntityEvent.ActionResult> results = new ArrayList<>();
     final List<EntityEvent> events = new ArrayList<>();
@@ -25,6 +24,7 @@ final class FakeAvatar implements PublishedEntity {
     /** The region that owns the avatar or is about to; 0 when offline. */
     int regionId;
 
+    Roster roster;
     int x;
     int y;
     int heading;
@@ -63,6 +63,10 @@ final class FakeAvatar implements PublishedEntity {
                         new EntityEvent.Teleported(id, lastInputSequence, destination.x() - x, destination.y() - y, 0));
                 x = destination.x();
                 y = destination.y();
+            }
+            case Action.LeaveGroup _ -> {
+                roster = Roster.NONE;
+                events.add(new EntityEvent.GroupChanged(roster));
             }
             case Action.Logout _ -> loggingOut = true;
             default -> {}

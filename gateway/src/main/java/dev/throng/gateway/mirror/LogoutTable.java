@@ -17,10 +17,11 @@ public final class LogoutTable {
     private record Logout(
             int regionId, @Nullable EntityState state, long frameNumber, long reportedMs, long runningNs) {}
 
-    /** What a home shard last answered about an avatar. {@code lastVersion} is that of its last logout, if it is offline. */
-    public record HomeAnswer(boolean offline, long lastVersion, long receivedMs, long runningNs) {}
+    /** What a home shard last answered about an avatar. {@code lastVersion} is that of its last logout, if it is offline.
+     * {@code loginMs} is when the home shard applied its latest login, or {@link Long#MAX_VALUE} if it has no such time. */
+    public record HomeAnswer(boolean offline, long lastVersion, long loginMs, long receivedMs, long runningNs) {}
 
-    private record LogoutTime(long timeMs, long runningNs) {}
+    private record LogoutTime(long timeMs, boolean inherited, long runningNs) {}
 
     private final Map<Key, Logout> logouts = new ConcurrentHashMap<>();
     private final Map<Key, LogoutTime> logoutTimes = new ConcurrentHashMap<>();
@@ -51,10 +52,16 @@ public final class LogoutTable {
         return region == null || region.progress.confirmedMs() < logout.reportedMs;
     }
 
-    /** Returns when the home shard applied the logout, or {@link Mirror#NEVER_MS} if no report has dated it. */
+    /** Returns the latest time at which the home shard can have committed the logout, or {@link Mirror#NEVER_MS} without a report. */
     public long findLogoutTimeMs(long avatarId, long version) {
         LogoutTime time = logoutTimes.get(new Key(avatarId, version));
         return time == null ? Mirror.NEVER_MS : time.timeMs;
+    }
+
+    /** Returns whether {@link #findLogoutTimeMs} stems from a follower or a replay, and so can be far too late. */
+    public boolean isLogoutTimeInherited(long avatarId, long version) {
+        LogoutTime time = logoutTimes.get(new Key(avatarId, version));
+        return time != null && time.inherited;
     }
 
     public @Nullable HomeAnswer findHomeAnswer(long avatarId) {
@@ -62,8 +69,12 @@ public final class LogoutTable {
     }
 
     void addHomeAnswer(WorldNotice.Located located, long nowMs, long runningNs) {
+        long loginMs = located.loginAgeMs() == WorldNotice.Located.NO_RECENT_LOGIN
+                ? Long.MAX_VALUE
+                : nowMs - located.loginAgeMs();
         homeAnswersByAvatarId.put(
-                located.avatarId(), new HomeAnswer(located.regionId() == 0, located.lastVersion(), nowMs, runningNs));
+                located.avatarId(),
+                new HomeAnswer(located.regionId() == 0, located.lastVersion(), loginMs, nowMs, runningNs));
     }
 
     void addLogout(EntityState state, long frameNumber, long runningNs) {
@@ -75,9 +86,10 @@ public final class LogoutTable {
     /** Returns whether the mirror lacks the logout's version. */
     boolean addReport(WorldNotice.LoggedOut report, long nowMs, long runningNs) {
         var key = new Key(report.avatarId(), report.version());
-        if (report.ageMs() != WorldNotice.LoggedOut.UNKNOWN_AGE_MS) {
-            logoutTimes.put(key, new LogoutTime(nowMs - report.ageMs(), runningNs));
-        }
+        logoutTimes.merge(
+                key,
+                new LogoutTime(nowMs - report.ageMs(), report.inherited(), runningNs),
+                (known, reported) -> reported.inherited && !known.inherited ? known : reported);
         return logouts.computeIfAbsent(key, _ -> new Logout(report.regionId(), null, 0, nowMs, runningNs)).state
                 == null;
     }

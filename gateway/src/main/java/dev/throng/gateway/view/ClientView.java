@@ -67,6 +67,7 @@ public final class ClientView {
     private int ownRegionId;
     private long position;
     private long reportedVersion;
+    private long mirroredGroupId;
     private long writableNs;
     private long epoch;
     private boolean started;
@@ -99,6 +100,7 @@ public final class ClientView {
         attachedVersion = state.version();
         ownRegionId = attached.regionId();
         reportedVersion = attachedVersion - 1;
+        mirroredGroupId = state.roster().groupId();
         openedMs = nowMs;
         sessionStartMs = context.mirror.toMs(owner.getStartNs());
         resumed = !cursor.isEmpty();
@@ -242,8 +244,8 @@ public final class ClientView {
             return 0;
         }
         readOwnAvatar();
-        if (own.status == EntityStatus.GONE && isOwnAvatarMirrored()) {
-            logoutMs = Math.min(logoutMs, nowMs);
+        if (isOwnAvatarMirrored()) {
+            checkMembership(nowMs);
         }
         if (nowMs + HALF_TICK_MS >= nextDemandMs) {
             nextDemandMs = nowMs + DEMAND_INTERVAL_MS;
@@ -278,6 +280,18 @@ public final class ClientView {
             onFrameSent(nowMs);
         }
         return frameBytes;
+    }
+
+    /** Reads the own avatar's latest version, which a view that is behind has not sent. */
+    private void checkMembership(long nowMs) {
+        if (!own.isInWorld()) {
+            logoutMs = Math.min(logoutMs, nowMs);
+        }
+        long groupId = own.isInWorld() ? own.base.groupId : 0;
+        if (groupId != mirroredGroupId) {
+            mirroredGroupId = groupId;
+            owner.onMirroredGroupChange(groupId);
+        }
     }
 
     private void onUnwritable(long nowMs) {

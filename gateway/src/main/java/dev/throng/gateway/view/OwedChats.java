@@ -468,10 +468,14 @@ final class OwedChats {
         }
         long loginMs = resumed ? ownHistory.getLoginMs() : openedMs;
         boolean loginTimeUnreliable = ownHistory.mayFollowLogin(notice);
-        long sinceMs = loginTimeUnreliable ? open.sinceMs : resumed ? Math.max(open.sinceMs, loginMs) : loginMs;
+        // A follower that lags dates the login too late, so only the home shard's time shows that a chat precedes it.
+        boolean sinceConfirmed = loginTimeUnreliable || ownHistory.tryConfirmLoginTime();
+        long sinceMs = loginTimeUnreliable
+                ? open.sinceMs
+                : resumed ? Math.max(open.sinceMs, ownHistory.findEarliestLoginMs()) : loginMs;
         long latestChatTimeMs = context.history.findLatestTimeMs(notice.lastFrame());
         if (latestChatTimeMs < sinceMs) {
-            return true;
+            return sinceConfirmed;
         }
         EntitySnapshot speaker = context.memberSnapshot;
         context.table.readEntity(notice.speakerId(), EntityTable.NO_HANDLE, speaker);
@@ -483,12 +487,13 @@ final class OwedChats {
             if (search.pending) {
                 return false;
             } else if (complete && search.owedVersion > notice.lastVersion()) {
-                open.outsideMembership =
-                        search.entryState != null && search.entryState.version() < notice.lastVersion();
-                return true;
+                open.outsideMembership = sinceConfirmed
+                        && search.entryState != null
+                        && search.entryState.version() < notice.lastVersion();
+                return sinceConfirmed;
             } else if (complete) {
                 open.chatTimeMs = search.chatTimeMs;
-                resetRequired |= loginTimeUnreliable && search.chatTimeMs < loginMs;
+                resetRequired |= search.chatTimeMs < loginMs;
                 resetRequired |= open.entryEndVersion == 0 && firstTier.containsEntity(notice.speakerId());
                 interests.addFormerMember(notice.speakerId());
                 return false;

@@ -3,6 +3,7 @@ package dev.throng.gateway.view;
 import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.mirror.EntityStatus;
 import dev.throng.gateway.mirror.HistoryReader;
+import dev.throng.gateway.mirror.LogoutTable;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.stream.VersionRecord;
 import dev.throng.protocol.game.EntityEvent;
@@ -12,6 +13,7 @@ import dev.throng.protocol.node.MembershipChange;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** What a resumed view learns from its own avatar's versions before the resume, since a cursor has no times. */
 final class OwnHistory {
@@ -34,6 +36,7 @@ final class OwnHistory {
     private long loginMs = Mirror.NEVER_MS;
     private boolean loginUndated;
     private boolean cursorRecent;
+    private boolean homeAsked;
 
     OwnHistory(ViewContext context, Interests interests, long cursorVersion, long openedMs) {
         this.context = context;
@@ -144,6 +147,28 @@ final class OwnHistory {
     boolean mayFollowLogin(ChatNotice notice) {
         return followerTimesMsByNotice.getOrDefault(notice, Mirror.NEVER_MS) - ChatNotice.Key.DELAY_MS
                 >= followerLoginMs;
+    }
+
+    /** Returns {@link #getLoginMs}, or the home shard's time of the login if that is earlier than a follower's. */
+    long findEarliestLoginMs() {
+        LogoutTable.HomeAnswer answer = findHomeAnswer();
+        return answer == null ? loginMs : Math.min(loginMs, answer.loginMs());
+    }
+
+    /** Returns whether {@link #findEarliestLoginMs} is final. Otherwise it asks the home shard. */
+    boolean tryConfirmLoginTime() {
+        boolean confirmed = followerLoginMs == Long.MAX_VALUE || findHomeAnswer() != null;
+        if (!confirmed) {
+            context.demand.addAbsentAvatar(interests.getAvatarId(), !homeAsked);
+            homeAsked = true;
+        }
+        return confirmed;
+    }
+
+    /** Returns null unless a follower has dated the login, and the home shard has answered since the view was opened. */
+    private LogoutTable.@Nullable HomeAnswer findHomeAnswer() {
+        LogoutTable.HomeAnswer answer = context.mirror.logouts.findHomeAnswer(interests.getAvatarId());
+        return followerLoginMs != Long.MAX_VALUE && answer != null && answer.receivedMs() >= openedMs ? answer : null;
     }
 
     /** Returns the earliest time of the cursor's own version, or {@link Mirror#NEVER_MS} if that precedes the lookback or was replayed. */

@@ -19,6 +19,12 @@ final class UnreadSessions {
     /** The previous view has stored a notice for any unread session that ended this long before its cursor. */
     private static final long NOTICE_STORAGE_DELAY_MS = 2 * READ_TIMEOUT_MS;
 
+    /**
+     * Replaces {@link #READ_TIMEOUT_MS} for a logout that a replay can have dated far too late. A region that answers sooner still has
+     * the frames of an absence of 5 s.
+     */
+    private static final long INHERITED_READ_TIMEOUT_MS = 3_000;
+
     private static final long NO_TIME_MS = Long.MAX_VALUE;
 
     private static final class Member {
@@ -72,7 +78,8 @@ final class UnreadSessions {
             member.firstAnswerMs = nowMs;
             membersById.put(avatarId, member);
         }
-        if (member.firstLogoutVersion > checkedVersion && nowMs - member.firstAnswerMs >= READ_TIMEOUT_MS) {
+        if (member.firstLogoutVersion > checkedVersion
+                && nowMs - member.firstAnswerMs >= findReadTimeoutMs(avatarId, member)) {
             checkFirstLogout(avatarId, member);
         }
         long readVersion = Math.max(member.knownVersion, checkedVersion);
@@ -102,6 +109,12 @@ final class UnreadSessions {
     void removeMember(long avatarId) {
         membersById.remove(avatarId);
         owedChats.closeUnboundedNotices(avatarId);
+    }
+
+    private long findReadTimeoutMs(long avatarId, Member member) {
+        return logouts.isLogoutTimeInherited(avatarId, member.firstLogoutVersion)
+                ? INHERITED_READ_TIMEOUT_MS
+                : READ_TIMEOUT_MS;
     }
 
     /** Opens a notice if the session of the first answer can have ended in the client's absence, and its region is silent. */

@@ -104,6 +104,7 @@ class LogoutCatchUpTest {
         member.addEvent(new EntityEvent.Teleported(2, 1, 1_000_000, 0, 0));
         world.runFor(500);
 
+        assertThat(client.mirroredGroupIds).as("groups for voice").endsWith(0L);
         client.writable = true;
         world.runFor(500);
 

@@ -891,9 +891,61 @@ class ViewChatTest {
     }
 
     @Test
-    @ExpectedFailure("neither the chat nor a reset")
     void reportsExpiredChatWithoutNoticeOfSessionBeforeHomeFailover() {
         assertExpiredSessionWithinDisconnectionIsReported(true);
+    }
+
+    /** The second view takes a logout over 2 s before its cursor as read, and the first has ended before it could open a notice. */
+    @Test
+    @ExpectedFailure("neither the chat nor a reset")
+    void reportsExpiredChatWithoutNoticeOfEndedSessionAfterTwoResumes() {
+        CheckedClient client = connectListener();
+        client.disconnect();
+        sendChatOfUnreachableSession(new Roster(7, 1, List.of(2L)));
+        world.runFor(3_000);
+        client.connect(1);
+        world.runFor(500);
+        client.connect(1);
+        world.runFor(11_000);
+        world.network.blocked = (_, _) -> false;
+        assertChatOrReset(client);
+    }
+
+    /** A home shard's leader that starts from a later snapshot, or has got the speaker in a split, has no report of the logout. */
+    @Test
+    @ExpectedFailure("neither the chat nor a reset")
+    void reportsChatWithoutNoticeOfSessionWhoseLogoutHasNoReport() {
+        CheckedClient client = connectListener();
+        client.disconnect();
+        logInSpeaker(FAR_X);
+        speaker.roster = new Roster(7, 1, List.of(2L));
+        sendChats(1);
+        logOutSpeaker();
+        speaker.removeLogoutReports();
+        client.connect(1);
+        assertChatOrReset(client);
+    }
+
+    /** The region no longer has the logout. A replay dates it within the absence, so the region must then answer within 3 s. */
+    @ParameterizedTest
+    @CsvSource({"false, 12000", "true, 2500"})
+    void oldLogoutCausesNoResetAfterHomeFailover(boolean replays, int silenceMs) {
+        logInSpeaker(FAR_X);
+        logOutSpeaker();
+        world.runFor(13_000);
+        CheckedClient client = world.connectClient(listener, 2);
+        world.runFor(1_000);
+        if (replays) {
+            world.restartHomeLeader();
+        } else {
+            world.changeHomeLeader();
+        }
+        world.network.blocked = (senderId, _) -> senderId == 2;
+        client.connect(1);
+        world.runFor(silenceMs);
+        world.network.blocked = (_, _) -> false;
+        world.runFor(12_000);
+        assertReceivedAll(client);
     }
 
     @Test
@@ -1137,7 +1189,6 @@ class ViewChatTest {
     }
 
     @Test
-    @ExpectedFailure("neither the chat nor a reset")
     void deliversRestoredChatWithoutNoticeOfOfflineSpeakerAfterHomeFailover() {
         assertChatOrReset(resumeAfterChatWithoutNotice(true, true));
     }
@@ -1325,9 +1376,16 @@ class ViewChatTest {
     }
 
     @Test
-    @ExpectedFailure("neither the chat nor a reset")
     void deliversChatAfterLoginIfLaggingFollowerTakesOverBeforeNotice() {
         assertChatOrReset(resumeAfterLaggingFollowerTakesOver(700, 800));
+    }
+
+    @Test
+    @ExpectedFailure("neither the chat nor a reset")
+    void deliversChatAfterLoginThatRegionAndHomeShardHaveDatedLate() {
+        CheckedClient client = resumeAfterLaggingFollowerTakesOver(700, 800);
+        world.restartHomeLeader();
+        assertChatOrReset(client);
     }
 
     /** The cursor lacks the speaker, and precedes the notice. */

@@ -25,12 +25,16 @@ public sealed interface WorldNotice {
      * means offline; from a region it means unknown, which includes an avatar that is still on its way there.
      *
      * @param lastVersion if the home shard reports the avatar offline, the version of its last logout, and otherwise 0
+     * @param loginAgeMs the time since the home shard's replica applied the avatar's latest login, or {@link #NO_RECENT_LOGIN}
      */
     @Tag(3)
-    record Located(int senderShardId, long avatarId, int regionId, long ownershipEpoch, long lastVersion)
+    record Located(
+            int senderShardId, long avatarId, int regionId, long ownershipEpoch, long lastVersion, int loginAgeMs)
             implements WorldNotice {
+        public static final int NO_RECENT_LOGIN = -1;
+
         public Located(int senderShardId, long avatarId, int regionId, long ownershipEpoch) {
-            this(senderShardId, avatarId, regionId, ownershipEpoch, 0);
+            this(senderShardId, avatarId, regionId, ownershipEpoch, 0, NO_RECENT_LOGIN);
         }
     }
 
@@ -97,18 +101,17 @@ public sealed interface WorldNotice {
     /**
      * A recent session of the avatar ended with {@code version} in {@code regionId}. It precedes the home shard's {@link Located}.
      *
-     * @param ageMs the time since the home shard's leader applied the logout, or {@link #UNKNOWN_AGE_MS} if an earlier leader did
+     * @param ageMs the time since the home shard's leader applied the logout
+     * @param inherited whether it did so as a follower or in a replay, so that the logout can be older
      */
     @Tag(20)
-    record LoggedOut(long avatarId, int regionId, long version, int ageMs) implements WorldNotice {
-        public static final int UNKNOWN_AGE_MS = Integer.MAX_VALUE;
-
+    record LoggedOut(long avatarId, int regionId, long version, int ageMs, boolean inherited) implements WorldNotice {
         public LoggedOut(long avatarId, int regionId, long version) {
-            this(avatarId, regionId, version, UNKNOWN_AGE_MS);
+            this(avatarId, regionId, version, 0, false);
         }
 
-        public LoggedOut withAge(int newAgeMs) {
-            return new LoggedOut(avatarId, regionId, version, newAgeMs);
+        public LoggedOut withAge(int newAgeMs, boolean newInherited) {
+            return new LoggedOut(avatarId, regionId, version, newAgeMs, newInherited);
         }
     }
 

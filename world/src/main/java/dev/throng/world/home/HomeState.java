@@ -73,6 +73,10 @@ public final class HomeState implements ShardState {
 
     private final HomeSplit split;
     private final RecentLogouts recentLogouts = new RecentLogouts();
+    private final RecentLogins recentLogins = new RecentLogins();
+
+    /** When this replica applied the current entry. Not replicated. */
+    private long applyTimeNs;
 
     /** The shards whose messages were rejected since {@link #takeRedirects}. Not replicated. */
     private final Set<Integer> rejectedSourceIds = new TreeSet<>();
@@ -123,6 +127,11 @@ public final class HomeState implements ShardState {
     }
 
     @Override
+    public void setApplyTime(long nowNs) {
+        applyTimeNs = nowNs;
+    }
+
+    @Override
     public boolean admitMessage(int sourceShardId, ChannelMessage message) {
         boolean admitted = !(message instanceof ChannelMessage.Addressed addressed) || ownsId(addressed.getSubjectId());
         // A child's range is on its way, and the source repeats the message.
@@ -139,9 +148,8 @@ public final class HomeState implements ShardState {
                 var avatar = (Avatar) Entity.read(new ByteReader(handoff.entity()));
                 recentLogouts.addLogout(
                         new WorldNotice.LoggedOut(avatar.id(), sourceShardId, avatar.version()),
-                        outbox.getEntryFormatVersion() >= 5
-                                ? avatar.takeSessionEnd(sourceShardId)
-                                : SessionEnd.UNKNOWN);
+                        outbox.getEntryFormatVersion() >= 5 ? avatar.takeSessionEnd(sourceShardId) : SessionEnd.UNKNOWN,
+                        applyTimeNs);
                 logOut(avatar);
             }
             case ChannelMessage.Installed installed -> {
@@ -288,6 +296,10 @@ public final class HomeState implements ShardState {
 
     int getShardId() {
         return outbox.getShardId();
+    }
+
+    RecentLogins getRecentLogins() {
+        return recentLogins;
     }
 
     RecentLogouts getRecentLogouts() {
@@ -489,6 +501,7 @@ public final class HomeState implements ShardState {
             return;
         }
         Avatar avatar = removeOrCreateAvatar(avatarId);
+        recentLogins.addLogin(avatarId, applyTimeNs);
         avatar.spawn(spawn);
         tokenApplier.accept(avatar);
         interactions.getMemberships().reportPresence(avatar, true);

@@ -268,12 +268,19 @@ final class Logins {
             return;
         }
         HomeState.Location location = state.findLocation(avatarId);
+        int loginAgeMs = state.getRecentLogins().findAgeMs(avatarId, context.nanoTime());
         context.sendToGateway(
                 gatewayNodeId,
                 location == null
-                        ? new WorldNotice.Located(state.getShardId(), avatarId, 0, 0, state.findLastVersion(avatarId))
+                        ? new WorldNotice.Located(
+                                state.getShardId(), avatarId, 0, 0, state.findLastVersion(avatarId), loginAgeMs)
                         : new WorldNotice.Located(
-                                state.getShardId(), avatarId, location.regionId(), location.ownershipEpoch()));
+                                state.getShardId(),
+                                avatarId,
+                                location.regionId(),
+                                location.ownershipEpoch(),
+                                0,
+                                loginAgeMs));
     }
 
     void advanceAll() {

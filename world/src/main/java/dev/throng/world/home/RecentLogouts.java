@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Where a home shard's avatars have logged out lately, so that a gateway can find the frames of a session that it did not follow. It
- * is not replicated state: each replica records what it applies, and the leader dates and expires the entries.
+ * is not replicated state: each replica records what it applies, and when, and the leader expires the entries.
  */
 final class RecentLogouts {
     /** Regions retain their frames for this long. */
@@ -20,15 +20,14 @@ final class RecentLogouts {
     /** Bounds a follower's memory, and exceeds the logouts of one entry. */
     private static final int MAX_UNDATED_COUNT = 4_096;
 
-    private record Logout(WorldNotice.LoggedOut report, SessionEnd end) {}
+    private record Logout(WorldNotice.LoggedOut report, SessionEnd end, long appliedNs) {}
 
-    /** An {@code inherited} logout can have been applied at any time before {@code timeNs}. */
+    /** It is retained from {@code timeNs}. An {@code inherited} logout can have been committed long before it was applied. */
     private record DatedLogout(Logout logout, long timeNs, boolean inherited) {
         WorldNotice.LoggedOut createReport(long nowNs) {
-            return inherited
-                    ? logout.report
-                    : logout.report.withAge(
-                            Math.clamp(TimeUnit.NANOSECONDS.toMillis(nowNs - timeNs), 0, Integer.MAX_VALUE));
+            return logout.report.withAge(
+                    Math.clamp(TimeUnit.NANOSECONDS.toMillis(nowNs - logout.appliedNs), 0, Integer.MAX_VALUE),
+                    inherited);
         }
     }
 
@@ -36,8 +35,8 @@ final class RecentLogouts {
     private final ArrayDeque<DatedLogout> dated = new ArrayDeque<>();
     private final Map<Long, List<DatedLogout>> datedByAvatarId = new HashMap<>();
 
-    void addLogout(WorldNotice.LoggedOut report, SessionEnd end) {
-        undated.add(new Logout(report, end));
+    void addLogout(WorldNotice.LoggedOut report, SessionEnd end, long appliedNs) {
+        undated.add(new Logout(report, end, appliedNs));
         if (undated.size() > MAX_UNDATED_COUNT) {
             undated.remove();
         }

@@ -93,6 +93,7 @@ public final class ShardReplica implements StateMachine {
         }
         long previousCallCount = rules.getJarCallCount();
         outbox.setEntryFormatVersion(entry.formatVersion());
+        state.setApplyTime(lastApplyNs);
         Channels channels = outbox.getChannels();
         entry.acknowledgements().forEach(channels::acknowledge);
         for (Channels.Batch batch : entry.batches()) {

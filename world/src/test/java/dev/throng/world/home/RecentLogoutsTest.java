@@ -53,11 +53,13 @@ class RecentLogoutsTest {
     @Test
     void newLeaderReportsRegionOfLogoutForTenSeconds() {
         Entity online = applyLoginAndLogout();
+        nowNs += TimeUnit.SECONDS.toNanos(20);
         var leader = new HomeLeader(context, state);
         var offline = new WorldNotice.Located(homeId, AVATAR_ID, 0, 0);
 
         assertThat(locateAvatar(leader))
-                .containsExactly(new WorldNotice.LoggedOut(AVATAR_ID, REGION_ID, online.version()), offline);
+                .containsExactly(
+                        new WorldNotice.LoggedOut(AVATAR_ID, REGION_ID, online.version(), 20_000, true), offline);
         nowNs += TimeUnit.SECONDS.toNanos(11);
         assertThat(locateAvatar(leader)).containsExactly(offline);
     }
@@ -70,10 +72,21 @@ class RecentLogoutsTest {
         nowNs += TimeUnit.SECONDS.toNanos(3);
 
         assertThat(locateAvatar(leader))
-                .startsWith(new WorldNotice.LoggedOut(AVATAR_ID, REGION_ID, online.version(), 3_000));
+                .startsWith(new WorldNotice.LoggedOut(AVATAR_ID, REGION_ID, online.version(), 3_000, false));
+    }
+
+    @Test
+    void newLeaderReportsAgeOfRecentLogin() {
+        nowNs += TimeUnit.SECONDS.toNanos(5);
+        applyLoginAndLogout();
+        nowNs += TimeUnit.SECONDS.toNanos(3);
+
+        assertThat(locateAvatar(new HomeLeader(context, state)))
+                .endsWith(new WorldNotice.Located(homeId, AVATAR_ID, 0, 0, 0, 3_000));
     }
 
     private Entity applyLoginAndLogout() {
+        state.setApplyTime(nowNs);
         var login = new Command.LogIn(
                 new Identity(AVATAR_ID, false, Roster.NONE), Roster.NONE, new Position(1, 1, 0), REGION_ID, 0);
         state.finishEntry(new Entry(
