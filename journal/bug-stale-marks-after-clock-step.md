@@ -14,4 +14,4 @@ For up to 150 ms it leaves entries from before the stall unmarked, and its frame
 **Cost.** No entity enters a view during the grace. A step of under 1.2 s is no stall, and can still mark entries until the next renewal, for up to 400 ms.
 
 **Open.** `marksNothingAfterShortStepOfGatewayClock` is an expected failure: a step of 200 ms or 1 s causes 50 marks in a view of 50 avatars. An earlier renewal would only shorten them.
-A grace after every gap of over 135 ms would also start on a late session thread or an idle one, and no entity enters a view during it. Neither was tried.
+A grace after every gap of over 135 ms would also start on a late session thread, and no entity enters a view during it. Neither was tried.

@@ -66,6 +66,8 @@ peak lasted over 20 s. The timeout is now 45 s.
 
 After these changes, `three-crowds` 16 0.5 150 passed in the whole simulator on seeds 64, 65 and 67. Seed 66 was charged 32 moves against a limit of 20, which was [the checker's error](placement-ablation.md).
 Before the edge was pinned, `drift` 20 0.1 600 passed on seed 61, and none of seeds 1 to 100 of `venue-after-partition` missed P7. Thirteen of those missed P3.
+Which seeds missed it, and why, was not recorded. At 9569719 seeds 1 to 40 passed, and at fbbf525f seeds 41 to 80 did, with `./throng simulate --scenario benchmarks/venue-after-partition.json --nodes 7 --node-capacity 200 --seed K`.
+At the former rate, 40 seeds would all pass with a probability of 0.4%. Seeds 81 to 100 were not rerun.
 
 ## Bursts
 
