@@ -11,4 +11,4 @@ With 100 empty nodes and grants after 400 ms, it took 28.75 s. Whether the teste
 
 **Test.** `ReservationSearchTest.searchEndsAlthoughEveryGrantIsSlow`, whose four cases of over 300 ms failed before. It was not run on real processes.
 
-**Cost.** An overdue search waits up to 2.5 s for a node that grants nothing. A login with such slow grants still misses its 5 s.
+**Cost.** An overdue search waits up to 2.5 s for a node that grants nothing. A login with such slow grants still misses its 5 s, which the expected failure `loginWithSlowGrantsIsAnsweredWithinFiveSeconds` shows.

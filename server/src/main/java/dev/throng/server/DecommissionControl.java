@@ -1,6 +1,7 @@
 package dev.throng.server;
 
 import dev.throng.server.admin.ApiException;
+import dev.throng.world.cluster.NodeLifecycle;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,13 +29,15 @@ final class DecommissionControl {
     /** It is idempotent. Cancelling also ends a drain. */
     synchronized void setDecommissioning(NodeComponents components, boolean decommissioning) {
         if (decommissioning && !data.isDecommissioning()) {
-            String reason = zooKeeperMember
-                    ? "it runs a member of the embedded ZooKeeper ensemble, whose members are fixed by --ensemble"
-                    : components.findDecommissionBlockedReason();
-            if (reason != null) {
+            NodeLifecycle.Refusal refusal = zooKeeperMember
+                    ? new NodeLifecycle.Refusal(
+                            "it runs a member of the embedded ZooKeeper ensemble, whose members are fixed by --ensemble",
+                            false)
+                    : components.findDecommissionRefusal();
+            if (refusal != null) {
                 throw new ApiException(
-                        ApiException.CONFLICT,
-                        "nodeId=%d cannot be decommissioned: %s".formatted(components.getNodeId(), reason));
+                        refusal.retryable() ? ApiException.UNAVAILABLE : ApiException.CONFLICT,
+                        "nodeId=%d cannot be decommissioned: %s".formatted(components.getNodeId(), refusal.reason()));
             }
         }
         try {

@@ -6,6 +6,7 @@ import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.server.net.PeerTransport;
 import dev.throng.world.GrantResult;
 import dev.throng.world.WorldNode;
+import dev.throng.world.cluster.NodeLifecycle;
 import dev.throng.world.cluster.ShardAvailability;
 import java.time.Duration;
 import java.util.List;
@@ -125,10 +126,9 @@ final class NodeComponents extends Components {
         setDraining(decommissioning);
     }
 
-    @Nullable
-    String findDecommissionBlockedReason() {
+    NodeLifecycle.@Nullable Refusal findDecommissionRefusal() {
         return callDirectoryThread(
-                        () -> Optional.ofNullable(world.getLifecycle().findBlockedReason()))
+                        () -> Optional.ofNullable(world.getLifecycle().findRefusal()))
                 .orElse(null);
     }
 }

@@ -101,7 +101,7 @@ public final class WorldNode implements Component {
         this.host = hostFactory.start(environment, node, context.getDirectory(), this::createStateMachine);
         this.availability = new ShardAvailability(
                 context.getNodeId(), context.getDirectory(), context::nanoTime, gossip::findConnectedSinceNs);
-        this.lifecycle = new NodeLifecycle(context, advertiser, availability, host);
+        this.lifecycle = new NodeLifecycle(context, advertiser, availability, host, gossip::findConnectedSinceNs);
     }
 
     @Override

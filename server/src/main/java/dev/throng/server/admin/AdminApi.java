@@ -9,10 +9,12 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.Json;
 import dev.throng.server.security.Credentials;
+import dev.throng.world.GrantResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,10 @@ public final class AdminApi {
     /** The lifetime of a login token that an operator issues for the viewer. */
     public static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
 
+    /** A waiting grant holds one of the port's 512 connections. The others remain for probes and metrics. */
+    static final int MAX_CONCURRENT_GRANTS = 448;
+
+    private final Semaphore grantPermits = new Semaphore(MAX_CONCURRENT_GRANTS);
     private final NodeControl node;
     private final DuplicateProcessGuard guard;
     private final JwtTokens tokens;
@@ -99,7 +105,7 @@ public final class AdminApi {
     private void grantItem(AdminMessages.ItemGrant grant) {
         Limits.requireRange("avatarId", grant.avatarId(), 1, Ids.MAX_STUDIO_ID);
         Limits.requireRange("itemId", grant.itemId(), Ids.MIN_GRANTED_ITEM_ID, Ids.MIN_ALLOCATED_ID - 1);
-        switch (node.grantItem(grant.avatarId(), grant.itemId())) {
+        switch (waitForGrant(grant)) {
             case GRANTED -> {}
             case GRANTED_TO_ANOTHER_AVATAR ->
                 throw new ApiException(
@@ -109,6 +115,20 @@ public final class AdminApi {
                         ApiException.CONFLICT,
                         "itemId=%d was not granted: the inventory of avatarId=%d has reached the limit of %d items"
                                 .formatted(grant.itemId(), grant.avatarId(), Limits.MAX_GRANTED_INVENTORY_SIZE));
+        }
+    }
+
+    private GrantResult waitForGrant(AdminMessages.ItemGrant grant) {
+        if (!grantPermits.tryAcquire()) {
+            throw new ApiException(
+                    ApiException.UNAVAILABLE,
+                    "maxConcurrentGrants=%d are waiting at this node; repeat the request later"
+                            .formatted(MAX_CONCURRENT_GRANTS));
+        }
+        try {
+            return node.grantItem(grant.avatarId(), grant.itemId());
+        } finally {
+            grantPermits.release();
         }
     }
 

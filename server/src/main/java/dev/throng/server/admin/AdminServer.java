@@ -156,6 +156,10 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private static void sendError(HttpExchange exchange, int status, @Nullable String message) throws IOException {
+        if (status == ApiException.UNAVAILABLE) {
+            // Callers that wait to retry would otherwise fill the connection limit with idle connections.
+            exchange.getResponseHeaders().set("Connection", "close");
+        }
         send(exchange, status, Response.ofJson(Map.of("error", String.valueOf(message))));
     }
 

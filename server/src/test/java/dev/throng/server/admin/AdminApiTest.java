@@ -24,16 +24,20 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -63,6 +67,7 @@ class AdminApiTest {
         volatile GossipView view = new GossipView(List.of(), List.of(), List.of());
         volatile boolean serving = true;
         volatile long clusterId = 42;
+        volatile Runnable onGrant = () -> {};
 
         @Override
         public long findClusterId() {
@@ -136,6 +141,7 @@ class AdminApiTest {
         @Override
         public GrantResult grantItem(long avatarId, long itemId) {
             calls.add("grant " + avatarId);
+            onGrant.run();
             return grantResult;
         }
 
@@ -367,6 +373,38 @@ class AdminApiTest {
 
         assertThat(response.statusCode()).isEqualTo(409);
         assertThat(response.body()).contains("was not granted", "avatarId=1", "65536 items");
+    }
+
+    @Test
+    void refusesExcessGrantAndClosesItsConnection() throws Exception {
+        String body = "{\"avatarId\":1,\"itemId\":17592186044416}";
+        AdminServer.Route route = Objects.requireNonNull(routes.get("POST /api/items"));
+        var started = new Semaphore(0);
+        var outageEnd = new CompletableFuture<Boolean>();
+        control.onGrant = () -> {
+            started.release();
+            outageEnd.join();
+            throw new ApiException(ApiException.UNAVAILABLE, "the grant timed out");
+        };
+        try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                for (int index = 0; index < AdminApi.MAX_CONCURRENT_GRANTS; index++) {
+                    var _ = executor.submit(() -> route.answer(body.getBytes(StandardCharsets.UTF_8)));
+                }
+                assertThat(started.tryAcquire(AdminApi.MAX_CONCURRENT_GRANTS, 1, TimeUnit.MINUTES))
+                        .isTrue();
+                control.onGrant = () -> {};
+
+                var response = sendAsAdmin("POST /api/items", body);
+
+                assertThat(response.statusCode()).isEqualTo(503);
+                assertThat(response.body()).contains("maxConcurrentGrants=448");
+                assertThat(response.headers().firstValue("Connection")).contains("close");
+            } finally {
+                outageEnd.complete(true);
+            }
+        }
+        assertThat(sendAsAdmin("POST /api/items", body).statusCode()).isEqualTo(200);
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.throng.protocol.node.NodeState;
 import dev.throng.protocol.node.UnavailableShard;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.testing.ExpectedFailure;
+import dev.throng.world.cluster.NodeLifecycle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +56,29 @@ class NodeRemovalTest {
 
             assertWorldIsWhole();
         }
+    }
+
+    @Test
+    void startingNodeReportsNoShortageOfFailureDomains() {
+        startCluster(1);
+        WorldCluster.Node node = addedNodes.getFirst();
+        node.kill();
+        runSeconds(5);
+        node.restart();
+        NodeLifecycle lifecycle = node.getWorld().getLifecycle();
+        node.setDecommissioning(true);
+
+        assertThat(lifecycle.findRefusal()).isNotNull();
+        for (int step = 0; step < 3_000; step++) {
+            NodeLifecycle.Refusal refusal = lifecycle.findRefusal();
+            assertThat(refusal == null || refusal.retryable())
+                    .as("step=%d: %s", step, refusal)
+                    .isTrue();
+            WorldStatus.Decommission progress = lifecycle.findDecommission();
+            assertThat(progress == null ? null : progress.blockedReason()).isNull();
+            run.loop.runFor(TimeUnit.MILLISECONDS.toNanos(1));
+        }
+        assertThat(lifecycle.findRefusal()).isNull();
     }
 
     @Test

@@ -5,24 +5,37 @@ import dev.throng.protocol.node.NodeState;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.ShardHost;
 import dev.throng.world.shard.NodeContext;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a node's {@link NodeState} from the operator's requests and the replicas that the node still has. */
 public final class NodeLifecycle {
+    /** How long after its first contact with a peer a node expects the advertisements of the other listed nodes. */
+    private static final long DISCOVERY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
     private final NodeContext context;
     private final Advertiser advertiser;
     private final ShardAvailability availability;
     private final ShardHost host;
+    private final Supplier<OptionalLong> connectedSinceNs;
     private boolean drainRequested;
     private boolean decommissionRequested;
     private boolean decommissioned;
 
-    public NodeLifecycle(NodeContext context, Advertiser advertiser, ShardAvailability availability, ShardHost host) {
+    public NodeLifecycle(
+            NodeContext context,
+            Advertiser advertiser,
+            ShardAvailability availability,
+            ShardHost host,
+            Supplier<OptionalLong> connectedSinceNs) {
         this.context = context;
         this.advertiser = advertiser;
         this.availability = availability;
         this.host = host;
+        this.connectedSinceNs = connectedSinceNs;
     }
 
     public void setDraining(boolean draining) {
@@ -48,8 +61,35 @@ public final class NodeLifecycle {
         }
     }
 
+    /**
+     * Why a decommission cannot proceed.
+     *
+     * @param retryable whether the cause is this node's incomplete directory, not the state of the cluster
+     */
+    public record Refusal(String reason, boolean retryable) {}
+
+    /** Returns null if the other nodes can take this node's replicas. */
+    public @Nullable Refusal findRefusal() {
+        String reason = findBlockedReason();
+        if (reason == null) {
+            return null;
+        }
+        return isDirectoryIncomplete()
+                ? new Refusal(
+                        "it has just started or is cut off, and has not heard from enough nodes; repeat the request",
+                        true)
+                : new Refusal(reason, false);
+    }
+
+    private boolean isDirectoryIncomplete() {
+        OptionalLong sinceNs = connectedSinceNs.get();
+        return sinceNs.isEmpty()
+                || (context.nanoTime() - sinceNs.getAsLong() < DISCOVERY_TIMEOUT_NS
+                        && context.getDirectory().listAvailableNodes().stream().anyMatch(node -> node.sequence() == 0));
+    }
+
     /** Returns why the other nodes could not take this node's replicas, or null if they can. */
-    public @Nullable String findBlockedReason() {
+    private @Nullable String findBlockedReason() {
         long domainCount = context.getDirectory().listAvailableNodes().stream()
                 // A node with sequence 0 is only listed in the definition or the registry, and may not exist.
                 .filter(node -> node.sequence() > 0 && node.descriptor().nodeId() != context.getNodeId())
@@ -65,7 +105,9 @@ public final class NodeLifecycle {
     public WorldStatus.@Nullable Decommission findDecommission() {
         return decommissionRequested
                 ? new WorldStatus.Decommission(
-                        decommissioned, countReplicas(), decommissioned ? null : findBlockedReason())
+                        decommissioned,
+                        countReplicas(),
+                        decommissioned || isDirectoryIncomplete() ? null : findBlockedReason())
                 : null;
     }
 

@@ -12,6 +12,7 @@ import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.storage.BlobStore;
 import dev.throng.rules.GameRules;
+import dev.throng.testing.ExpectedFailure;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Outbox;
 import dev.throng.world.shard.Reservation;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -68,6 +70,12 @@ class ReservationSearchTest {
         assertThat(TimeUnit.NANOSECONDS.toMillis(nowNs))
                 .as("search duration in ms")
                 .isLessThan(maxDurationMs);
+    }
+
+    @Test
+    @ExpectedFailure("search duration in ms")
+    void loginWithSlowGrantsIsAnsweredWithinFiveSeconds() {
+        searchEndsAlthoughEveryGrantIsSlow(Reservation.Kind.ENTRY, 400, 5_000);
     }
 
     private NodeContext createContext(long grantDelayNs) {

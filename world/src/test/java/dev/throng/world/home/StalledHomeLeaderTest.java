@@ -20,6 +20,7 @@ import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Nodes repeat their requests while a home shard cannot commit. Its next entry must not grow with the stall. */
@@ -53,6 +54,33 @@ class StalledHomeLeaderTest {
 
         requestGrants(GrantRequests.MAX_COUNT_PER_ENTRY + 5);
         assertThat(collectCommands().size()).isEqualTo(5);
+    }
+
+    /** No avatar answers, as in an outage of its region. A request that the leader has dropped is proposed again. */
+    @Test
+    void onlyNewestPendingGrantRequestsAreRetained() {
+        var state = new HomeState(
+                cluster, new Outbox(homeId, cluster), GameRules.NONE, context.getMetrics(), BlobStore.HEAP);
+        var requests = new GrantRequests(context, state);
+        long itemId = LongStream.iterate(Ids.MIN_GRANTED_ITEM_ID, id -> id + 1)
+                .filter(state::ownsId)
+                .findFirst()
+                .orElseThrow();
+        state.getGrants().startGrant(new Command.StartGrant(1, itemId, 0));
+        for (int requestId = 0; requestId <= GrantRequests.MAX_PENDING_COUNT; requestId++) {
+            requests.onRequest(1, new WorldMessage.GrantRequest(homeId, requestId, 1, itemId, 0));
+            requests.collect(new ArrayList<>());
+            requests.onCommitted();
+        }
+
+        requests.onRequest(1, new WorldMessage.GrantRequest(homeId, 1, 1, itemId, 0));
+        assertThat(requests.hasPendingWork())
+                .as("the second request is proposed again")
+                .isFalse();
+        requests.onRequest(1, new WorldMessage.GrantRequest(homeId, 0, 1, itemId, 0));
+        assertThat(requests.hasPendingWork())
+                .as("the first request is proposed again")
+                .isTrue();
     }
 
     /** The directory has no capacity, so each party is refused. */
