@@ -93,6 +93,9 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     @Override
     public long sendInput(Input input) {
         requireLoggedIn();
+        if (closed) {
+            return 0;
+        }
         if (input.action() != null && actions.isFull()) {
             throw new IllegalStateException(
                     "unresolvedActions=%d has reached its limit".formatted(Limits.MAX_UNRESOLVED_ACTIONS));
@@ -114,7 +117,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
 
     @Override
     public boolean canSendInput() {
-        return !inputs.isFull();
+        return avatar != null && !closed && !inputs.isFull();
     }
 
     @Override

@@ -12,13 +12,13 @@ public interface ThrongClient {
     /**
      * Sends an input after {@link ClientListener#onLoggedIn}, and returns its sequence number. The client keeps it, and
      * resends it after a failover or reconnect, until it is acknowledged. While {@link #canSendInput} is false, it
-     * discards an input without an action, and returns 0.
+     * discards an input without an action, and returns 0. After the session's end it does so with every input.
      *
-     * @throws IllegalStateException if the input has an action and {@link #canSendAction} is false
+     * @throws IllegalStateException before the login, or if the session is open, the input has an action and {@link #canSendAction} is false
      */
     long sendInput(Input input);
 
-    /** Returns whether fewer than {@code SessionLimits.MAX_UNACKNOWLEDGED_INPUTS} inputs are unacknowledged. */
+    /** Returns whether the session is logged in and open, with fewer than {@code SessionLimits.MAX_UNACKNOWLEDGED_INPUTS} unacknowledged inputs. */
     default boolean canSendInput() {
         return true;
     }

@@ -7,7 +7,9 @@ import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.client.MessageFragments;
+import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import java.util.ArrayList;
@@ -116,6 +118,30 @@ class ClientSessionTest implements ClientLoop, ClientListener {
         assertThat(outcome).as("outcome while the link may only have stalled").isNull();
         runFor(3000);
         assertThat(outcome).isEqualTo("UNAUTHORIZED token has expired");
+    }
+
+    @Test
+    void cannotSendBeforeTheLogin() {
+        client.close();
+        client = login(new LoginOptions(List.of("1", "2"), () -> "token", SPAWN), this);
+        assertThat(client.canSendInput()).as("canSendInput before the login").isFalse();
+        assertThat(client.canSendAction()).as("canSendAction before the login").isFalse();
+
+        runFor(10);
+        assertThat(client.canSendAction()).as("canSendAction after the login").isTrue();
+    }
+
+    @Test
+    void discardsInputsAfterTheClose() {
+        var emote = new Input(0, 0, 0, 0, new Action.Emote(1));
+        assertThat(client.sendInput(emote)).isOne();
+
+        client.close();
+
+        assertThat(client.canSendInput()).as("canSendInput after the close").isFalse();
+        assertThat(client.canSendAction()).as("canSendAction after the close").isFalse();
+        assertThat(client.sendInput(emote)).isZero();
+        assertThat(client.sendInput(new Input(1, 0, 0, 0, null))).isZero();
     }
 
     @Test
