@@ -7,6 +7,7 @@ import dev.throng.gateway.mirror.EntityTable;
 import dev.throng.gateway.mirror.HistoryReader;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.stream.EntityState;
+import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.BitWriter;
 import dev.throng.protocol.codec.ByteWriter;
@@ -29,6 +30,9 @@ final class FirstTierSender {
     private static final int LATE_TICK_BYTES = 32 << 10;
 
     private static final int MAX_FRAME_LIMIT_BYTES = 1 << 20;
+
+    /** A short run ignores the frame limit, but one version can hold 17 KB of chat. Beyond this size a frame gets only plain steps. */
+    private static final int HARD_FRAME_LIMIT_BYTES = SessionLimits.MAX_GATEWAY_MESSAGE_BYTES / 2;
 
     /** An entity has left before the retained frames if its region's leader still lacks it this long after the view missed it. */
     private static final long ABSENCE_CONFIRMATION_MS = 900;
@@ -134,7 +138,9 @@ final class FirstTierSender {
         entries.encodeSteps(list, maxFrameBytes - writer.size());
         for (int index; (index = entries.writeUntilDeferred()) >= 0; ) {
             int maxVersionCount = EntryWriter.getMaxRunLength(maxFrameBytes - writer.size());
-            if (!context.recentSteps.tryWriteEntry(list, index, maxVersionCount, interests)) {
+            if (writer.size() > HARD_FRAME_LIMIT_BYTES) {
+                postponeEntry(index);
+            } else if (!context.recentSteps.tryWriteEntry(list, index, maxVersionCount, interests)) {
                 writeEntry(index, nowMs);
             }
         }
@@ -162,6 +168,15 @@ final class FirstTierSender {
         context.entries.writeStep(EntityRows.getStepCode(head));
         bits.writeNumber(own.lastInputSequence);
         return true;
+    }
+
+    /** Leaves the entry's versions to the next frame. Its row is not read, so its handle may be due for reuse and is dropped. */
+    private void postponeEntry(int index) {
+        truncated = true;
+        list.setHandle(index, EntityTable.NO_HANDLE);
+        hasUnresolvedEntry = true;
+        flagEntry(index, FirstTierList.BEHIND);
+        context.entries.writeHeader(ViewFormat.UNCHANGED);
     }
 
     private void writeEntry(int index, long nowMs) {
