@@ -256,6 +256,34 @@ test("a migration switches at the first acknowledgement after Ready, and drops r
   assert.deepEqual(gateways.events, ["voice 8 1,5", "voice 8 1,6", "voice 8 2,1"]);
 });
 
+for (const method of ["close", "reconnect"] as const) {
+  test(`onLoggedIn may call ${method} when ResetRequired precedes the first frame`, async (context) => {
+    const gateways = new FakeGateways(context);
+    gateways.client.addListener({ onLoggedIn: () => gateways.client[method]() });
+    await gateways.advance(20);
+    const first = gateways.sockets[0]!;
+    first.deliver({ type: "Attached", sessionEpoch: 1, state: INITIAL_STATE });
+    first.deliver({ type: "ResetRequired" });
+    await gateways.advance(2_000);
+    assert.deepEqual(gateways.events, method === "close" ? ["closed CLOSED_BY_APPLICATION"] : []);
+    const resume = gateways.listResumedSockets()[0]?.listReceived("Resume")[0];
+    assert.equal(resume?.cursor.length, method === "close" ? undefined : 0);
+  });
+}
+
+test("a hidden tab sends an input every second, so that its cursor's own version stays recent", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  await gateways.advance(2_000, active);
+  assert.equal(active.listReceived("Inputs").length, 0);
+  Object.assign(globalThis, { document: { hidden: true } });
+  try {
+    await gateways.advance(2_500, active);
+  } finally {
+    Reflect.deleteProperty(globalThis, "document");
+  }
+  assert.equal(active.listReceived("Inputs").length, 3);
+});
+
 test("a reset keeps the cursor empty across a reconnect, and reports each result once", async (context) => {
   const [gateways, active] = await FakeGateways.createLoggedIn(context);
   [EMOTE, EMOTE, EMOTE].forEach((input) => gateways.client.sendInput(input));

@@ -15,8 +15,8 @@ import { ViewDecoder } from "./view-decoder.js";
 const POLL_INTERVAL_MS = 10;
 /** The wait for the gateway's close after a logout's result. The client's own close would race it. */
 const LOGOUT_CLOSE_TIMEOUT_MS = 3_000;
-/** An avatar expires after 60 s without an input. */
-const KEEPALIVE_INPUT_INTERVAL_MS = 10_000;
+/** A resume can be reset if the own avatar's latest version is over 8 s old, which must cover an absence of 5 s. */
+const KEEPALIVE_INPUT_INTERVAL_MS = 1_000;
 const MAX_SPEAKER_COUNT = 256;
 const INPUT_TIME_COUNT = 32;
 
@@ -173,7 +173,8 @@ export class Session implements RoutedSession {
     } else if (message.type === "ResetRequired" && this.router.active) {
       this.completeLogin();
       this.resetRequired = true;
-      this.attach(this.router.active);
+      // `onLoggedIn` can have called `close` or `reconnect`.
+      if (this.router.active) this.attach(this.router.active);
     } else if (message.type === "Voice") {
       this.onVoice(message);
     }
