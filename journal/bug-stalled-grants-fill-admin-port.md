@@ -8,4 +8,12 @@
 
 **Test.** `AdminApiTest.refusesExcessGrantAndClosesItsConnection`.
 
-**Cost.** Callers beyond 448 at one node get 503 on a healthy cluster too; 400 callers got none. Before and after the fix, 12% and 15% of those callers' 6,000 requests failed without a status, and would need a repetition. The cause was not established; the JDK's server keeps only 200 idle connections.
+**Cost.** Callers beyond 448 at one node get 503 on a healthy cluster too; 400 callers got none.
+
+## Requests without a status
+
+Before and after that fix, 12% and 15% of those 400 callers' 6,000 requests failed without a status. The JDK's server keeps 200 idle connections, and closes a further one unannounced while its caller sends the next request.
+
+**Fix.** It keeps 448. All 6,000 requests then got 200. `AdminApiTest.keepsIdleConnectionOfEveryAllowedCaller` fails without that.
+
+**Cost.** Idle connections count toward the limit of 512 for up to 30 s. With 700 callers, who exceed that limit, 2 of the 80 probes were reset in the one run with this change.

@@ -17,9 +17,12 @@ import dev.throng.server.Json;
 import dev.throng.server.security.Credentials;
 import dev.throng.server.security.TlsContexts;
 import dev.throng.world.GrantResult;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -29,7 +32,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -405,6 +410,39 @@ class AdminApiTest {
             }
         }
         assertThat(sendAsAdmin("POST /api/items", body).statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void keepsIdleConnectionOfEveryAllowedCaller() throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        var loopback = InetAddress.getLoopbackAddress();
+        try (AdminServer plainServer = AdminServer.start(
+                new InetSocketAddress(loopback, 0), null, credentials.readAdminToken(), tokens, routes)) {
+            for (int index = 0; index < AdminApi.MAX_CONCURRENT_GRANTS; index++) {
+                sockets.add(new Socket(loopback, plainServer.getPort()));
+                assertThat(requestHealth(sockets.getLast())).contains("200");
+            }
+            for (Socket socket : sockets.reversed()) {
+                assertThat(requestHealth(socket)).as("second response").contains("200");
+            }
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    /** Reads the whole response, and returns its status line, or an empty string if the server has closed the connection. */
+    private static String requestHealth(Socket socket) throws IOException {
+        socket.getOutputStream().write("GET /health HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+        var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+        List<String> headers = reader.lines().takeWhile(line -> !line.isEmpty()).toList();
+        for (String header : headers) {
+            if (header.toLowerCase(Locale.ROOT).startsWith("content-length: ")) {
+                var _ = reader.skip(Long.parseLong(header.substring(header.indexOf(' ') + 1)));
+            }
+        }
+        return headers.isEmpty() ? "" : headers.getFirst();
     }
 
     @Test
