@@ -134,6 +134,11 @@ final class CatchUpCache {
         if (!areDetailsAllowed(details, maxBytes - gap * MAX_STEP_BYTES, ownPosition)) {
             return false;
         }
+        for (Detail detail : details) {
+            if (VersionWriter.hasUndecidedChat(context, detail.events, interests.chatFilter)) {
+                return false;
+            }
+        }
         context.entries.writeVersionCount(gap);
         writeVersions(history, firstVersion, details, interests);
         list.setFlag(index, FirstTierList.PREDICTED, history.stepCount > 0);

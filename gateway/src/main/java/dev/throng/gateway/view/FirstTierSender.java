@@ -133,7 +133,9 @@ final class FirstTierSender {
             writeEntry(0, nowMs);
         }
         interests.chatFilter.onOwnEntryWritten(
-                own.base.groupId, !list.hasFlag(0, FirstTierList.BEHIND) && context.regions.isFresh(own, nowMs));
+                own.base.groupId,
+                !list.hasFlag(0, FirstTierList.BEHIND) && context.regions.isFresh(own, nowMs),
+                own.isInWorld() ? context.regions.getRegion(own.getNextShardId()).freshMs : Mirror.NEVER_MS);
         EntryWriter entries = context.entries;
         entries.encodeSteps(list, maxFrameBytes - writer.size());
         for (int index; (index = entries.writeUntilDeferred()) >= 0; ) {
@@ -435,12 +437,13 @@ final class FirstTierSender {
         int fittingCount = gap <= 1
                 ? endCount
                 : Math.min(endCount, VersionWriter.countFitting(context.history, gap, maxFrameBytes - writer.size()));
-        int count = VersionWriter.countVisible(context.history, gap, Math.min(fittingCount, allowedCount), interests);
-        if (count < fittingCount) {
-            count = Math.clamp(countOwedVersions(gap, count), count, fittingCount);
+        int decidedCount = VersionWriter.countDecided(context.history, gap, fittingCount, interests.chatFilter);
+        int count = VersionWriter.countVisible(context.history, gap, Math.min(decidedCount, allowedCount), interests);
+        if (count < decidedCount) {
+            count = Math.clamp(countOwedVersions(gap, count), count, decidedCount);
         }
         boolean ends = count < gap
-                ? count < fittingCount || count == endCount
+                ? count < decidedCount || count == endCount
                 : entity.status == EntityStatus.GONE && gap >= 0;
         if (ends && owedChats.tryDeferEntryEnd(entity.base.id, entity.version - gap + count)) {
             flagEntry(index, FirstTierList.BEHIND);
@@ -453,6 +456,14 @@ final class FirstTierSender {
         list.addSentVersions(index, count);
         if (ends) {
             flagEntry(index, FirstTierList.ENDED);
+        } else if (decidedCount < fittingCount) {
+            // The entry is current up to the undecided version, so the wait alone causes no stale mark.
+            long freshMs = Math.min(
+                    context.history.getTimeMs(gap - 1 - count),
+                    context.regions.getRegion(list.getRegionId(index)).freshMs);
+            list.applyCommonFreshMs();
+            list.freshTimesMs[index] = Math.max(list.freshTimesMs[index], freshMs);
+            flagEntry(index, FirstTierList.BEHIND);
         } else if (count < gap) {
             truncated = true;
             flagEntry(index, FirstTierList.BEHIND);

@@ -25,6 +25,9 @@ final class GroupChatFilter {
 
     private boolean ownEntryCurrent;
 
+    /** The commit time of the latest frame of the avatar's region. */
+    private long ownFreshMs;
+
     GroupChatFilter(long avatarId, MembershipHistory membership, long nowMs) {
         this.avatarId = avatarId;
         this.membership = membership;
@@ -55,10 +58,22 @@ final class GroupChatFilter {
         sinceMs = Math.min(sinceMs, timeMs);
     }
 
-    /** Call it in each frame, after the own entry. {@code current} says that the view has every committed own version. */
-    void onOwnEntryWritten(long newMirroredGroupId, boolean current) {
+    /** Call it in each frame, after the own entry. {@code current} says that the view has every mirrored own version, and is not stale. */
+    void onOwnEntryWritten(long newMirroredGroupId, boolean current, long newOwnFreshMs) {
         mirroredGroupId = newMirroredGroupId;
         ownEntryCurrent = current;
+        ownFreshMs = newOwnFreshMs;
+    }
+
+    /**
+     * Returns whether the chat's version must wait, since an own frame in transit can have a join that precedes it. The wait ends
+     * with an own frame from {@code committedMs} or later, or when the own region is stale.
+     */
+    boolean isUndecided(long chatGroupId, GroupChat chat, long committedMs) {
+        return ownEntryCurrent
+                && committedMs > ownFreshMs
+                && chatGroupId != groupId
+                && chat.memberIds().contains(avatarId);
     }
 
     boolean isAddressee(long speakerId, long chatGroupId, @Nullable GroupChat chat, long committedMs) {

@@ -28,7 +28,8 @@ final class RecentStepWriter {
             return false;
         }
         for (int offset = 0; offset < gap; offset++) {
-            if (!tryFindStep(rows, list.entries[index], gap, offset)) {
+            if (!tryFindStep(rows, list.entries[index], gap, offset)
+                    || VersionWriter.hasUndecidedChat(context, events[offset], interests.chatFilter)) {
                 return false;
             }
         }

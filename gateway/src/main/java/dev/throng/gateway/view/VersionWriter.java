@@ -148,6 +148,40 @@ final class VersionWriter {
         return versionCount - age;
     }
 
+    /** Returns how many of the oldest {@code maxCount} found versions precede a group chat that {@code filter} cannot decide yet. */
+    static int countDecided(HistoryReader history, int versionCount, int maxCount, GroupChatFilter filter) {
+        for (int count = 0; count < maxCount; count++) {
+            int age = versionCount - 1 - count;
+            VersionRecord record = history.findRecord(age);
+            if (record != null
+                    && record.groupChat != null
+                    && hasUndecidedChat(filter, record.reader, record.groupChat, history.getTimeMs(age))) {
+                return count;
+            }
+        }
+        return maxCount;
+    }
+
+    static boolean hasUndecidedChat(ViewContext context, RecentEvents.@Nullable Entry entry, GroupChatFilter filter) {
+        GroupChat chat = entry == null ? null : entry.groupChat();
+        return entry != null
+                && chat != null
+                && hasUndecidedChat(
+                        filter, new ByteReader(entry.events()), chat, context.mirror.toMs(entry.publishTimeNs()));
+    }
+
+    private static boolean hasUndecidedChat(
+            GroupChatFilter filter, ByteReader events, GroupChat chat, long committedMs) {
+        for (int remaining = events.readLength(); remaining > 0; remaining--) {
+            long audience = events.readSigned();
+            if (audience > 0 && filter.isUndecided(audience, chat, committedMs)) {
+                return true;
+            }
+            events.skip(events.readLength());
+        }
+        return false;
+    }
+
     private static void writeEvents(
             ViewContext context,
             ByteReader events,
