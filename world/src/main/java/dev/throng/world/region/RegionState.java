@@ -300,6 +300,7 @@ public final class RegionState implements ShardState {
                             && ((Avatar) row.peekEntity())
                                     .getPendingRulesCalls()
                                     .isFull())
+                    && !(action instanceof Action.Chat chat && chat.groupOnly() && isGroupChatDeferred(row))
                     && Movements.applyInput(row, input);
             if (applied && action != null) {
                 if (action instanceof Action.Chat && outbox.getEntryFormatVersion() >= 4) {
@@ -310,6 +311,12 @@ public final class RegionState implements ShardState {
                 row = entities.createCursor();
             }
         }
+    }
+
+    /** A view enters a speaker at the version before its group chat, and an arrival from a home shard has none. The leader logs the input again. */
+    private boolean isGroupChatDeferred(EntityCursor row) {
+        FrameReference source = row.arrival();
+        return source != null && ShardIds.isHome(source.shardId()) && outbox.getEntryFormatVersion() >= 5;
     }
 
     private void advanceTimers(int elapsedMs) {

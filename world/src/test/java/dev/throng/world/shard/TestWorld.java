@@ -225,13 +225,14 @@ final class TestWorld {
     }
 
     void sendInput(long avatarId, int sessionEpoch, long sequence, Input input, int regionHint) {
+        sendInputToRegion(findRegionId(avatarId), avatarId, sessionEpoch, sequence, input, regionHint);
+    }
+
+    /** The region need not own the avatar yet, since a leader also logs inputs speculatively. */
+    void sendInputToRegion(int regionId, long avatarId, int sessionEpoch, long sequence, Input input, int regionHint) {
         var records = new ByteWriter();
         InputRecords.write(records, avatarId, sessionEpoch, sequence, input, regionHint);
-        commitEntry(
-                findRegionId(avatarId),
-                Limits.TICK_MS,
-                List.of(),
-                List.of(new Entry.InputBatch(1, records.toByteArray())));
+        commitEntry(regionId, Limits.TICK_MS, List.of(), List.of(new Entry.InputBatch(1, records.toByteArray())));
     }
 
     void commitCommand(int shardId, Command command) {
@@ -266,12 +267,17 @@ final class TestWorld {
         }
     }
 
+    /** Delivers the packets in flight, and commits no entry. */
+    void deliverPackets() {
+        List<Packet> inFlight = List.copyOf(packets);
+        packets.clear();
+        inFlight.forEach(this::deliverPacket);
+    }
+
     /** Delivers until the channels are empty, or for a bounded time if a link is blocked. No game time passes. */
     void settle() {
         for (int round = 0; round < MAX_SETTLE_ROUNDS && countOutboxMessages() > 0; round++) {
-            List<Packet> inFlight = List.copyOf(packets);
-            packets.clear();
-            inFlight.forEach(this::deliverPacket);
+            deliverPackets();
             listShardIds().forEach(shardId -> advanceShard(shardId, 0));
         }
         assertThat(blockedLinks.isEmpty() ? countOutboxMessages() : 0)
