@@ -75,7 +75,8 @@ final class ChannelTransfer extends SimpleChannelInboundHandler<ByteBuf> {
                 .orElseThrow();
         thread.countSocket(channel);
         thread.loop.getEventLoop().register(channel).addListener(registration -> {
-            if (registration.isSuccess()) {
+            // If this listener was added late, the session thread can have closed the channel already.
+            if (registration.isSuccess() && channel.isOpen()) {
                 channel.pipeline().addLast(new HttpRequestDecoder(), new WebSocketUpgrade(thread, writer));
                 context.fireChannelRead(receivedBytes);
                 channel.pipeline().remove(this);

@@ -4,8 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.throng.client.netty.internal.SocketWriter;
 import dev.throng.server.security.Credentials;
 import dev.throng.server.security.TlsContexts;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -83,6 +91,33 @@ class ChannelTransferTest {
             } finally {
                 http.shutdownNow();
             }
+        }
+    }
+
+    /** On one loop the registration completes before its listener is added, as when the handshake thread pauses between the two. */
+    @Test
+    void addsNoHandlerToChannelThatClosesDuringRegistration() throws Exception {
+        try (var loop = createLoop("first")) {
+            Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+            var upgradeAdded = new CompletableFuture<Boolean>();
+            var closer = new ChannelInboundHandlerAdapter() {
+                @Override
+                public void channelRegistered(ChannelHandlerContext context) {
+                    // This task runs right after the registration's listener.
+                    loop.execute(() -> upgradeAdded.complete(channel.pipeline().get(WebSocketUpgrade.class) != null));
+                    var _ = channel.close();
+                    // Removes the handlers, as the session thread does during the pause.
+                    channel.pipeline().fireChannelUnregistered();
+                }
+            };
+            loop.getEventLoop().register(channel).sync();
+            loop.execute(() -> {
+                var writer = SocketWriter.install(channel, null, 1 << 20, () -> true);
+                var transfer = new ChannelTransfer(channel, List.of(createThread(loop, 0)), writer, counters);
+                channel.pipeline().addLast(transfer, closer).fireChannelRead(Unpooled.wrappedBuffer(new byte[] {'G'}));
+            });
+
+            assertThat(upgradeAdded.get(20, TimeUnit.SECONDS)).isFalse();
         }
     }
 
