@@ -22,3 +22,11 @@ now expects `CANCELLED` in format 4, and still `EXPIRED` in format 3. `RandomInt
 ## Cost
 
 A logout with open actions waits for their round trips. An offer can no longer be accepted after its offerer has logged out.
+
+## Open: an outage of over 60 s
+
+The history tester, a model, paused a home shard for over 60 s. Sessions ended as `LOGGED_OUT` without 15 earlier results, although the Java client's page promised them.
+The logout timeout completes a waiting logout, and the late results go to the next login's `recentResults` (`nextLoginHasResultThatLogoutTimeoutOvertook`).
+
+No fix was built. The outcome is unknown until the shard returns, so any status would be a guess. Waiting without a limit would keep an avatar online that must expire after 60 s without inputs.
+`ActionResultTest.logoutFollowsResultOfPushThroughOutageBeyondLogoutTimeout` is the expected failure.

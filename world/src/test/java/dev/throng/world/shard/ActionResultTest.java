@@ -158,6 +158,35 @@ class ActionResultTest {
         assertThat(world.getAvatar(ACTOR_ID).isEndedSession(sessionId)).isTrue();
     }
 
+    @Test
+    void nextLoginHasResultThatLogoutTimeoutOvertook() {
+        long pushSequence = startBlockedLogout() - 1;
+        world.advanceShard(REGION_A, Limits.LOGOUT_TIMEOUT_MS);
+        world.healLinks();
+        world.settle();
+
+        world.logIn(ACTOR_ID, REGION_A);
+
+        assertThat(world.getState(ACTOR_ID).recentResults())
+                .contains(new EntityEvent.ActionResult(pushSequence, ActionStatus.OK));
+    }
+
+    @Test
+    @ExpectedFailure("result of the push before the logout")
+    void logoutFollowsResultOfPushThroughOutageBeyondLogoutTimeout() {
+        long logoutSequence = startBlockedLogout();
+
+        world.advanceShard(REGION_A, Limits.LOGOUT_TIMEOUT_MS);
+        world.healLinks();
+        world.settle();
+        world.advanceShard(REGION_A, Limits.TICK_MS);
+
+        assertThat(world.getResult(ACTOR_ID, logoutSequence)).isEqualTo(ActionStatus.OK);
+        assertThat(world.listEvents(ACTOR_ID, EntityEvent.ActionResult.class))
+                .as("result of the push before the logout")
+                .contains(new EntityEvent.ActionResult(logoutSequence - 1, ActionStatus.OK));
+    }
+
     @ParameterizedTest
     @CsvSource({"4, true", "5, false"})
     void renewalOfSessionsDelaysLogoutThatWaitsOnlyInFormat4(int formatVersion, boolean expectedOnline) {
