@@ -47,6 +47,9 @@ public final class Mirror {
     /** Any thread may read it. */
     public final LogoutTable logouts;
 
+    /** Any thread may read it. */
+    public final EarlyGroupChats earlyGroupChats = new EarlyGroupChats();
+
     final Counters counters;
     final RunningClock runningClock;
     final MirrorWriter writer;
@@ -80,7 +83,7 @@ public final class Mirror {
         sweepDueNs = originNs;
         runningClock = new RunningClock(environment.clock());
         logouts = new LogoutTable(regions);
-        writer = new MirrorWriter(table, logouts, allocator, regions, runningClock, counters);
+        writer = new MirrorWriter(table, logouts, earlyGroupChats, allocator, regions, runningClock, counters);
         subscriptions = new Subscriptions(environment, directory, this);
         planner = new AreaPlanner(directory, subscriptions);
     }

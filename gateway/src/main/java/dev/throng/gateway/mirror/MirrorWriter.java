@@ -3,6 +3,7 @@ package dev.throng.gateway.mirror;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.stream.EntityState;
+import dev.throng.gateway.stream.GroupChat;
 import dev.throng.gateway.stream.Keyframe;
 import dev.throng.gateway.stream.RegionFrame;
 import dev.throng.gateway.stream.Step;
@@ -35,6 +36,7 @@ final class MirrorWriter {
 
     private final EntityTable table;
     private final LogoutTable logouts;
+    private final EarlyGroupChats earlyGroupChats;
     private final HandleAllocator allocator;
     private final RegionTable regions;
     private final Clock runningClock;
@@ -52,12 +54,14 @@ final class MirrorWriter {
     MirrorWriter(
             EntityTable table,
             LogoutTable logouts,
+            EarlyGroupChats earlyGroupChats,
             HandleAllocator allocator,
             RegionTable regions,
             Clock runningClock,
             Counters counters) {
         this.table = table;
         this.logouts = logouts;
+        this.earlyGroupChats = earlyGroupChats;
         this.allocator = allocator;
         this.regions = regions;
         this.runningClock = runningClock;
@@ -133,6 +137,7 @@ final class MirrorWriter {
             }
         }
         logouts.removeLogoutsBefore(nowNs - RETIREMENT_DELAY_NS);
+        earlyGroupChats.removeChatsBefore(nowNs - RETIREMENT_DELAY_NS);
         allocator.endEpoch(retiredHandles, minReaderEpoch);
         counters.set(Counter.MIRROR_HANDLES, allocator.getUsedCount());
     }
@@ -186,6 +191,12 @@ final class MirrorWriter {
     private void applyRecord(RegionMirror region, RegionFrame frame, int slot, int word) {
         record.read(frame, slot, word);
         int handle = region.handlesBySlot[slot];
+        if (record.groupChat != null && record.state != null) {
+            recordEarlyChat(record.state.id(), record.state.groupId(), record.groupChat, frame);
+        } else if (record.groupChat != null && handle != EntityTable.NO_HANDLE) {
+            EntityAttributes speaker = readAttributes(handle);
+            recordEarlyChat(speaker.id, speaker.groupId, record.groupChat, frame);
+        }
         if (record.state != null) {
             boolean hasEvents = record.reader.readLength() > 0 || !record.chatNotices.isEmpty();
             applyState(region, record.state, getStatus(record.state), frame.frameNumber, 0, hasEvents);
@@ -202,6 +213,17 @@ final class MirrorWriter {
                     record.inputCount,
                     frame.frameNumber,
                     eventsNumber);
+        }
+    }
+
+    /** Records the chat for each avatar in its roster that the mirror has in the world and not in {@code groupId}. */
+    private void recordEarlyChat(long speakerId, long groupId, GroupChat chat, RegionFrame frame) {
+        for (long memberId : chat.memberIds()) {
+            table.readEntity(table.findHandle(memberId), known);
+            if (memberId != speakerId && known.isInWorld() && (groupId == 0 || known.base.groupId != groupId)) {
+                earlyGroupChats.addChat(
+                        memberId, speakerId, new EarlyGroupChats.Chat(frame.publishTimeNs, runningClock.nanoTime()));
+            }
         }
     }
 

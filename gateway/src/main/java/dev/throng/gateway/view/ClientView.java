@@ -418,6 +418,7 @@ public final class ClientView {
             return false;
         }
         owedChats.sendDueRequest(nowMs);
+        lists.pendingJoin.updateSpeakers(context, interests, lists.first.getSentVersion(0));
         secondTier.writeDueLists(lists, lateTickCount, nowMs);
         if (isOwnAvatarMirrored()) {
             if (selection.isTeleport(position)) {

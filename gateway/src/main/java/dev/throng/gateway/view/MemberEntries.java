@@ -137,6 +137,7 @@ final class MemberEntries {
         dueMs = nowMs + SEARCH_INTERVAL_MS - ClientView.HALF_TICK_MS;
         firstSearchMs = Math.min(firstSearchMs, nowMs);
         waiting = false;
+        lists.hasSearchedSecondTierEntry = false;
         unreadIds.clear();
         interests.drainEntryCandidates((avatarId, sentVersion) -> {
             memberTimesMsById.put(avatarId, nowMs);
@@ -205,7 +206,8 @@ final class MemberEntries {
             context.demand.addAbsentAvatar(avatarId, false);
             return false;
         }
-        long shownVersion = Math.max(shownVersionsById.get(avatarId), lists.findSecondTierVersion(latest, handle));
+        long secondTierVersion = lists.findSecondTierVersion(latest, handle);
+        long shownVersion = Math.max(shownVersionsById.get(avatarId), secondTierVersion);
         boolean noticed = owedChats.hasOpenNotice(avatarId);
         long owedChatTimeMs = noticed ? owedChats.findChatTimeMs(avatarId) : Long.MAX_VALUE;
         long firstUnreadVersion = owedChats.findFirstUnreadVersion(avatarId);
@@ -219,6 +221,7 @@ final class MemberEntries {
                 interests,
                 latest,
                 checkedVersion,
+                secondTierVersion,
                 Math.min(owedChatTimeMs, searchSinceMs),
                 createNoticeFilter(latest, member));
         boolean needsOwnHistory = resumed
@@ -243,7 +246,7 @@ final class MemberEntries {
             if (shownVersion != 0) {
                 shownVersionsById.put(avatarId, shownVersion);
             }
-            lists.removeFromSecondTier(handle);
+            lists.hasSearchedSecondTierEntry |= secondTierVersion != 0;
             return false;
         }
         if (needsOwnHistory) {

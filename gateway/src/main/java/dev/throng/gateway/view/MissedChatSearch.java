@@ -43,6 +43,7 @@ final class MissedChatSearch {
     boolean sessionPartlyRead;
 
     private final NoticeFilter noticeFilter;
+    private final long secondTierVersion;
 
     /**
      * Ignores a chat before {@code minVersion} whose frame was replayed or restored, and so can have any age. It also ignores one that
@@ -66,6 +67,8 @@ final class MissedChatSearch {
 
     /**
      * @param checkedVersion the view has had each chat up to this version
+     * @param secondTierVersion the client's version in its second tier, or 0. The view did not know the join when it sent that, so
+     *     the speaker's roster decides who is owed a chat up to it
      * @param sinceMs earlier chats are ignored
      */
     MissedChatSearch(
@@ -73,9 +76,11 @@ final class MissedChatSearch {
             Interests interests,
             EntitySnapshot latest,
             long checkedVersion,
+            long secondTierVersion,
             long sinceMs,
             NoticeFilter noticeFilter) {
         this.noticeFilter = noticeFilter;
+        this.secondTierVersion = secondTierVersion;
         HistoryReader history = context.history;
         long avatarId = latest.base.id;
         complete = latest.version <= checkedVersion;
@@ -115,7 +120,9 @@ final class MissedChatSearch {
             long groupId = timeMs >= sinceMs ? VersionWriter.findChatGroupId(interests.chatFilter, history, age) : 0;
             boolean unlisted = timeMs >= sinceMs && isUnlisted(history, age, interests.getAvatarId());
             hasUnlistedChat |= unlisted;
-            if (groupId == 0 || interests.sentChats.containsVersion(end.base.id, end.version - age)) {
+            if (groupId == 0
+                    || (unlisted && end.version - age <= secondTierVersion)
+                    || interests.sentChats.containsVersion(end.base.id, end.version - age)) {
                 continue;
             }
             if (noticeFilter.ignoresChat(history, age, end.version - age, groupId, interests.getAvatarId())) {

@@ -482,7 +482,7 @@ final class OwedChats {
         if (speaker.status != EntityStatus.UNKNOWN && speaker.version >= notice.lastVersion()) {
             long checkedVersion = open.entryEndVersion != 0 ? open.entryEndVersion : notice.firstVersion() - 1;
             var search = new MissedChatSearch(
-                    context, interests, speaker, checkedVersion, sinceMs, MissedChatSearch.NoticeFilter.NONE);
+                    context, interests, speaker, checkedVersion, 0, sinceMs, MissedChatSearch.NoticeFilter.NONE);
             boolean complete = search.complete || (open.startUnknown && search.missingLogoutVersion != 0);
             if (search.pending) {
                 return false;

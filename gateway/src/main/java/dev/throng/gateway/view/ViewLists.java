@@ -25,6 +25,7 @@ final class ViewLists {
     private static final int MAX_SIZE_FOR_OBJECT = ViewCursor.MAX_ENTRY_COUNT - 200;
 
     final FirstTierList first = new FirstTierList();
+    final PendingJoinFilter pendingJoin = new PendingJoinFilter();
 
     private final EntryList[] lists = new EntryList[1 + SecondTierSchedule.LIST_COUNT];
     private final ViewContext context;
@@ -35,6 +36,9 @@ final class ViewLists {
 
     /** Whether a first-tier entry has no handle, so that only its identifier shows that a selected entity is already listed. */
     boolean hasUnresolvedEntry;
+
+    /** Whether {@link MemberEntries} has an unfinished search of a second-tier entry. A sample could pass the version of its chat. */
+    boolean hasSearchedSecondTierEntry;
 
     /** The entities that are selected for the second tier and wait for the {@link EntryPacer}. */
     private int[] waitingHandles = NO_HANDLES;
@@ -116,14 +120,6 @@ final class ViewLists {
         return index < 0 ? 0 : latest.version - ((int) latest.version - list.getSentVersion(index));
     }
 
-    void removeFromSecondTier(int handle) {
-        int listIndex = SecondTierSchedule.getListIndex(handle);
-        int index = lists[listIndex].findIndex(handle);
-        if (index >= 0) {
-            leaveList(listIndex, index);
-        }
-    }
-
     /** Removes the first-tier entries that have ended. */
     void removeEndedEntries() {
         for (int index = first.size - 1; index > 0; index--) {
@@ -183,7 +179,7 @@ final class ViewLists {
         context.table.prefetchEntities(waitingHandles, endIndex, waitingCount, entity);
         while (waitingCount > endIndex) {
             int handle = waitingHandles[--waitingCount];
-            if (readEntrant(handle, waitingMayBeListed)) {
+            if (readEntrant(handle, waitingMayBeListed) && !pendingJoin.isHeld(entity.base)) {
                 writeEnter(addSecondTierEntry(handle, (int) entity.version), entity);
             }
         }
@@ -204,7 +200,8 @@ final class ViewLists {
         }
         writeCommand(ViewFormat.UPDATE, listIndex);
         EntryWriter entries = context.entries;
-        if (samplesValid) {
+        // Only a deferred entry can be held at its version.
+        if (samplesValid && !hasSearchedSecondTierEntry && !pendingJoin.isActive()) {
             entries.encodeSamples(list);
         } else {
             entries.deferAllEntries(list);
@@ -227,7 +224,7 @@ final class ViewLists {
             // The client would drop a chat in a version that it has passed.
             interests.addEntryCandidate(entity.base.id);
             context.entries.writeGap(0);
-        } else if (gap > 0 && interests.isVisible(entity.base, entity.position)) {
+        } else if (gap > 0 && interests.isVisible(entity.base, entity.position) && !pendingJoin.isHeld(entity.base)) {
             context.entries.writeGap(ViewFormat.SNAPSHOT);
             context.states.writeNextSnapshot(entity, list.getSentVersion(index));
             list.addSentVersions(index, gap);
@@ -307,7 +304,8 @@ final class ViewLists {
 
     private boolean canEnterFirstTier(long nowMs) {
         return first.size < (Ids.isAvatar(entity.base.id) ? ViewCursor.MAX_ENTRY_COUNT : MAX_SIZE_FOR_OBJECT)
-                && context.regions.isFresh(entity, nowMs);
+                && context.regions.isFresh(entity, nowMs)
+                && !pendingJoin.isHeld(entity.base);
     }
 
     /** Reads an entity into the snapshot, and returns whether it can enter a list. A member is left to {@link MemberEntries}. */

@@ -1,0 +1,166 @@
+package dev.throng.gateway.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.gateway.view.fixture.CheckedClient;
+import dev.throng.gateway.view.fixture.FakeEntity;
+import dev.throng.gateway.view.fixture.FakeWorld;
+import dev.throng.protocol.client.Tier;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.Rectangle;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A listener in a crowd and a speaker in its second tier, in another region, become members of one group. */
+class SecondTierJoinTest {
+    private static final int GATEWAY_NODE_ID = 1;
+    private static final int LISTENER_NODE_ID = 2;
+    private static final int SPEAKER_NODE_ID = 3;
+    private static final long GROUP_ID = 7;
+    private static final Roster SPEAKER_ONLY = new Roster(GROUP_ID, 1, List.of(2L));
+    private static final Roster BOTH = new Roster(GROUP_ID, 2, List.of(1L, 2L));
+
+    private final FakeWorld world = new FakeWorld(1, 3);
+    private final List<String> expectedTexts = new ArrayList<>();
+    private FakeEntity listener;
+    private FakeEntity speaker;
+    private CheckedClient client;
+
+    @BeforeEach
+    void createWorld() {
+        world.addRegion(new Rectangle(0, 0, 2_000, Limits.WORLD_SIZE), LISTENER_NODE_ID);
+        world.addRegion(Rectangle.WORLD, SPEAKER_NODE_ID);
+        listener = world.addEntity(1, 1_000, 1_000);
+        speaker = world.addEntity(2, 8_000, 1_000);
+        speaker.roster = SPEAKER_ONLY;
+        world.addCrowd(140, new Rectangle(0, 0, 3_000, 3_000)).forEach(entity -> entity.idle = true);
+        client = world.connectClient(listener, GATEWAY_NODE_ID);
+        world.runFor(2_000);
+        assertThat(client.findTier(speaker)).isEqualTo(Tier.SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 100, 150, 200, 250, 300, 350})
+    void deliversChatThatReachesGatewayBeforeOwnJoin(int phaseMs) {
+        world.runFor(phaseMs);
+        blockListenerRegion();
+        changeRosters(BOTH, BOTH);
+        sendChats(5);
+        unblockAndAssertChats();
+    }
+
+    @Test
+    void deliversChatIfOwnJoinIsSecondsLate() {
+        blockListenerRegion();
+        changeRosters(BOTH, BOTH);
+        sendChats(1);
+        world.runFor(3_000);
+        unblockAndAssertChats();
+    }
+
+    @Test
+    void deliversChatOfSpeakerThatIsSelectedForFirstTierBeforeOwnJoinArrives() {
+        blockListenerRegion();
+        changeRosters(BOTH, BOTH);
+        sendChats(1);
+        client.view.setPinned(speaker.id(), true);
+        world.runFor(500);
+        unblockAndAssertChats();
+    }
+
+    /** The mirror has the join from the listener's new region, and the view waits for the previous region's frames. */
+    @Test
+    void deliversChatWhileOwnEntryIsBehindMirroredJoin() {
+        blockListenerRegion();
+        listener.x = 2_200;
+        world.runFor(300);
+        changeRosters(BOTH, BOTH);
+        sendChats(1);
+        world.runFor(500);
+        unblockAndAssertChats();
+    }
+
+    /** While the own entry is behind, the speaker's roster decides who gets a chat, as in the first tier. */
+    @Test
+    void passedChatWhoseRosterLacksListenerCausesNoReset() {
+        blockListenerRegion();
+        listener.addEvent(new EntityEvent.GroupChanged(BOTH));
+        world.runFor(100);
+        sendChats(1);
+        expectedTexts.clear();
+        world.runFor(500);
+        speaker.addEvent(new EntityEvent.GroupChanged(BOTH));
+        sendChats(3);
+        unblockAndAssertChats();
+    }
+
+    @Test
+    void updatesChattingStrangerWhileOwnRegionIsUnreachable() {
+        blockListenerRegion();
+        sendChats(40);
+        assertThat(client.maxSecondTierGapMs).isLessThanOrEqualTo(500);
+        assertThat(client.getLag(speaker)).isLessThanOrEqualTo(10);
+    }
+
+    @Test
+    void updatesSpeakerWhoseRosterListsListenerThatHasNotJoined() {
+        speaker.addEvent(new EntityEvent.GroupChanged(BOTH));
+        sendChats(1);
+        world.runFor(900);
+        assertThat(client.findTier(speaker)).isEqualTo(Tier.SECOND);
+        assertThat(client.getLag(speaker)).isLessThanOrEqualTo(10);
+    }
+
+    /** The search of a recent login waits for the report of the previous logout, which the mirror no longer has. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 100, 150, 200, 250, 300, 350})
+    void returningAvatarStaysVisibleWhileItJoins(int phaseMs) {
+        speaker.forcedShardId = world.getHomeId();
+        world.runFor(14_000);
+        world.logIn(speaker);
+        world.runFor(1_500 + phaseMs);
+        assertThat(client.findTier(speaker)).isEqualTo(Tier.SECOND);
+        client.leftIds.clear();
+
+        changeRosters(BOTH, BOTH);
+        sendChats(5);
+        unblockAndAssertChats();
+        assertThat(client.leftIds).doesNotContain(speaker.id());
+    }
+
+    private void blockListenerRegion() {
+        world.network.blocked = (senderId, receiverId) -> senderId == LISTENER_NODE_ID && receiverId == GATEWAY_NODE_ID;
+    }
+
+    private void changeRosters(Roster listenerRoster, Roster speakerRoster) {
+        listener.addEvent(new EntityEvent.GroupChanged(listenerRoster));
+        speaker.addEvent(new EntityEvent.GroupChanged(speakerRoster));
+        world.runFor(Limits.TICK_MS);
+    }
+
+    private void sendChats(int count) {
+        for (int index = 0; index < count; index++) {
+            String text = "chat at " + world.network.getNowMs();
+            expectedTexts.add(text);
+            speaker.addEvent(new EntityEvent.Chatted(speaker.version(), GROUP_ID, text));
+            world.runFor(Limits.TICK_MS);
+        }
+    }
+
+    private void unblockAndAssertChats() {
+        world.network.blocked = (_, _) -> false;
+        world.runFor(3_000);
+        assertThat(client.resetCount).isZero();
+        assertThat(client.findTier(speaker)).isEqualTo(Tier.FIRST);
+        assertThat(client.events.stream()
+                        .filter(EntityEvent.Chatted.class::isInstance)
+                        .map(event -> ((EntityEvent.Chatted) event).text()))
+                .containsExactlyElementsOf(expectedTexts);
+    }
+}
