@@ -10,6 +10,7 @@ import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +87,19 @@ class SecondTierJoinTest {
         unblockAndAssertChats();
     }
 
+    /** The mirror applies no frame with the chat, so nothing holds the speaker. */
+    @Test
+    @ExpectedFailure("the listener was reset")
+    void deliversChatWithinKeyframeThatPrecedesOwnJoin() {
+        world.network.blocked = (_, receiverId) -> receiverId == GATEWAY_NODE_ID;
+        changeRosters(BOTH, BOTH);
+        sendChats(1);
+        world.runFor(2_500);
+        blockListenerRegion();
+        world.runFor(1_000);
+        unblockAndAssertChats();
+    }
+
     /** While the own entry is behind, the speaker's roster decides who gets a chat, as in the first tier. */
     @Test
     void passedChatWhoseRosterLacksListenerCausesNoReset() {
@@ -156,7 +170,7 @@ class SecondTierJoinTest {
     private void unblockAndAssertChats() {
         world.network.blocked = (_, _) -> false;
         world.runFor(3_000);
-        assertThat(client.resetCount).isZero();
+        assertThat(client.resetCount).withFailMessage("the listener was reset").isZero();
         assertThat(client.findTier(speaker)).isEqualTo(Tier.FIRST);
         assertThat(client.events.stream()
                         .filter(EntityEvent.Chatted.class::isInstance)
