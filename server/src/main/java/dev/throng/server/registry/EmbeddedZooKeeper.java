@@ -8,6 +8,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Properties;
 import javax.security.sasl.SaslException;
 import org.apache.commons.io.FileUtils;
@@ -31,14 +32,21 @@ public final class EmbeddedZooKeeper {
     private final int memberId;
     private final InetAddress bindAddress;
     private final Path directory;
+    private final InstantSource clock;
     private volatile @Nullable EpochCheckingPeer peer;
     private volatile boolean suspended;
 
     public EmbeddedZooKeeper(Ensemble ensemble, int memberId, InetAddress bindAddress, Path directory) {
+        this(ensemble, memberId, bindAddress, directory, InstantSource.system());
+    }
+
+    /** As a leader, the member takes its epoch from {@code clock}. */
+    EmbeddedZooKeeper(Ensemble ensemble, int memberId, InetAddress bindAddress, Path directory, InstantSource clock) {
         this.ensemble = ensemble;
         this.memberId = memberId;
         this.bindAddress = bindAddress;
         this.directory = directory;
+        this.clock = clock;
     }
 
     /** Starts the member in the background. */
@@ -100,7 +108,7 @@ public final class EmbeddedZooKeeper {
         var main = new QuorumPeerMain() {
             @Override
             protected QuorumPeer getQuorumPeer() throws SaslException {
-                var created = new EpochCheckingPeer();
+                var created = new EpochCheckingPeer(clock);
                 peer = created;
                 return created;
             }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -12,6 +14,8 @@ import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A ZooKeeper member that stops if a quorum has elected a leader of a lower epoch than its own, as restored or emptied members do.
@@ -21,14 +25,19 @@ import org.jspecify.annotations.Nullable;
  * every later election, although their epochs have restarted.
  */
 final class EpochCheckingPeer extends QuorumPeer {
+    private static final Logger LOG = LoggerFactory.getLogger(EpochCheckingPeer.class);
     private static final Instant EPOCH_ORIGIN = Instant.parse("2020-01-01T00:00:00Z");
 
     /** An epoch has 31 bits, and a wrong clock must not exhaust them. */
     private static final long MAX_CLOCK_EPOCH = 1L << 30;
 
+    private final InstantSource clock;
+    private final AtomicBoolean steppingDown = new AtomicBoolean();
     private volatile boolean obsolete;
 
-    EpochCheckingPeer() throws SaslException {}
+    EpochCheckingPeer(InstantSource clock) throws SaslException {
+        this.clock = clock;
+    }
 
     /** Returns whether the member has stopped because its data is not from the elected leader's history. */
     boolean isObsolete() {
@@ -46,9 +55,33 @@ final class EpochCheckingPeer extends QuorumPeer {
             @Override
             public long getEpochToPropose(long memberId, long lastAcceptedEpoch)
                     throws InterruptedException, IOException {
-                return super.getEpochToPropose(memberId, Math.max(lastAcceptedEpoch, computeClockEpoch(Instant.now())));
+                long clockEpoch = computeClockEpoch(clock.instant());
+                long epoch = super.getEpochToPropose(memberId, Math.max(lastAcceptedEpoch, clockEpoch));
+                if (lastAcceptedEpoch > epoch) {
+                    stepDown(memberId, lastAcceptedEpoch);
+                }
+                return epoch;
             }
         };
+    }
+
+    /**
+     * Causes an election for a member that would refuse this leader indefinitely, since it has accepted the epoch of a failed leader
+     * whose clock was ahead. This member accepts that epoch too, so every quorum that includes either proposes a higher one.
+     */
+    private void stepDown(long memberId, long acceptedEpoch) throws IOException {
+        if (steppingDown.compareAndSet(false, true)) {
+            LOG.warn(
+                    "The ZooKeeper leader restarts, since memberId={} has a higher acceptedEpoch={}",
+                    memberId,
+                    acceptedEpoch);
+            try {
+                setAcceptedEpoch(Math.max(acceptedEpoch, getAcceptedEpoch()));
+            } finally {
+                // A shutdown interrupts the calling thread, which serves that member.
+                Thread.ofPlatform().daemon().name("zookeeper-stop").start(this::shutdown);
+            }
+        }
     }
 
     /** Receives the result of each election, or null if the member stopped during it. */

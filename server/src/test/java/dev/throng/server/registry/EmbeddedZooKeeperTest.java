@@ -8,9 +8,11 @@ import dev.throng.server.LoopbackPorts;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +28,7 @@ import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ExitCode;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -33,7 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirDeletionStrategy;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EmbeddedZooKeeperTest {
 
@@ -43,16 +46,21 @@ class EmbeddedZooKeeperTest {
 
     private final int firstPort = FreePorts.reserveBlocks(3);
     private final List<EmbeddedZooKeeper> members = new ArrayList<>();
+    private InstantSource clock = InstantSource.system();
 
     @AfterEach
     void stopMembers() {
         members.forEach(member -> member.setSuspended(true));
     }
 
-    /** Members 1 and 2 are empty, as after a restore. Member 3 has stored transactions of {@code storedEpoch}, which can exceed that of the clock. */
+    /**
+     * Members 1 and 2 are empty, as after a restore. Member 3 has stored transactions of {@code storedEpoch}, which can exceed that of the
+     * clock. With a clock at 1970 the leader's epoch is 1, so it reuses the transaction identifiers of {@code storedEpoch=1}.
+     */
     @ParameterizedTest
-    @ValueSource(ints = {1, 4, 2_000_000_000})
-    void memberWithDataOfEarlierEnsembleServesThatOfItsLeader(int storedEpoch) throws Exception {
+    @CsvSource({"1, false", "4, false", "1, true", "4, true", "2000000000, true"})
+    void memberWithDataOfEarlierEnsembleServesThatOfItsLeader(int storedEpoch, boolean systemClock) throws Exception {
+        clock = systemClock ? InstantSource.system() : InstantSource.fixed(Instant.EPOCH);
         storeEarlierData(storedEpoch);
 
         startMember(1);
@@ -83,6 +91,29 @@ class EmbeddedZooKeeperTest {
         try (CuratorFramework client = connect(3)) {
             assertThat(client.getChildren().forPath("/")).containsOnly("zookeeper", "current");
         }
+    }
+
+    /** Member 3 was elected with a clock that was an hour ahead, and crashed before any follower had accepted its epoch. */
+    @Test
+    void memberWithAcceptedEpochAheadOfLeaderRejoins() throws Exception {
+        long currentEpoch = EpochCheckingPeer.computeClockEpoch(Instant.now().minusSeconds(60));
+        long acceptedEpoch = EpochCheckingPeer.computeClockEpoch(Instant.now().plusSeconds(3600));
+        storeEarlierData(currentEpoch);
+        Path dataDirectory = getDirectory(3).resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION);
+        Files.writeString(dataDirectory.resolve(QuorumPeer.CURRENT_EPOCH_FILENAME), Long.toString(currentEpoch));
+        Files.writeString(dataDirectory.resolve(QuorumPeer.ACCEPTED_EPOCH_FILENAME), Long.toString(acceptedEpoch));
+        startMember(1);
+        startMember(2);
+        try (CuratorFramework client = connect(1)) {
+            client.create().idempotent().forPath("/current");
+        }
+
+        startMember(3);
+        try (CuratorFramework client = connect(3)) {
+            assertThat(client.getChildren().forPath("/")).containsOnly("zookeeper", "current");
+        }
+        assertThat(Long.parseLong(Files.readString(dataDirectory.resolve(QuorumPeer.CURRENT_EPOCH_FILENAME))))
+                .isGreaterThan(acceptedEpoch);
     }
 
     /** By default ZooKeeper gives up binding after 3 s. */
@@ -159,7 +190,8 @@ class EmbeddedZooKeeperTest {
                 Ensemble.parseEmbedded(addresses, null),
                 memberId,
                 InetAddress.getLoopbackAddress(),
-                getDirectory(memberId));
+                getDirectory(memberId),
+                clock);
         members.add(member);
         member.start();
     }
