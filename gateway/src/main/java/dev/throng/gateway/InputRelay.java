@@ -17,7 +17,7 @@ final class InputRelay implements Prefetchable {
     /** The hint of an action whose target cannot be located yet. It and the later inputs wait. */
     static final int HINT_NOT_READY = -1;
     /** The most inputs in flight. It bounds what a client that outruns its input budget can cost a region. */
-    private static final int WINDOW_SIZE = 64;
+    static final int WINDOW_SIZE = 64;
 
     /** A region that has been heard this long after an input left should have applied it. */
     private static final long MIN_RESEND_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(75);

@@ -369,7 +369,12 @@ final class Session implements ViewOwner {
         }
         if (nowNs >= inputSampleDueNs) {
             inputSampleDueNs = nowNs + InputEvidence.SAMPLE_INTERVAL_NS;
-            inputSampler.sampleInputs(relay.getLastSequence(), relay.getAcknowledgedSequence(), ownerSilent, nowNs);
+            inputSampler.sampleInputs(
+                    relay.getLastSequence(),
+                    relay.getAcknowledgedSequence(),
+                    channel.getLastMessageNs(),
+                    ownerSilent,
+                    nowNs);
         }
 
         if (search != null) {

@@ -372,6 +372,52 @@ class SessionKnownIssuesTest {
         }
     }
 
+    /** The client leaves {@code disconnectMs} after the links broke, before the owner counts as silent, and returns to the same gateway. */
+    @ParameterizedTest
+    @CsvSource({"500, 0, true", "4000, 0, true", "500, 40000, true", "500, 61000, false"})
+    void movedSessionIsRestoredAfterEarlyReconnectUnlessClientWasAbsent(
+            int disconnectMs, int absenceMs, boolean restored) {
+        startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
+        SendingPlayer player = startPlayer();
+        List<Runnable> portHeals = obstructClientPorts(cluster.getGateways().subList(1, 2));
+        List<Runnable> linkHeals = isolateServer(cluster.getGateways().getFirst());
+        runForMs(disconnectMs);
+        player.client.reconnect(absenceMs);
+        runForMs(80_000);
+
+        moveToSecondGateway(player, portHeals, linkHeals);
+
+        if (restored) {
+            assertPlaying(player);
+        } else {
+            assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
+        }
+    }
+
+    /** Once the queue is full, the connection stays open but carries nothing for {@code absenceMs}. The client moves {@code presenceMs} later. */
+    @ParameterizedTest
+    @CsvSource({"0, 130000, true", "61000, 0, false", "61000, 45000, false"})
+    void movedSessionWithFullQueueIsRestoredUnlessClientWasAbsent(int absenceMs, int presenceMs, boolean restored) {
+        startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
+        SendingPlayer player = startPlayer();
+        List<Runnable> portHeals = obstructClientPorts(cluster.getGateways().subList(1, 2));
+        List<Runnable> linkHeals = isolateServer(cluster.getGateways().getFirst());
+        runForMs(210_000);
+        assertThat(player.client.canSendInput()).isFalse();
+        Runnable heal = cluster.getGateways().getFirst().getClientPort().obstruct();
+        runForMs(absenceMs);
+        heal.run();
+        runForMs(presenceMs);
+
+        moveToSecondGateway(player, portHeals, linkHeals);
+
+        if (restored) {
+            assertPlaying(player);
+        } else {
+            assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
+        }
+    }
+
     @Test
     void absentClientGainsNoRestorationFromResumeOnIsolatedGateway() {
         startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
