@@ -15,4 +15,4 @@ operator puts the restored directories back, and serve the old world beside them
 
 **Test.** `EmbeddedZooKeeperTest.memberThatWasStoppedDuringUndoLosesLaterElection`, which failed without the fix. On real processes, the symptom's sequence left all four nodes unhealthy without the fix, and none with it (one run each).
 
-**Still open.** If the clock after the undo is behind the restored ensemble's last election, the stopped member wins as before. `NodeRegistryTest.undoneRestoreStaysUndoneWithTwoOfItsNodes` shows what follows, and remains an expected failure.
+**Still open.** If the clock after the undo is behind the restored ensemble's last election, as after one leader whose clock was ahead, the stopped member wins as before. `NodeRegistryTest.undoneRestoreStaysUndoneWithTwoOfItsNodes` shows what follows, and remains an expected failure.
