@@ -12,6 +12,7 @@ import dev.throng.protocol.node.ChatNotice;
 import dev.throng.protocol.node.MembershipChange;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ final class OwnHistory {
 
     /** The same replica's time for the login, if it applied that as a follower at the tick rate. */
     private long followerLoginMs = Long.MAX_VALUE;
+
+    /** The epoch of the session that started at {@link #loginMs}. */
+    private int sessionEpoch;
 
     private long cursorMs = Mirror.NEVER_MS;
     private boolean loaded;
@@ -93,6 +97,7 @@ final class OwnHistory {
                 interests.membership.markUnknownBefore(timeMs);
             }
             if (hasEvent(history, age, EntityEvent.SessionStarted.class)) {
+                sessionEpoch = readSessionEpoch(history, age);
                 loginMs = history.getEarliestTimeMs(age);
                 loginUndated = loginMs == Mirror.NEVER_MS;
                 followerLoginMs = loginUndated || history.isTimeExact(age) ? Long.MAX_VALUE : timeMs;
@@ -149,10 +154,13 @@ final class OwnHistory {
                 >= followerLoginMs;
     }
 
-    /** Returns {@link #getLoginMs}, or the home shard's time of the login if that is earlier than a follower's. */
+    /**
+     * Returns {@link #getLoginMs}, or the home shard's time of the login if that is earlier than a follower's. If this session has
+     * replaced an online one, the home shard's time is that of an earlier session, and is ignored.
+     */
     long findEarliestLoginMs() {
         LogoutTable.HomeAnswer answer = findHomeAnswer();
-        return answer == null ? loginMs : Math.min(loginMs, answer.loginMs());
+        return answer == null || answer.loginSessionEpoch() < sessionEpoch ? loginMs : Math.min(loginMs, answer.loginMs());
     }
 
     /** Returns whether {@link #findEarliestLoginMs} is final. Otherwise it asks the home shard. */
@@ -183,6 +191,11 @@ final class OwnHistory {
     /** Returns whether the cursor's own version is within the lookback, which proves that the client was away for less. */
     boolean isCursorRecent() {
         return cursorRecent;
+    }
+
+    /** Returns the epoch of the last session that starts in a found version, which must have one. */
+    private static int readSessionEpoch(HistoryReader history, int age) {
+        return Objects.requireNonNull(history.findRecord(age)).readEvents(EntityEvent.SessionStarted.class).getLast().sessionEpoch();
     }
 
     static boolean hasEvent(HistoryReader history, int age, Class<? extends EntityEvent> type) {

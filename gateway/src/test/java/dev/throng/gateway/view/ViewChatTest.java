@@ -1367,23 +1367,64 @@ class ViewChatTest {
 
     @Test
     void deliversChatAfterLoginThatFollowerAppliedWithin250Ms() {
-        assertChatOrReset(resumeAfterLaggingFollowerTakesOver(200, 2_000));
+        assertChatOrReset(resumeAfterLaggingFollowerTakesOver(200, 2_000, true));
     }
 
     @Test
     void deliversChatAfterLoginThatLaggingFollowerHasDatedLate() {
-        assertChatOrReset(resumeAfterLaggingFollowerTakesOver(700, 2_000));
+        assertChatOrReset(resumeAfterLaggingFollowerTakesOver(700, 2_000, true));
     }
 
     @Test
     void deliversChatAfterLoginIfLaggingFollowerTakesOverBeforeNotice() {
-        assertChatOrReset(resumeAfterLaggingFollowerTakesOver(700, 800));
+        assertChatOrReset(resumeAfterLaggingFollowerTakesOver(700, 800, false));
+    }
+
+    /** The home shard has no time for a login that replaces an online session. */
+    @Test
+    @ExpectedFailure("neither the chat nor a reset")
+    void deliversChatAfterSecondLoginIfLaggingFollowerTakesOverBeforeNotice() {
+        assertChatOrReset(resumeAfterLaggingFollowerTakesOver(700, 800, true));
+    }
+
+    /** The home shard still has the time of the first session's login. */
+    @Test
+    void chatBeforeSecondLoginCausesNoResetAfterFailover() {
+        listener.addEvent(new EntityEvent.SessionStarted(1));
+        assertNoResetForChatBeforeSessionStart(2);
+    }
+
+    /** The session starts long after the home shard's login, which the view cannot tell from a follower's lag. */
+    @Test
+    @ExpectedFailure("resetCount")
+    void chatDuringDelayedLoginCausesNoResetAfterFailover() {
+        assertNoResetForChatBeforeSessionStart(1);
+    }
+
+    private void assertNoResetForChatBeforeSessionStart(int sessionEpoch) {
+        logInSpeaker(FAR_X);
+        world.runFor(2_000);
+        sendChats(1);
+        logOutSpeaker();
+        world.runFor(350);
+        listener.addEvent(new EntityEvent.SessionStarted(sessionEpoch));
+        world.runFor(Limits.TICK_MS);
+        CheckedClient client = world.connectClient(listener, 1);
+        world.runFor(100);
+        client.disconnect();
+        world.regions.getFirst().changeLeader(2);
+        world.runFor(100);
+        client.connect(2);
+        world.runFor(5_000);
+
+        assertThat(client.resetCount).as("resetCount").isZero();
+        assertThat(client.events).noneMatch(EntityEvent.Chatted.class::isInstance);
     }
 
     @Test
     @ExpectedFailure("neither the chat nor a reset")
     void deliversChatAfterLoginThatRegionAndHomeShardHaveDatedLate() {
-        CheckedClient client = resumeAfterLaggingFollowerTakesOver(700, 800);
+        CheckedClient client = resumeAfterLaggingFollowerTakesOver(700, 800, false);
         world.restartHomeLeader();
         assertChatOrReset(client);
     }
@@ -1448,11 +1489,19 @@ class ViewChatTest {
     }
 
     /** The listener disconnects just after its login, and a member then logs in, chats and logs out. */
-    private CheckedClient resumeAfterLaggingFollowerTakesOver(int lagMs, int failoverDelayMs) {
+    private CheckedClient resumeAfterLaggingFollowerTakesOver(int lagMs, int failoverDelayMs, boolean replacesSession) {
         FakeRegion ownRegion = world.regions.getFirst();
+        listener.addEvent(new EntityEvent.SessionStarted(1));
+        world.runFor(11_000);
+        if (!replacesSession) {
+            listener.forcedShardId = world.getHomeId();
+        }
         ownRegion.followerLagMs = lagMs;
         world.runFor(1_000);
-        listener.addEvent(new EntityEvent.SessionStarted(1));
+        listener.addEvent(new EntityEvent.SessionStarted(2));
+        if (!replacesSession) {
+            world.logIn(listener);
+        }
         world.runFor(Limits.TICK_MS);
         CheckedClient client = world.connectClient(listener, 1);
         world.runFor(100);

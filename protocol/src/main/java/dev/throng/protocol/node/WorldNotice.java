@@ -25,16 +25,17 @@ public sealed interface WorldNotice {
      * means offline; from a region it means unknown, which includes an avatar that is still on its way there.
      *
      * @param lastVersion if the home shard reports the avatar offline, the version of its last logout, and otherwise 0
-     * @param loginAgeMs the time since the home shard's replica applied the avatar's latest login, or {@link #NO_RECENT_LOGIN}
+     * @param loginAgeMs the time since the home shard's replica last brought the avatar online, or {@link #NO_RECENT_LOGIN}
+     * @param loginSessionEpoch the epoch of the first session after that login, or 0. The home shard has no time for one that replaces it
      */
     @Tag(3)
     record Located(
-            int senderShardId, long avatarId, int regionId, long ownershipEpoch, long lastVersion, int loginAgeMs)
+            int senderShardId, long avatarId, int regionId, long ownershipEpoch, long lastVersion, int loginAgeMs, int loginSessionEpoch)
             implements WorldNotice {
         public static final int NO_RECENT_LOGIN = -1;
 
         public Located(int senderShardId, long avatarId, int regionId, long ownershipEpoch) {
-            this(senderShardId, avatarId, regionId, ownershipEpoch, 0, NO_RECENT_LOGIN);
+            this(senderShardId, avatarId, regionId, ownershipEpoch, 0, NO_RECENT_LOGIN, 0);
         }
     }
 

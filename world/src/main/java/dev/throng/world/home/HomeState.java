@@ -501,9 +501,10 @@ public final class HomeState implements ShardState {
             return;
         }
         Avatar avatar = removeOrCreateAvatar(avatarId);
-        recentLogins.addLogin(avatarId, applyTimeNs);
         avatar.spawn(spawn);
         tokenApplier.accept(avatar);
+        // A restored session has its epoch. The region increments it for a new one.
+        recentLogins.addLogin(avatarId, avatar.getSessionEpoch() + (avatar.getSessionId() == 0 ? 1 : 0), applyTimeNs);
         interactions.getMemberships().reportPresence(avatar, true);
         outbox.send(regionId, new ChannelMessage.Handoff(0, reservationKey, avatar.encodeForHandoff()));
         locations.put(new Location(avatarId, regionId, avatar.ownershipEpoch() + 1, List.of()));

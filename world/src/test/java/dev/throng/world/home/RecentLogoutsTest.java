@@ -82,17 +82,41 @@ class RecentLogoutsTest {
         nowNs += TimeUnit.SECONDS.toNanos(3);
 
         assertThat(locateAvatar(new HomeLeader(context, state)))
-                .endsWith(new WorldNotice.Located(homeId, AVATAR_ID, 0, 0, 0, 3_000));
+                .endsWith(new WorldNotice.Located(homeId, AVATAR_ID, 0, 0, 0, 3_000, 1));
+    }
+
+    @Test
+    void reportsEpochOfFirstSessionAfterLoginAndAfterRestoration() {
+        var leader = new HomeLeader(context, state);
+        var avatar = (Avatar) applyLogin();
+        avatar.startSession(7);
+        int sessionEpoch = avatar.getSessionEpoch();
+        assertThat(((WorldNotice.Located) locateAvatar(leader).getLast()).loginSessionEpoch()).isEqualTo(sessionEpoch);
+
+        avatar.recordExpiredSession();
+        avatar.expireSession();
+        state.applyMessage(REGION_ID, new ChannelMessage.Handoff(5, 0, avatar.encodeForHandoff()));
+        applyCommand(new Command.RestoreSession(AVATAR_ID, 7, REGION_ID));
+
+        var located = (WorldNotice.Located) locateAvatar(leader).getLast();
+        assertThat(located.regionId()).isEqualTo(REGION_ID);
+        assertThat(located.loginSessionEpoch()).isEqualTo(sessionEpoch);
+    }
+
+    private Entity applyLogin() {
+        applyCommand(new Command.LogIn(
+                new Identity(AVATAR_ID, false, Roster.NONE), Roster.NONE, new Position(1, 1, 0), REGION_ID, 0));
+        return Entity.read(new ByteReader(Avatar.create(AVATAR_ID, new byte[0]).encodeForHandoff()));
+    }
+
+    private void applyCommand(Command command) {
+        state.setApplyTime(nowNs);
+        state.finishEntry(new Entry(
+                Entry.FORMAT_VERSION, 0, 1, Limits.TICK_MS, 0, List.of(), List.of(), List.of(command), List.of()));
     }
 
     private Entity applyLoginAndLogout() {
-        state.setApplyTime(nowNs);
-        var login = new Command.LogIn(
-                new Identity(AVATAR_ID, false, Roster.NONE), Roster.NONE, new Position(1, 1, 0), REGION_ID, 0);
-        state.finishEntry(new Entry(
-                Entry.FORMAT_VERSION, 0, 1, Limits.TICK_MS, 0, List.of(), List.of(), List.of(login), List.of()));
-        Entity online =
-                Entity.read(new ByteReader(Avatar.create(AVATAR_ID, new byte[0]).encodeForHandoff()));
+        Entity online = applyLogin();
         state.applyMessage(REGION_ID, new ChannelMessage.Handoff(5, 0, online.encodeForHandoff()));
         return online;
     }
