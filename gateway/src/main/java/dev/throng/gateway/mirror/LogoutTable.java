@@ -20,7 +20,8 @@ public final class LogoutTable {
     /** What a home shard last answered about an avatar. {@code lastVersion} is that of its last logout, if it is offline.
      * {@code loginMs} is when the home shard applied its latest login, or {@link Long#MAX_VALUE} if it has no such time.
      * {@code loginSessionEpoch} is the epoch of the first session after that login. */
-    public record HomeAnswer(boolean offline, long lastVersion, long loginMs, int loginSessionEpoch, long receivedMs, long runningNs) {}
+    public record HomeAnswer(
+            boolean offline, long lastVersion, long loginMs, int loginSessionEpoch, long receivedMs, long runningNs) {}
 
     private record LogoutTime(long timeMs, boolean inherited, long runningNs) {}
 
@@ -75,7 +76,13 @@ public final class LogoutTable {
                 : nowMs - located.loginAgeMs();
         homeAnswersByAvatarId.put(
                 located.avatarId(),
-                new HomeAnswer(located.regionId() == 0, located.lastVersion(), loginMs, located.loginSessionEpoch(), nowMs, runningNs));
+                new HomeAnswer(
+                        located.regionId() == 0,
+                        located.lastVersion(),
+                        loginMs,
+                        located.loginSessionEpoch(),
+                        nowMs,
+                        runningNs));
     }
 
     void addLogout(EntityState state, long frameNumber, long runningNs) {

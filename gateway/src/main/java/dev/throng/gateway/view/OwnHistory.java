@@ -160,7 +160,9 @@ final class OwnHistory {
      */
     long findEarliestLoginMs() {
         LogoutTable.HomeAnswer answer = findHomeAnswer();
-        return answer == null || answer.loginSessionEpoch() < sessionEpoch ? loginMs : Math.min(loginMs, answer.loginMs());
+        return answer == null || answer.loginSessionEpoch() < sessionEpoch
+                ? loginMs
+                : Math.min(loginMs, answer.loginMs());
     }
 
     /** Returns whether {@link #findEarliestLoginMs} is final. Otherwise it asks the home shard. */
@@ -195,7 +197,10 @@ final class OwnHistory {
 
     /** Returns the epoch of the last session that starts in a found version, which must have one. */
     private static int readSessionEpoch(HistoryReader history, int age) {
-        return Objects.requireNonNull(history.findRecord(age)).readEvents(EntityEvent.SessionStarted.class).getLast().sessionEpoch();
+        return Objects.requireNonNull(history.findRecord(age))
+                .readEvents(EntityEvent.SessionStarted.class)
+                .getLast()
+                .sessionEpoch();
     }
 
     static boolean hasEvent(HistoryReader history, int age, Class<? extends EntityEvent> type) {

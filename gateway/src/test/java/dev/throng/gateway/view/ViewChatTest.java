@@ -1401,6 +1401,42 @@ class ViewChatTest {
         assertNoResetForChatBeforeSessionStart(1);
     }
 
+    @Test
+    void memberThatPrecedesLoginCausesNoResetAfterSnapshot() {
+        assertNoResetForEarlierMemberAfterSnapshot(true);
+    }
+
+    /** The view cannot find the listener's login, so it takes the member's session as unread. */
+    @Test
+    @ExpectedFailure("resetCount")
+    void memberThatPrecedesLoginCausesNoResetAfterSnapshotWithoutLoginFrame() {
+        assertNoResetForEarlierMemberAfterSnapshot(false);
+    }
+
+    private void assertNoResetForEarlierMemberAfterSnapshot(boolean hasFrames) {
+        logInSpeaker(FAR_X);
+        world.runFor(12_000);
+        world.network.blocked = (senderId, _) -> senderId == 2;
+        listener.addEvent(new EntityEvent.SessionStarted(1));
+        world.runFor(Limits.TICK_MS);
+        CheckedClient client = world.connectClient(listener, 1);
+        world.runFor(100);
+        if (hasFrames) {
+            world.regions.getFirst().installSnapshot(2);
+        } else {
+            world.regions.getFirst().installSnapshotWithoutStream(2);
+        }
+        world.runFor(300);
+        client.disconnect();
+        world.network.blocked = (_, _) -> false;
+        world.regions.getFirst().changeLeader(2);
+        world.runFor(100);
+        client.connect(2);
+        world.runFor(1_500);
+        assertThat(client.resetCount).as("resetCount").isZero();
+        assertThat(client.findTier(speaker)).isEqualTo(Tier.FIRST);
+    }
+
     private void assertNoResetForChatBeforeSessionStart(int sessionEpoch) {
         logInSpeaker(FAR_X);
         world.runFor(2_000);

@@ -30,7 +30,13 @@ public sealed interface WorldNotice {
      */
     @Tag(3)
     record Located(
-            int senderShardId, long avatarId, int regionId, long ownershipEpoch, long lastVersion, int loginAgeMs, int loginSessionEpoch)
+            int senderShardId,
+            long avatarId,
+            int regionId,
+            long ownershipEpoch,
+            long lastVersion,
+            int loginAgeMs,
+            int loginSessionEpoch)
             implements WorldNotice {
         public static final int NO_RECENT_LOGIN = -1;
 

@@ -276,14 +276,21 @@ final class Logins {
                 gatewayNodeId,
                 location == null
                         ? new WorldNotice.Located(
-                                state.getShardId(), avatarId, 0, 0, state.findLastVersion(avatarId), loginAgeMs, loginSessionEpoch)
+                                state.getShardId(),
+                                avatarId,
+                                0,
+                                0,
+                                state.findLastVersion(avatarId),
+                                loginAgeMs,
+                                loginSessionEpoch)
                         : new WorldNotice.Located(
                                 state.getShardId(),
                                 avatarId,
                                 location.regionId(),
                                 location.ownershipEpoch(),
                                 0,
-                                loginAgeMs, loginSessionEpoch));
+                                loginAgeMs,
+                                loginSessionEpoch));
     }
 
     void advanceAll() {

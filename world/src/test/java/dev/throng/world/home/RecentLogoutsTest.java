@@ -91,7 +91,8 @@ class RecentLogoutsTest {
         var avatar = (Avatar) applyLogin();
         avatar.startSession(7);
         int sessionEpoch = avatar.getSessionEpoch();
-        assertThat(((WorldNotice.Located) locateAvatar(leader).getLast()).loginSessionEpoch()).isEqualTo(sessionEpoch);
+        assertThat(((WorldNotice.Located) locateAvatar(leader).getLast()).loginSessionEpoch())
+                .isEqualTo(sessionEpoch);
 
         avatar.recordExpiredSession();
         avatar.expireSession();
