@@ -9,9 +9,10 @@
 **Fix.** `Located` also has the epoch of the first session after that login. A view of a later session ignores the time.
 
 **Tests.** `ViewChatTest.chatBeforeSecondLoginCausesNoResetAfterFailover`, which fails without the fix, and `RecentLogoutsTest` for the epoch.
+On five real nodes, the tester's script reset 12 of 12 listeners before, and none with the fix.
 
 The view fixture had hidden the bug. It dated every session's start, and kept logins and logouts for ever; now it dates only an offline avatar's login, and keeps both for 10 s.
-`deliversChatAfterLoginIfLaggingFollowerTakesOverBeforeNotice` had replaced an online session, and now logs in an offline avatar.
+`deliversChatAfterLoginIfLaggingFollowerTakesOverBeforeNotice` had replaced an online session, and now logs in an offline avatar. It fails if the view ignores the home shard's time.
 
 **Cost.** `Located` has one more field in peer protocol 8.
 
@@ -21,3 +22,6 @@ The view fixture had hidden the bug. It dated every session's start, and kept lo
 | --- | --- | --- |
 | A chat just after a replacing login is lost, if a follower that lagged by over 250 ms takes over before its notice | Only the region applies that login. The previous session's time is a safe bound, but causes this bug | `deliversChatAfterSecondLoginIfLaggingFollowerTakesOverBeforeNotice` |
 | A needless reset, if a session starts over 250 ms after the home shard's login, a member chats in between and logs out, and the listener resumes after a failover before the notice | The two times are those of a lagging follower, and ignoring them would lose chat | `chatDuringDelayedLoginCausesNoResetAfterFailover` |
+| A needless reset by [the search for earlier chat](bug-late-notice-after-long-absence.md), if the cursor lacks a member that has long been online, and the region's leader started from a snapshot without the listener's login | Without that frame, the member's unread versions can lie within the session | `memberThatPrecedesLoginCausesNoResetAfterSnapshotWithoutLoginFrame` |
+
+The two resets are the tester's leads. They were reproduced in the view fixture only.
