@@ -14,6 +14,7 @@
 
 Before and after that fix, 12% and 15% of those 400 callers' 6,000 requests failed without a status. The JDK's server keeps 200 idle connections, and closes a further one unannounced while its caller sends the next request.
 
-**Fix.** It keeps 448. All 6,000 requests then got 200. `AdminApiTest.keepsIdleConnectionOfEveryAllowedCaller` fails without that.
+**A fix that was undone.** With 448 idle connections, all 6,000 requests got 200. But idle connections count toward the limit of 512 for 30 s or more. A fix tester, a model, let one backend keep 440 of them
+and another wait in an outage: 143 of 176 and 118 of 174 health probes of a live node were reset. That is worse than a grant that must be repeated. Announcing the close in the response was not tried.
 
-**Cost.** Idle connections count toward the limit of 512 for up to 30 s. With 700 callers, who exceed that limit, 2 of the 80 probes were reset in the one run with this change.
+**Test.** `AdminApiTest.keepsIdleConnectionOfEveryAllowedCaller` is an expected failure.

@@ -64,8 +64,6 @@ public final class AdminServer implements AutoCloseable {
             Map<String, Route> routes) {
         // The JDK's server takes its limits only from system properties.
         System.setProperty("jdk.httpserver.maxConnections", "512");
-        // Beyond this count, the server closes a connection unannounced while its caller sends the next request.
-        System.setProperty("sun.net.httpserver.maxIdleConnections", Integer.toString(AdminApi.MAX_CONCURRENT_GRANTS));
         System.setProperty("sun.net.httpserver.maxReqTime", "10");
         System.setProperty("sun.net.httpserver.maxRspTime", "60");
         System.setProperty("sun.net.httpserver.nodelay", "true");
