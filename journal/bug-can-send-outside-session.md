@@ -9,3 +9,5 @@ Found by the clients tester, a model, from reading.
 **Fix.** Both also require an open session that has logged in. After the close, `sendInput` discards any input and returns 0. Unlike TypeScript's it does not throw, since an application's timer may outlive the session.
 
 **Tests.** `ClientSessionTest.cannotSendBeforeTheLogin` and `discardsInputsAfterTheClose`, which failed before.
+
+**A session that ended without a login** still threw, as a fix tester, a model, found. `sendInput` now checks the end first (`ClientSessionTest.discardsInputAfterCloseWithoutLogin`).

@@ -92,10 +92,10 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
 
     @Override
     public long sendInput(Input input) {
-        requireLoggedIn();
         if (closed) {
             return 0;
         }
+        requireLoggedIn();
         if (input.action() != null && actions.isFull()) {
             throw new IllegalStateException(
                     "unresolvedActions=%d has reached its limit".formatted(Limits.MAX_UNRESOLVED_ACTIONS));

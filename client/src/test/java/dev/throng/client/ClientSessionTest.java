@@ -132,6 +132,15 @@ class ClientSessionTest implements ClientLoop, ClientListener {
     }
 
     @Test
+    void discardsInputAfterCloseWithoutLogin() {
+        client.close();
+        client = login(new LoginOptions(List.of("1", "2"), () -> "token", SPAWN), this);
+        client.close();
+
+        assertThat(client.sendInput(new Input(1, 0, 0, 0, null))).isZero();
+    }
+
+    @Test
     void discardsInputsAfterTheClose() {
         var emote = new Input(0, 0, 0, 0, new Action.Emote(1));
         assertThat(client.sendInput(emote)).isOne();
