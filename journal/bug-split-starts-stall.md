@@ -58,12 +58,39 @@ The threads' CPU times show what sustains it. Before the split the servers used 
 and the TLS handshakes from 0.5 to 1.3. The session threads got 3.7 and need 4.2. The stall ends when the logins do.
 The handshakes are probably those of clients that have no standby yet, and dial another gateway after 240 ms without a frame; they were not counted.
 
+## The third attempt
+
+`scenarios/field.json --nodes 16 --scale 0.1 --node-capacity 1000` failed twice at fbbf525f, in its first 42 s, although `short-field.json` had passed three times with the same logins on another machine.
+The runs below cut that scenario to 42 s, on a machine that ran nothing else. The 16 server CPUs lost at most 0.3 CPUs to steal in any 4 s of the first two rows, and under 0.1 in the first 15 s of the others.
+
+| Commit and change | Late inputs and results (P5) | Worst second's p99, ms |
+| --- | --- | --- |
+| 9569719, alternately with the next row | 0; 0; 0 | 466; 390; 631 |
+| fbbf525f; a third run was disturbed by builds, and discarded | 107,359; 16,735 | 3,715; 2,324 |
+| 2b7cc4c7, between the rows below | 8,245; 328; 14,015 | 716; 449; 872 |
+| With `-Xms416m` | 51,933 | 2,472 |
+| With C2 at nice 10 once the nodes are ready | 2; 591; 1,181 | 324; 531; 650 |
+| With `-XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=10`, as root | 0 | 176 |
+
+**So the fixes of 0.3.0 made this case worse.** In the first 15 s of logins, the nodes' C2 threads used 71 to 78 CPU seconds instead of 62 to 64, and their world threads 34 to 35 instead of 29 to 30.
+That takes most of the CPU that 9569719 leaves idle. Which fixes cost it was not established.
+
+- **A wrong guess: the heap.** In every run of both commits, the collector's kernel time rises in second 17 or 18, at about 4,100 avatars. Most heaps then grow in steps of 32 MiB, probably for ZGC's medium pages,
+  which the mirror's arrays need from 256 KiB on. It can be the trigger, but a heap that was large enough from the start stalled too.
+- **A lower priority for C2 was not adopted.** It shortened the stalls, but no run passed, the control's best run was within its range, and a starved compiler thread can hold up a safepoint. The JVM's own option passed once,
+  but as root it also raises the priority of the JVM's other threads, and for other users it prints a warning.
+- **A second loop.** A starved leader misses the failure timeout of 150 ms. In one run, nine elections in 2 s left four nodes without a region and gave another 911 avatars, so it split. The worst run had 261 splits instead of 28.
+  In the simulator, random stalls of up to 200 ms on all nodes cause 70 elections, and 3,905 moves of 1,300 avatars in 35 s. Returning the leadership instead of splitting was not tried.
+
+With six nodes and three dedicated gateways, twice as many logins passed ([time-by-phase.md](time-by-phase.md)).
+
 ## Test
 
 `LateViewsTest` bounds the versions that late views read from the frames, and the lists in a very late frame. Both failed without the fix, as did the pace in `MovePlannerTest`.
 
 The client's `FailoverTest.opensNoConnectionWithoutStandbysWhileEveryGatewayIsBrieflyLate` is an expected failure for one part of the remaining stall. If all gateways are late for 300 ms,
 a client without standbys opens two connections, and one with standbys none. It does not show that those handshakes sustain the stall: virtual time has no contention for CPUs.
+`SlowNodeTest.stallsOfAllNodesAroundTheFailureTimeoutMoveNobodyTwice` is an expected failure for the second loop.
 
 ## Cost
 
