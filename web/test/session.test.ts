@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { encode } from "../src/client/codec.js";
 import type { Input } from "../src/client/index.js";
+import { MAX_UNACKNOWLEDGED_INPUTS } from "../src/client/limits.js";
 import { ListenerSet } from "../src/client/listener.js";
 import { FRAGMENT_TAG, LAST_FRAGMENT_TAG } from "../src/client/message-fragments.js";
 import { gatewayMessageCodec } from "../src/client/messages.js";
@@ -282,6 +283,28 @@ test("a hidden tab sends an input every second, so that its cursor's own version
     Reflect.deleteProperty(globalThis, "document");
   }
   assert.equal(active.listReceived("Inputs").length, 3);
+});
+
+test("a hidden tab without frames sends idle inputs while it is connected, until its queue is full", async (context) => {
+  const [gateways] = await FakeGateways.createLoggedIn(context);
+  gateways.onConnect = (socket) => (socket.partitioned = true);
+  const countInputs = () =>
+    gateways.sockets.flatMap((socket) => socket.listReceived("Inputs")).flatMap(({ inputs }) => inputs).length;
+  Object.assign(globalThis, { document: { hidden: true } });
+  try {
+    gateways.client.reconnect(3_000);
+    await gateways.advance(2_900);
+    assert.equal(gateways.client.sendInput(STEP), INITIAL_STATE.lastInputSequence + 1);
+    await gateways.advance(3_500);
+    assert.equal(countInputs(), 4);
+
+    while (gateways.client.canSendInput()) gateways.client.sendInput(STEP);
+    await gateways.advance(2_500);
+    assert.equal(countInputs(), MAX_UNACKNOWLEDGED_INPUTS);
+    assert.deepEqual(gateways.events, []);
+  } finally {
+    Reflect.deleteProperty(globalThis, "document");
+  }
 });
 
 test("a reset keeps the cursor empty across a reconnect, and reports each result once", async (context) => {

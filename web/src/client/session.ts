@@ -212,12 +212,17 @@ export class Session implements RoutedSession {
     this.runningMs += Math.min(TICK_MS, nowMs - this.lastPollMs);
     this.lastPollMs = nowMs;
     this.view?.checkStaleness(nowMs);
-    if (!this.avatar?.loggedOut) return this.router.poll();
+    if (!this.avatar?.loggedOut) {
+      this.router.poll();
+      // A gateway that is cut off sends no frames after a resume, but inputs are its evidence for a restoration.
+      if (this.router.active) this.sendKeepaliveInput();
+      return;
+    }
     this.closeDeadlineMs ??= this.runningMs + LOGOUT_CLOSE_TIMEOUT_MS;
     if (!this.router.active || this.runningMs >= this.closeDeadlineMs) this.end("LOGGED_OUT", "logged out");
   }
 
-  /** A hidden page still receives frames, but the timers and animation frames that produce its inputs do not run. */
+  /** In a hidden page, the timers and animation frames that produce the application's inputs do not run. */
   private sendKeepaliveInput(): void {
     if (typeof document === "undefined" || !document.hidden) return;
     if (this.open && this.avatar?.canAddInput() && performance.now() - this.lastInputMs >= KEEPALIVE_INPUT_INTERVAL_MS)
