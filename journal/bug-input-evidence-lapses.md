@@ -15,3 +15,7 @@ With a full queue any message counts as an input; clients send a `Ping` every 40
 In their other cases a client is absent for 61 s, and expires. Both of the tester's runs on real processes pass with the fix (once each).
 
 **Cost.** A map entry for each sending session, updated once a second. A client with a full queue that only pings counts as sending, and its evidence ends 60 s after its last `Ping`, which can be 20 s after it has left.
+
+**Still open.** A second fix tester, a model, found that a client with a full queue that keeps reconnecting to its cut-off gateway still ends as `EXPIRED` when it moves (12 of 12 on real processes).
+After one reconnect, the gateway closes each unanswered resume after 15 s. The client resends its whole queue in a connection's first second, before the owner counts as silent at 5 s, and the `Ping` at 40 s never falls due. So nothing renews the evidence.
+No fix was tried. `SessionKnownIssuesTest.movedSessionWithFullQueueIsRestoredAfterRepeatedReconnects` is an expected failure.

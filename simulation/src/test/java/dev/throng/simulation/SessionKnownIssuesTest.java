@@ -418,6 +418,28 @@ class SessionKnownIssuesTest {
         }
     }
 
+    /** The gateway closes each unanswered resume after 15 s, and a full queue is resent before the new connection's owner counts as silent. */
+    @Test
+    @ExpectedFailure("close reason of the client with a full queue")
+    void movedSessionWithFullQueueIsRestoredAfterRepeatedReconnects() {
+        startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
+        SendingPlayer player = startPlayer();
+        List<Runnable> portHeals = obstructClientPorts(cluster.getGateways().subList(1, 2));
+        List<Runnable> linkHeals = isolateServer(cluster.getGateways().getFirst());
+        runForMs(7_000);
+        player.client.reconnect(0);
+        runForMs(203_000);
+        assertThat(player.client.canSendInput()).isFalse();
+        runForMs(130_000);
+
+        moveToSecondGateway(player, portHeals, linkHeals);
+
+        assertThat(player.closeReason)
+                .as("close reason of the client with a full queue")
+                .isNull();
+        assertPlaying(player);
+    }
+
     @Test
     void absentClientGainsNoRestorationFromResumeOnIsolatedGateway() {
         startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
