@@ -26,6 +26,8 @@ class SecondTierJoinTest {
     private static final long GROUP_ID = 7;
     private static final Roster SPEAKER_ONLY = new Roster(GROUP_ID, 1, List.of(2L));
     private static final Roster BOTH = new Roster(GROUP_ID, 2, List.of(1L, 2L));
+    private static final Roster AFTER_LEAVE = new Roster(GROUP_ID, 3, List.of(2L));
+    private static final Roster AFTER_REJOIN = new Roster(GROUP_ID, 4, List.of(1L, 2L));
 
     private final FakeWorld world = new FakeWorld(1, 3);
     private final List<String> expectedTexts = new ArrayList<>();
@@ -146,6 +148,65 @@ class SecondTierJoinTest {
         sendChats(5);
         unblockAndAssertChats();
         assertThat(client.leftIds).doesNotContain(speaker.id());
+    }
+
+    /** The resume ends while the search of the former member still keeps it out of the second tier. */
+    @Test
+    @ExpectedFailure("the former member left the view")
+    void formerMemberStaysVisibleAtResumeSoonAfterLeave() {
+        assertFormerMemberStaysVisibleAtResume(3_000);
+    }
+
+    @Test
+    void formerMemberStaysVisibleAtResumeLongAfterLeave() {
+        assertFormerMemberStaysVisibleAtResume(14_000);
+    }
+
+    /** With this seed, the view demotes the former member within the 100 ms for which the own join is late. */
+    @Test
+    @ExpectedFailure("the listener was reset")
+    void deliversChatOfRejoinThatCoincidesWithDemotion() {
+        assertChatAfterRejoin(650);
+    }
+
+    @Test
+    void deliversChatOfRejoinAfterDemotion() {
+        assertChatAfterRejoin(750);
+    }
+
+    private void assertChatAfterRejoin(int rejoinDelayMs) {
+        joinAndLeaveGroup();
+        world.runFor(rejoinDelayMs);
+        blockListenerRegion();
+        changeRosters(AFTER_REJOIN, AFTER_REJOIN);
+        sendChats(1);
+        assertThat(client.findTier(speaker)).isEqualTo(Tier.SECOND);
+        unblockAndAssertChats();
+    }
+
+    private void assertFormerMemberStaysVisibleAtResume(int resumeDelayMs) {
+        joinAndLeaveGroup();
+        world.runFor(resumeDelayMs);
+        assertThat(client.findTier(speaker)).isEqualTo(Tier.SECOND);
+        client.leftIds.clear();
+
+        client.disconnect();
+        world.runFor(100);
+        client.connect(GATEWAY_NODE_ID);
+        world.runFor(2_500);
+
+        assertThat(client.resetCount).as("resetCount").isZero();
+        assertThat(client.findTier(speaker)).isEqualTo(Tier.SECOND);
+        assertThat(client.leftIds)
+                .withFailMessage("the former member left the view")
+                .doesNotContain(speaker.id());
+    }
+
+    private void joinAndLeaveGroup() {
+        changeRosters(BOTH, BOTH);
+        world.runFor(1_000);
+        assertThat(client.findTier(speaker)).isEqualTo(Tier.FIRST);
+        changeRosters(Roster.NONE, AFTER_LEAVE);
     }
 
     private void blockListenerRegion() {
