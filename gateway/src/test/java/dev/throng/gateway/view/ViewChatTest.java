@@ -1365,14 +1365,16 @@ class ViewChatTest {
         assertReceivedAll(client);
     }
 
-    @Test
-    void deliversChatAfterLoginThatFollowerAppliedWithin250Ms() {
-        assertChatOrReset(resumeAfterLaggingFollowerTakesOver(200, 2_000, true));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deliversChatAfterLoginThatFollowerAppliedWithin250Ms(boolean replacesSession) {
+        assertChatOrReset(resumeAfterLaggingFollowerTakesOver(200, 2_000, replacesSession));
     }
 
-    @Test
-    void deliversChatAfterLoginThatLaggingFollowerHasDatedLate() {
-        assertChatOrReset(resumeAfterLaggingFollowerTakesOver(700, 2_000, true));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deliversChatAfterLoginThatLaggingFollowerHasDatedLate(boolean replacesSession) {
+        assertChatOrReset(resumeAfterLaggingFollowerTakesOver(700, 2_000, replacesSession));
     }
 
     @Test
