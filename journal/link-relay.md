@@ -47,7 +47,7 @@ Under TCP, dropping IP packets in one direction breaks both, since the other dir
 
 One of 180 earlier seeds failed. A gateway was cut from its clients and from all nodes but a newly added one, through which it now reached the cluster.
 It kept repeating a login that its client had moved elsewhere and seen refused, and so fenced the player's next session. A pending login now replaces a
-session only after a further `Ping`. A [challenge](bug-stale-login.md) keeps it from bringing an offline avatar online.
+session only after a further `Ping`. A [challenge](bugs/stale-login.md) keeps it from bringing an offline avatar online.
 
 ## Peer handshakes
 

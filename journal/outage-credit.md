@@ -15,4 +15,4 @@ In `OutageSessionTest`, about 1,600 inputs were still waiting 10 s after an outa
 | **A session renewal credits the time without inputs** | Chosen, for a region that ticks while its gateways are cut off |
 
 The first version of the renewal counted time twice, as ordinary earnings and as credit, which would have allowed twice the speed. It now credits only an avatar that earns nothing.
-A credit expires after 15 s. An avatar in a channel gets its credit [from the source region](bug-handoff-not-credited.md).
+A credit expires after 15 s. An avatar in a channel gets its credit [from the source region](bugs/handoff-not-credited.md).

@@ -26,7 +26,7 @@ The gateway reconstructs both avatars' positions from the retained steps, and ch
 is used only if the gateway follows it anyway. The first attempt ignored that region altogether, and then an object that had left over 10 s ago
 caused a leave where the contract asks for a reset.
 
-What remained, of which [bug-forged-cursor-region.md](bug-forged-cursor-region.md) closes the fourth and the last:
+What remained, of which [bugs/forged-cursor-region.md](bugs/forged-cursor-region.md) closes the fourth and the last:
 
 - Versions are compared with every own position since the cursor, at most 9.5 s, and not with the position at the same time.
 - A version with a full state does not tell its displacement, so the positions before it are off by that one version's movement.

@@ -19,7 +19,7 @@ The [relay](link-relay.md) removes that case. `OutageSessionTest` tried the othe
 | Option | Assessment |
 | --- | --- |
 | The client tries more gateways | No help if none reaches the region, and a stalled crowd would cause a burst of TLS handshakes |
-| A resume brings an expired avatar back | Needs no time limit, but the avatar leaves the world meanwhile, and an admission that cannot refuse is needed. [Added later](bug-sending-client-expires.md) |
+| A resume brings an expired avatar back | Needs no time limit, but the avatar leaves the world meanwhile, and an admission that cannot refuse is needed. [Added later](bugs/sending-client-expires.md) |
 | Suspend expiry while any node is missing | One dead node would keep every departed player online |
 | **Restart the logout timeouts while three or more nodes are missing** | Chosen. Clients leave a smaller partition by themselves |
 
@@ -30,5 +30,5 @@ The Java client now refuses further inputs when its queue is full, as the TypeSc
 
 ## What remains
 
-An avatar still expires, and its session is [restored](bug-sending-client-expires.md) afterwards, if its region is on the majority side of a partition that outlasts those 15 minutes. It also does if gossip connects all nodes, but no
+An avatar still expires, and its session is [restored](bugs/sending-client-expires.md) afterwards, if its region is on the majority side of a partition that outlasts those 15 minutes. It also does if gossip connects all nodes, but no
 single relay joins the region's leader to any of the client's three gateways.

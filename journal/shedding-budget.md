@@ -42,7 +42,7 @@ On a shared machine, three gateways had two CPUs, five nodes one and the bots tw
 | 900, on a later commit | 90% busy, with a window p99 of 414 ms | 4,211 ms | The p99 was 274 ms in second 110. Deadlines were missed before the halving and until the end, so the run proves no recovery |
 
 During the halving, 4 and 234 resets hit clients that had been away for under 5 s, which breaks P3. A further run confined three gateways with 1,800 sessions to one CPU for 18 s,
-and logged each reset's cause. The p99 was 76 ms again within 4 s of the end. There were three causes, which [bug-late-gateway-resets.md](bug-late-gateway-resets.md) fixes:
+and logged each reset's cause. The p99 was 76 ms again within 4 s of the end. There were three causes, which [bugs/late-gateway-resets.md](bugs/late-gateway-resets.md) fixes:
 
 - Views fell behind the retained frames.
 - The WebSocket's flow control judged a downlink too slow 103 times, although only the gateway was. It times pongs when it reads them.

@@ -46,7 +46,7 @@ a late region, which would save 20 ms and add messages under overload.
 The floor is about 400 ms, and a migration adds 30. A migration to a slow gateway in the first 400 ms of the fault, a handoff into a slow region in its first ticks, or two
 lost datagrams can still exceed 500 ms. The CPU cost of overlapping entries and of the keyframe's frames was not measured on real processes.
 
-Long client links are in [bug-migration-behind-slow-leader.md](bug-migration-behind-slow-leader.md).
+Long client links are in [bugs/migration-behind-slow-leader.md](bugs/migration-behind-slow-leader.md).
 
 ## Other faults
 

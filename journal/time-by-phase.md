@@ -49,7 +49,7 @@ In the surge the servers used 8.1 CPUs, or 38 µs for each client and tick. The 
 | Load | Result |
 | --- | --- |
 | More avatars: the first 42 s at scale 0.2, with 6 nodes, 3 gateways and 20 server CPUs, at 2b7cc4c7 | One run, which passed with 14,005 avatars. The servers left 9 CPUs idle, but the bots on the other 12 read their frames 19 ms late on average. The surge itself was not run |
-| More processes: 16 nodes with embedded gateways, at scale 0.1 | The logins [stall](bug-split-starts-stall.md#the-third-attempt). Compilers take 5.4 to 6.2 of 16 CPUs, since every node compiles the same code |
+| More processes: 16 nodes with embedded gateways, at scale 0.1 | The logins [stall](bugs/split-starts-stall.md#the-third-attempt). Compilers take 5.4 to 6.2 of 16 CPUs, since every node compiles the same code |
 | Too little CPU: 2,296 avatars on 3 server CPUs of a busy machine | Inputs waited up to 35 s, and the cluster had not recovered 27 s after the last login was due. The checker found unanswered inputs, resets and chat that was still missing at the end, but no lost or doubled item |
 
 ## What stands in the way

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 import org.opentest4j.TestAbortedException;
 
 /**
- * Marks a test of one of the README's known issues. The test runs, and is reported as skipped if it fails for the stated
+ * Marks a test of an entry of docs/known-issues.md. The test runs, and is reported as skipped if it fails for the stated
  * reason. It fails the build if it passes, or if it fails for another reason. Every module's tests can use it.
  */
 @Target(ElementType.METHOD)
@@ -37,7 +37,7 @@ public @interface ExpectedFailure {
                 }
                 throw failure;
             }
-            throw new AssertionError("the test passed: remove @ExpectedFailure and its known issue in README.md");
+            throw new AssertionError("the test passed: remove @ExpectedFailure and its entry in docs/known-issues.md");
         }
 
         @Override

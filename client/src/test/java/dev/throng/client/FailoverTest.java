@@ -63,7 +63,7 @@ class FailoverTest implements ClientListener {
                 .containsExactly(socketCount, resumeCount);
     }
 
-    /** Each connection costs a late gateway a TLS handshake. See journal/bug-split-starts-stall.md. */
+    /** Each connection costs a late gateway a TLS handshake. See journal/bugs/split-starts-stall.md. */
     @Test
     @ExpectedFailure("connections opened during the stall")
     void opensNoConnectionWithoutStandbysWhileEveryGatewayIsBrieflyLate() {
