@@ -52,7 +52,10 @@ public final class CommandLines {
     }
 
     private static void printError(CommandLine commandLine, @Nullable Object message) {
-        commandLine.getErr().println(commandLine.getCommandSpec().qualifiedName() + ": " + message);
+        commandLine
+                .getErr()
+                .println(commandLine.getCommandSpec().qualifiedName() + ": "
+                        + ConfigurationSources.appendSources(commandLine, String.valueOf(message)));
     }
 
     private static String requireNotBlank(String value) {

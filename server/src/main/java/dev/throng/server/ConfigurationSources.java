@@ -1,12 +1,16 @@
 package dev.throng.server;
 
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.ArgSpec;
@@ -21,7 +25,13 @@ import picocli.CommandLine.ParameterException;
 final class ConfigurationSources implements CommandLine.IDefaultValueProvider {
     static final String FILE_OPTION = "--config";
 
+    /** Kubernetes and Docker set {@code NAME_PORT=tcp://ADDRESS:PORT} for a service, such as one named throng-admin. */
+    private static final Pattern SERVICE_LINK = Pattern.compile("(tcp|udp|sctp)://.+");
+
+    private static final Pattern OPTION_NAME = Pattern.compile("--[a-z]+(-[a-z]+)*");
+
     private final Map<String, String> environment;
+    private final Map<String, String> sourcesByOptionName = new ConcurrentHashMap<>();
     /** The parser asks for the default of a bare flag at once, when {@code --config} may be still to come. */
     private final Map<String, Properties> valuesByFile = new HashMap<>();
 
@@ -54,24 +64,53 @@ final class ConfigurationSources implements CommandLine.IDefaultValueProvider {
                     "%s is empty in %s=%s; give it a value or remove the key"
                             .formatted(option.longestName(), FILE_OPTION, file));
         }
-        return fileValue == null ? null : fileValue.strip();
+        if (fileValue == null) {
+            return null;
+        }
+        sourcesByOptionName.put(option.longestName(), "the file " + file);
+        return fileValue.strip();
+    }
+
+    /** Returns {@code message} with the variable or file of each option that it names and the command line omits. */
+    static String appendSources(CommandLine commandLine, String message) {
+        if (!(commandLine.getDefaultValueProvider() instanceof ConfigurationSources sources)) {
+            return message;
+        }
+        return OPTION_NAME
+                .matcher(message)
+                .results()
+                .map(MatchResult::group)
+                .distinct()
+                .filter(name -> sources.sourcesByOptionName.containsKey(name)
+                        && commandLine
+                                .getCommandSpec()
+                                .findOption(name)
+                                .originalStringValues()
+                                .isEmpty())
+                .map(name -> " (%s is from %s)".formatted(name, sources.sourcesByOptionName.get(name)))
+                .collect(Collectors.joining("", message, ""));
     }
 
     private @Nullable String findVariable(CommandSpec command, String optionName) {
         String name = "THRONG_" + optionName.substring(2).replace('-', '_').toUpperCase(Locale.ROOT);
         String value = environment.get(name);
-        if (value != null && value.isBlank()) {
+        if (value == null
+                || (name.endsWith("_PORT") && SERVICE_LINK.matcher(value).matches())) {
+            return null;
+        }
+        if (value.isBlank()) {
             throw new ParameterException(
                     command.commandLine(),
                     "%s is empty in the variable %s; give it a value or unset it".formatted(optionName, name));
         }
+        sourcesByOptionName.put(optionName, "the variable " + name);
         return value;
     }
 
     private static Properties readFile(CommandSpec command, String file) {
         var values = new Properties();
-        try (var reader = Files.newBufferedReader(Path.of(file))) {
-            values.load(reader);
+        try {
+            values.load(new StringReader(TextFiles.readText(Path.of(file))));
         } catch (IOException | IllegalArgumentException e) {
             throw new ParameterException(
                     command.commandLine(), "%s=%s is unreadable: %s".formatted(FILE_OPTION, file, e));

@@ -5,7 +5,8 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -63,14 +64,22 @@ public final class DataDirectory implements AutoCloseable {
         return directory;
     }
 
-    /**
-     * Returns when the lock file was created. A copy of the files has another time, since no tool can set it. Where the file system
-     * lacks it, it is the time of the last write, and nothing writes to the file.
-     */
+    /** Returns when the lock file was created. A copy of the files has another time, since no tool can set it. */
     long readLockCreationTimeMs() throws IOException {
-        return Files.readAttributes(directory.resolve(LOCK_FILE), BasicFileAttributes.class)
-                .creationTime()
-                .toMillis();
+        return selectCreationTimeMs(
+                Files.readAttributes(directory, "creationTime,lastModifiedTime"),
+                Files.readAttributes(directory.resolve(LOCK_FILE), "unix:creationTime,ctime"));
+    }
+
+    /**
+     * Where the file system has no creation time, the JDK substitutes the modification time, which {@code cp -a} preserves. The
+     * directory reveals that, since it is modified after its creation. The lock's status change time serves there, although a
+     * {@code chown} then looks like a copy.
+     */
+    static long selectCreationTimeMs(Map<String, Object> directoryTimes, Map<String, Object> lockTimes) {
+        boolean substituted =
+                Objects.equals(directoryTimes.get("creationTime"), directoryTimes.get("lastModifiedTime"));
+        return ((FileTime) Objects.requireNonNull(lockTimes.get(substituted ? "ctime" : "creationTime"))).toMillis();
     }
 
     /** Only a directory from {@link #open} has one. */

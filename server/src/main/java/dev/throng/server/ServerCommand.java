@@ -3,6 +3,7 @@ package dev.throng.server;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ import picocli.CommandLine.Model.OptionSpec;
 abstract class ServerCommand implements Callable<Integer> {
     static final String SOURCES_DESCRIPTION =
             "An omitted option, such as --node-id, is read from THRONG_NODE_ID, then from the --config file.";
+
+    @CommandLine.Spec
+    CommandLine.Model.@Nullable CommandSpec spec;
 
     abstract ServerOptions getOptions();
 
@@ -40,7 +44,7 @@ abstract class ServerCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         getOptions().validate();
-        UncaughtExceptions.installHandler(ServerCommand::haltOnFailure);
+        UncaughtExceptions.installHandler(this::haltOnFailure);
         var server = new AtomicReference<@Nullable Server>();
         var hook = new Thread(() -> drainAndHalt(server.get()), "drain");
         Runtime.getRuntime().addShutdownHook(hook);
@@ -62,7 +66,7 @@ abstract class ServerCommand implements Callable<Integer> {
     }
 
     private Server createServer() throws IOException {
-        return new Server(getOptions(), this::createRole, ServerCommand::haltOnFailure);
+        return new Server(getOptions(), this::createRole, this::haltOnFailure);
     }
 
     private void drainAndHalt(@Nullable Server server) {
@@ -73,14 +77,17 @@ abstract class ServerCommand implements Callable<Integer> {
     }
 
     /** Continuing after a violated invariant or a failed fsync could give a wrong answer; the other replicas take over. */
-    private static void haltOnFailure(Throwable cause) {
+    private void haltOnFailure(Throwable cause) {
         // A supervisor does not restart a server that exits with the status of an invalid configuration.
         boolean misconfigured = cause instanceof UsageException;
         try {
             LoggerFactory.getLogger(ServerCommand.class)
                     .atError()
                     .setCause(misconfigured ? null : cause)
-                    .log("Halting the node: " + (misconfigured ? cause.getMessage() : cause));
+                    .log("Halting the node: "
+                            + ConfigurationSources.appendSources(
+                                    Objects.requireNonNull(spec).commandLine(),
+                                    String.valueOf(misconfigured ? cause.getMessage() : cause)));
         } finally {
             halt(misconfigured ? CommandLine.ExitCode.USAGE : 1);
         }

@@ -8,10 +8,12 @@ import dev.throng.protocol.node.ShardIds;
 import dev.throng.server.registry.Ensemble;
 import dev.throng.server.security.Credentials;
 import io.netty.util.NetUtil;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
@@ -23,6 +25,7 @@ import picocli.CommandLine.Option;
 abstract class ServerOptions {
     private static final int MAX_PORT = 65_535;
     private static final int MAX_NAME_LENGTH = 255;
+    private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
     @Option(
             names = ConfigurationSources.FILE_OPTION,
@@ -101,9 +104,16 @@ abstract class ServerOptions {
     @Option(
             names = "--failure-domain",
             paramLabel = "NAME",
-            description = "Nodes that can fail together share a name. Default: the machine's host name.")
+            description = "Nodes that can fail together share a name. Default: the running kernel's boot identifier.")
     @Nullable
     String failureDomain;
+
+    @Option(
+            names = "--zone",
+            paramLabel = "NAME",
+            description = "The availability zone. With nodes in three or more, the cluster survives the loss of one.")
+    @Nullable
+    String zone;
 
     @Option(
             names = "--max-connections",
@@ -186,6 +196,9 @@ abstract class ServerOptions {
         UsageException.requireRange("--drain-timeout-seconds", drainTimeoutSeconds, 0, 86_400);
         UsageException.requireRange(
                 "length of --failure-domain", getFailureDomain().length(), 1, MAX_NAME_LENGTH);
+        if (zone != null) {
+            UsageException.requireRange("length of --zone", zone.length(), 1, MAX_NAME_LENGTH);
+        }
         var _ = parseEnsemble(null);
         if (clientUrl != null && !clientUrl.matches((isTlsEnabled() ? "wss" : "ws") + "://\\S{1,500}")) {
             throw new UsageException(
@@ -244,6 +257,7 @@ abstract class ServerOptions {
                 nodeId,
                 new SecureRandom().nextLong(1, Ids.MAX_ID),
                 getFailureDomain(),
+                Objects.requireNonNullElse(zone, NodeDescriptor.NO_ZONE),
                 formatAddress(peerPort),
                 hasGateway() ? Objects.requireNonNullElse(clientUrl, "ws" + suffix + formatAddress(clientPort)) : "",
                 "http" + suffix + formatAddress(adminPort),
@@ -260,12 +274,14 @@ abstract class ServerOptions {
         throw new UsageException("exactly one of --ensemble and --zookeeper is required");
     }
 
+    /** Containers on one machine have different host names, but read the same boot identifier. */
     private String getFailureDomain() {
         try {
-            return failureDomain == null ? InetAddress.getLocalHost().getHostName() : failureDomain;
-        } catch (UnknownHostException e) {
-            throw new AddressUnavailableException(
-                    "the host name, which is the default of --failure-domain, does not resolve: " + e.getMessage());
+            return failureDomain == null
+                    ? "kernel-" + Files.readString(BOOT_ID_FILE).strip()
+                    : failureDomain;
+        } catch (IOException e) {
+            throw new UsageException("--failure-domain is required, since its default is unreadable: " + e);
         }
     }
 

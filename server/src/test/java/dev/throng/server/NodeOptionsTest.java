@@ -7,6 +7,7 @@ import dev.throng.gateway.datagram.DatagramServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +17,8 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -90,12 +93,7 @@ class NodeOptionsTest {
         "--data-directory=unused, --credentials is required"
     })
     void exitsWithStatus2AndNamesOption(String option, String expectedText) {
-        var errors = new StringWriter();
-        int exitStatus = NodeCommand.createCommandLine(new NodeCommand(), Map.of())
-                .setErr(new PrintWriter(errors))
-                .execute(Pattern.compile(" ").split(REQUIRED + " " + option));
-        assertThat(exitStatus).isEqualTo(2);
-        assertThat(errors.toString()).contains(expectedText);
+        assertThat(captureError(REQUIRED + " " + option, Map.of())).contains(expectedText);
     }
 
     @ParameterizedTest
@@ -113,6 +111,53 @@ class NodeOptionsTest {
         assertThatThrownBy(() -> parse("--config=" + file, Map.of()))
                 .isInstanceOf(CommandLine.ParameterException.class)
                 .hasMessageContainingAll("--" + name, "empty", file.toString());
+    }
+
+    @Test
+    void ignoresTheVariablesOfKubernetesServices() throws IOException {
+        Path file = Files.writeString(directory.resolve("node.properties"), "admin-port=1002\n");
+        var environment = Map.of(
+                "THRONG_ADMIN_PORT", "tcp://10.0.0.1:7401",
+                "THRONG_CLIENT_PORT", "udp://10.0.0.2:7400",
+                "THRONG_PEER_PORT", "tcp://[fd00::3]:7402");
+        NodeOptions options = parse("--config=" + file, environment);
+        assertThat(List.of(options.adminPort, options.clientPort, options.peerPort))
+                .containsExactly(1002, 7400, 7402);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"admin-port, x", "admin-port, 70000", "udp, maybe", "client-url, http://a", "credentials, missing"})
+    void namesTheSourceOfAnInvalidValue(String name, String value) throws IOException {
+        String variable = "THRONG_" + name.toUpperCase(Locale.ROOT).replace('-', '_');
+        Path file = Files.writeString(directory.resolve("node.properties"), "%s=%s\n".formatted(name, value));
+        String arguments = REQUIRED + " --config=" + file;
+        assertThat(captureError(arguments, Map.of())).contains("--%s is from the file %s".formatted(name, file));
+        assertThat(captureError(arguments, Map.of(variable, value)))
+                .contains("--%s is from the variable %s".formatted(name, variable));
+        assertThat(captureError("%s --%s=%s".formatted(arguments, name, value), Map.of(variable, value)))
+                .contains("--" + name)
+                .doesNotContain("is from");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+    void readsFileWithByteOrderMark(String charsetName) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("node.properties"), "\uFEFFnode-id=7\r\nzone=b\r\n", Charset.forName(charsetName));
+        NodeOptions options = parse("--config=" + file, Map.of());
+        assertThat(options.nodeId).isEqualTo(7);
+        assertThat(options.zone).isEqualTo("b");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void defaultsToOneFailureDomainPerKernel() throws IOException {
+        String bootId =
+                Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+        assertThat(parse("--zookeeper=127.0.0.1:2181", Map.of())
+                        .createDescriptor()
+                        .failureDomain())
+                .isEqualTo("kernel-" + bootId);
     }
 
     @Test
@@ -162,5 +207,14 @@ class NodeOptionsTest {
         NodeCommand.createCommandLine(command, environment)
                 .parseArgs(Pattern.compile(" ").split(arguments));
         return command.options;
+    }
+
+    private static String captureError(String arguments, Map<String, String> environment) {
+        var errors = new StringWriter();
+        int exitStatus = NodeCommand.createCommandLine(new NodeCommand(), environment)
+                .setErr(new PrintWriter(errors))
+                .execute(Pattern.compile(" ").split(arguments));
+        assertThat(exitStatus).isEqualTo(2);
+        return errors.toString();
     }
 }

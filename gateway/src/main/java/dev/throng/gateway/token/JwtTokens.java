@@ -94,8 +94,9 @@ public final class JwtTokens implements TokenVerifier {
                     .formatted(expiry.toInstant().getEpochSecond()));
         }
         Date start = claims.getNotBeforeTime();
-        if (start != null && now.isBefore(start.toInstant())) {
-            throw new InvalidTokenException("token has an nbf claim in the future");
+        if (start != null && now.plus(MAX_CLOCK_SKEW).isBefore(start.toInstant())) {
+            throw new InvalidTokenException("token has nbf=%d in the future; the gateway's time is %d"
+                    .formatted(start.toInstant().getEpochSecond(), now.getEpochSecond()));
         }
         if (!claims.getAudience().contains(AUDIENCE)) {
             throw new InvalidTokenException("token needs the claim aud=" + AUDIENCE);

@@ -58,7 +58,10 @@ class JwtTokensTest {
         assertRefused(sign("'sub':'7','aud':'throng','exp':2000,'iat':999000"), "iat=999000");
         assertRefused(sign("'sub':'7','aud':'throng','exp':2000,'iat':'999'"), "token");
         assertRefused(sign("'sub':'7','aud':'throng'"), "exp");
-        assertRefused(sign("'sub':'7','aud':'throng','exp':2000,'nbf':1500"), "nbf");
+        assertRefused(sign("'sub':'7','aud':'throng','exp':2000,'nbf':1061"), "nbf=1061");
+        assertThat(tokens.verifyToken(sign("'sub':'7','aud':'throng','exp':2000,'nbf':1060"))
+                        .avatarId())
+                .isEqualTo(7);
         assertRefused(sign("'sub':'7','aud':'shop','exp':2000"), "aud=throng");
         assertRefused(sign("'aud':'throng','exp':2000"), "invalid claim");
         assertRefused(sign("'sub':'0','aud':'throng','exp':2000"), "avatarId=0");

@@ -77,7 +77,10 @@ final class ChannelTransfer extends SimpleChannelInboundHandler<ByteBuf> {
         thread.loop.getEventLoop().register(channel).addListener(registration -> {
             // If this listener was added late, the session thread can have closed the channel already.
             if (registration.isSuccess() && channel.isOpen()) {
-                channel.pipeline().addLast(new HttpRequestDecoder(), new WebSocketUpgrade(thread, writer));
+                channel.pipeline()
+                        .addLast(
+                                new HttpRequestDecoder(HttpLimits.createDecoderConfig()),
+                                new WebSocketUpgrade(thread, writer));
                 context.fireChannelRead(receivedBytes);
                 channel.pipeline().remove(this);
             }

@@ -69,7 +69,8 @@ public record RulesJar(Map<String, byte[]> filesByName, Manifest manifest, List<
         for (int release = FIRST_VERSIONED_RELEASE; release <= Runtime.version().feature(); release++) {
             String prefix = "META-INF/versions/%d/".formatted(release);
             Map.copyOf(files).forEach((name, content) -> {
-                if (name.startsWith(prefix)) {
+                // The JDK never versions the files under META-INF.
+                if (name.startsWith(prefix) && !name.startsWith(prefix + "META-INF/")) {
                     files.put(name.substring(prefix.length()), content);
                 }
             });

@@ -378,6 +378,15 @@ class WebSocketServerTest {
     }
 
     @Test
+    void acceptsUpgradeWithLargeCookies() throws Exception {
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            String request = UPGRADE_REQUEST.replace("Host:", "Cookie: a=%s\r\nHost:".formatted("x".repeat(60_000)));
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+            assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 101");
+        }
+    }
+
+    @Test
     void delaysFramesDuringOutboundPartition() throws Exception {
         var partition = new NetworkPartition();
         int partitionedPort =
