@@ -1,6 +1,7 @@
 package dev.throng.cli;
 
 import dev.throng.loadtest.run.BotSettings;
+import dev.throng.loadtest.run.Machine;
 import dev.throng.loadtest.run.RemoteRun;
 import dev.throng.server.UsageException;
 import dev.throng.server.security.Credentials;
@@ -9,9 +10,8 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
@@ -29,6 +29,7 @@ import picocli.CommandLine.Option;
         showDefaultValues = true)
 final class BotsCommand implements Callable<Integer> {
     private static final Pattern SHARD = Pattern.compile("(\\d{1,4})/(\\d{1,4})");
+    private static final long MAX_WEIGHT = 1_000_000_000_000L;
 
     @Mixin
     ScenarioOptions scenarioOptions = new ScenarioOptions();
@@ -42,8 +43,26 @@ final class BotsCommand implements Callable<Integer> {
             showDefaultValue = Visibility.NEVER)
     List<String> gatewayAddresses = new ArrayList<>();
 
-    @Option(names = "--shard", paramLabel = "I/N", description = "This machine's share. Count I from 0 or from 1.")
+    @Option(
+            names = "--shard",
+            paramLabel = "I/N",
+            description = "This machine's area of spawn positions. Count I from 0 or from 1.")
     String shard = "0/1";
+
+    @Option(
+            names = "--shard-weights",
+            split = ",",
+            paramLabel = "WEIGHTS",
+            description =
+                    "The relative avatar count of each shard, from shard 0 on. Give all shards the same. Default: equal.",
+            showDefaultValue = Visibility.NEVER)
+    List<Double> shardWeights = new ArrayList<>();
+
+    @Option(
+            names = "--supervised",
+            description =
+                    "Writes events as lines of JSON, and reads 'start TIME' and 'stop [TIME]' from standard input.")
+    boolean supervised;
 
     @Option(
             names = "--history",
@@ -71,7 +90,7 @@ final class BotsCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "ADDRESSES",
             description =
-                    "The admin URLs of all nodes and gateways, whose status P7 and P8 need. Give it to one shard.",
+                    "The admin URLs of nodes and gateways, whose status P7 and P8 need. The shards together should list each once.",
             showDefaultValue = Visibility.NEVER)
     List<String> adminAddresses = new ArrayList<>();
 
@@ -84,11 +103,12 @@ final class BotsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Matcher matcher = SHARD.matcher(shard);
-        int shardCount = matcher.matches() ? Integer.parseInt(matcher.group(2)) : 0;
-        if (shardCount == 0 || Integer.parseInt(matcher.group(1)) > shardCount) {
-            throw new UsageException("--shard=%s must be I/N, with N at least 1 and I at most N".formatted(shard));
+        Machine machine = parseMachine();
+        if (supervised && startTime != null) {
+            throw new UsageException(
+                    "--start-at=%s conflicts with --supervised, which reads the start time".formatted(startTime));
         }
+        Instant start = startTime == null ? null : RemoteRun.parseTime("--start-at", startTime);
         UsageException.requireRange("--round-trip-ms", roundTripMs, 0, 10_000);
         var settings = new BotSettings(
                 scenarioOptions.readSource(),
@@ -98,30 +118,31 @@ final class BotsCommand implements Callable<Integer> {
                 roundTripMs,
                 scenarioOptions.transport);
         var run = new RemoteRun(
-                settings,
-                Integer.parseInt(matcher.group(1)) % shardCount,
-                shardCount,
-                scenarioOptions.parseBotCpus(),
-                startTime == null ? null : parseTime(startTime),
-                toUrls("--admin", adminAddresses, "http"));
+                settings, machine, scenarioOptions.parseBotCpus(), toUrls("--admin", adminAddresses, "http"));
         var _ = settings.credentials().readTokenKey();
         if (!settings.source().load().faults().isEmpty()) {
-            System.out.println("The scenario's faults are not injected; report your own with 'throng check --faults'.");
+            System.err.println("The scenario's faults are not injected; report your own with 'throng check --faults'.");
         }
-        run.play(System.out);
-        System.out.printf("Check the histories of all shards with 'throng check %s ...'.%n", historyDirectory);
+        if (supervised) {
+            run.playSupervised(System.in, System.out);
+        } else {
+            run.play(start, System.out);
+        }
         return 0;
     }
 
-    private static Instant parseTime(String text) {
-        try {
-            return text.matches("\\d{1,10}")
-                    ? Instant.ofEpochSecond(Long.parseLong(text))
-                    : OffsetDateTime.parse(text).toInstant();
-        } catch (DateTimeParseException _) {
-            throw new UsageException(
-                    "--start-at=%s must be Unix seconds or a time such as 2030-01-31T20:00:00Z".formatted(text));
+    private Machine parseMachine() {
+        Matcher matcher = SHARD.matcher(shard);
+        int shardCount = matcher.matches() ? Integer.parseInt(matcher.group(2)) : 0;
+        if (shardCount == 0 || Integer.parseInt(matcher.group(1)) > shardCount) {
+            throw new UsageException("--shard=%s must be I/N, with N at least 1 and I at most N".formatted(shard));
         }
+        List<Double> weights = shardWeights.isEmpty() ? Collections.nCopies(shardCount, 1.0) : shardWeights;
+        if (weights.size() != shardCount || !weights.stream().allMatch(weight -> weight > 0 && weight <= MAX_WEIGHT)) {
+            throw new UsageException("--shard-weights=%s must be %d numbers above 0 and at most %d, one for each shard"
+                    .formatted(weights, shardCount, MAX_WEIGHT));
+        }
+        return new Machine(Integer.parseInt(matcher.group(1)) % shardCount, weights);
     }
 
     /** Returns the addresses as URLs with {@code scheme} or its TLS variant. */

@@ -23,6 +23,9 @@ class LoadTestCommandsTest {
             run DEMO --server-cpus all                                       | --server-cpus=all
             run DEMO --report TEMP                                           | --report=
             bots DEMO --connect 127.0.0.1:1 --history TEMP --shard 3/2       | --shard=3/2
+            bots DEMO --connect 127.0.0.1:1 --history TEMP --shard-weights 1,2 | --shard-weights=[1.0, 2.0]
+            bots DEMO --connect 127.0.0.1:1 --history TEMP --shard-weights NaN | --shard-weights=[NaN]
+            bots DEMO --connect 127.0.0.1:1 --history TEMP --supervised --start-at 1 | conflicts with --supervised
             bots DEMO --connect ftp://127.0.0.1 --history TEMP               | --connect=ftp://127.0.0.1
             bots DEMO --connect 127.0.0.1:1 --history TEMP --start-at soon   | --start-at=soon
             bots DEMO --connect 127.0.0.1:1 --history TEMP --credentials TEMP | token.key is missing

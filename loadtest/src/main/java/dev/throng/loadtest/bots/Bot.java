@@ -117,7 +117,7 @@ final class Bot implements ClientListener {
             if (getSession().getClient().canSendInput()) {
                 sendInput(dueNs);
             }
-        } else if (state == State.NOT_STARTED && tick < context.endTick() && !group.isLeaving()) {
+        } else if (state == State.NOT_STARTED && tick < context.endTick().get() && !group.isLeaving()) {
             logIn(dueNs);
         }
     }
@@ -206,7 +206,7 @@ final class Bot implements ClientListener {
         BotSession session = getSession();
         if (!session.getClient().canSendAction()) {
             session.sendInput(steering.createInput(null), dueNs);
-        } else if (tick >= context.endTick()) {
+        } else if (tick >= context.endTick().get()) {
             session.sendInput(steering.createInput(trades.pollFinalReply(session.getClient())), dueNs);
         } else if (group.isLeaving()) {
             state = State.LOGGING_OUT;

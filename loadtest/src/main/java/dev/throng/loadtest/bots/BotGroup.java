@@ -81,7 +81,7 @@ final class BotGroup {
         tick = newTick;
         path.advance(tick);
         List<PlannedStep> steps = planned.steps();
-        while (tick < context.endTick()
+        while (tick < context.endTick().get()
                 && nextStepIndex < steps.size()
                 && steps.get(nextStepIndex).startNs() <= tick * Limits.TICK_NS) {
             takeStep(steps.get(nextStepIndex++));

@@ -78,7 +78,7 @@ final class BotSession {
     /** Does what is due. While its group teleports, a slow reader keeps reading, since the group may await it. */
     void onTick(long newTick, boolean groupTeleporting) {
         tick = newTick;
-        if (tick >= context.endTick()) {
+        if (tick >= context.endTick().get()) {
             setReading(true);
             return;
         }

@@ -1,5 +1,6 @@
 package dev.throng.loadtest.bots;
 
+import dev.throng.client.ClientLoop;
 import dev.throng.loadtest.scenario.Plan;
 import dev.throng.loadtest.scenario.PlannedGroup;
 import dev.throng.loadtest.scenario.Scenario;
@@ -8,9 +9,10 @@ import dev.throng.protocol.telemetry.Stage;
 import dev.throng.protocol.telemetry.StageRecorder;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.MutableLong;
 
 /**
- * The bots of one {@link dev.throng.client.ClientLoop}. They use no thread, clock or I/O but the loop's, and their
+ * The bots of one {@link ClientLoop}. They use no thread, clock or I/O but the loop's, and their
  * random choices depend only on the scenario's seed.
  *
  * <p>A timing wheel with one revolution per tick gives each bot a fixed random phase. A late loop runs the slots that
@@ -33,7 +35,7 @@ public final class BotSwarm {
     private final StageRecorder stages;
     private final List<Bot> bots = new ArrayList<>();
     private final List<List<Bot>> slots = new ArrayList<>();
-    private final long endTick;
+    private final MutableLong endTick;
     private final Runnable dueSlotTask = this::runDueSlots;
     private Runnable onFinished = () -> {};
     private long tick;
@@ -46,7 +48,7 @@ public final class BotSwarm {
         this.environment = environment;
         stages = environment.recorder().getBotStages().createChild();
         Scenario scenario = plan.getScenario();
-        endTick = Math.ceilDiv(Scenario.toNanos(scenario.durationSeconds()), Limits.TICK_NS);
+        endTick = new MutableLong(Math.ceilDiv(Scenario.toNanos(scenario.durationSeconds()), Limits.TICK_NS));
         List<BotContext> contexts = scenario.populations().stream()
                 .map(population -> new BotContext(
                         environment,
@@ -74,6 +76,13 @@ public final class BotSwarm {
     public void start(Runnable onFinished) {
         this.onFinished = onFinished;
         environment.loop().schedule(getDueNs(), dueSlotTask);
+    }
+
+    /** Ends the scenario at {@code endNs} of the loop's clock, unless it ends sooner. Any thread may call this. */
+    public void stopAt(long endNs) {
+        long stopTick = Math.ceilDiv(endNs - environment.startNs(), Limits.TICK_NS);
+        ClientLoop loop = environment.loop();
+        loop.schedule(loop.nanoTime(), () -> endTick.set(Math.min(endTick.get(), stopTick)));
     }
 
     private void runDueSlots() {
@@ -120,7 +129,7 @@ public final class BotSwarm {
     private void postponeSettling() {
         long backlog = bots.stream().mapToLong(Bot::countBacklog).sum();
         if (backlog < previousBacklog) {
-            postponedTicks = Math.max(0, tick - endTick);
+            postponedTicks = Math.max(0, tick - endTick.get());
         }
         previousBacklog = backlog;
     }
@@ -130,8 +139,8 @@ public final class BotSwarm {
         if (waitingForBacklog && tick % Ticks.PER_SECOND == 0) {
             postponeSettling();
         }
-        long settleTicks = tick - endTick;
-        return (nowNs - environment.startNs()) / Limits.TICK_NS - endTick - postponedTicks
+        long settleTicks = tick - endTick.get();
+        return (nowNs - environment.startNs()) / Limits.TICK_NS - endTick.get() - postponedTicks
                         >= MAX_SETTLE_SECONDS * Ticks.PER_SECOND
                 || (settleTicks >= MIN_SETTLE_TICKS && bots.stream().allMatch(Bot::isSettled));
     }

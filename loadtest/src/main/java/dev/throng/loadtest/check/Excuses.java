@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,13 +43,13 @@ final class Excuses {
     private final RunPlan plan;
     private final AvatarRegistry avatars;
     private final PositionHistory positions;
-    private final long scenarioEndUs;
+    private final LongSupplier scenarioEndUs;
     private final List<Fault> failures = new ArrayList<>();
 
     /** From when more than two nodes are stopped or isolated, until {@link #SETTLING_US} after at most two are. */
     private final List<Interval> outages = new ArrayList<>();
 
-    Excuses(RunPlan plan, AvatarRegistry avatars, PositionHistory positions, long scenarioEndUs) {
+    Excuses(RunPlan plan, AvatarRegistry avatars, PositionHistory positions, LongSupplier scenarioEndUs) {
         this.positions = positions;
         this.plan = plan;
         this.avatars = avatars;
@@ -97,7 +98,7 @@ final class Excuses {
     }
 
     boolean startsInScenario(Interval wait) {
-        return wait.startUs() < scenarioEndUs;
+        return wait.startUs() < scenarioEndUs.getAsLong();
     }
 
     /** Returns whether a state that takes all of {@code interval} to establish is required at its end. */

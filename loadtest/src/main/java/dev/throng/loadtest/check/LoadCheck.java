@@ -145,6 +145,11 @@ final class LoadCheck implements Check {
         if (countShards() < getPlannedShardCount()) {
             run.findings.reportLoadMissed("only %d of %d shards have a history", countShards(), getPlannedShardCount());
         }
+        if (run.isStopped()) {
+            run.findings.reportLoadMissed(
+                    "the run was stopped after %d s of the planned %.1f s", run.endSecond, run.plan.durationMs() / 1e3);
+            return;
+        }
         if (run.avatars.getAll().size() < run.plan.avatarCount()) {
             run.findings.reportLoadMissed(
                     "only %d of %d planned avatars tried to log in",

@@ -1,5 +1,6 @@
 package dev.throng.loadtest.check;
 
+import dev.throng.loadtest.history.HistoryRecord;
 import dev.throng.loadtest.history.RunPlan;
 import java.util.Collection;
 import java.util.Map;
@@ -28,16 +29,19 @@ final class Run {
     /** Latency is judged in the seconds from {@code firstJudgedSecond} until {@code endSecond}. */
     final int firstJudgedSecond;
 
-    final int endSecond;
+    /** An early stop lowers it, before any record from that time on is judged. */
+    int endSecond;
+
     private final Map<String, LongAdder> evidenceCounts = new ConcurrentHashMap<>();
     private final boolean parallel;
+    private boolean stopped;
 
     Run(RunPlan plan, boolean parallel) {
         this.parallel = parallel;
         this.plan = plan;
         firstJudgedSecond = (int) Math.ceilDiv(plan.warmupMs(), 1000);
         endSecond = (int) Math.ceilDiv(plan.durationMs(), 1000);
-        excuses = new Excuses(plan, avatars, positions, endSecond * SECOND_US);
+        excuses = new Excuses(plan, avatars, positions, () -> endSecond * SECOND_US);
         faults = new FaultSchedule(avatars, excuses);
     }
 
@@ -46,6 +50,10 @@ final class Run {
     }
 
     void learn(Entry entry) {
+        if (entry.record() instanceof HistoryRecord.StopScheduled(long endUs) && endUs < plan.durationMs() * 1000) {
+            endSecond = Math.min(endSecond, toSecond(entry.toRunTimeUs(endUs)));
+            stopped = true;
+        }
         avatars.learn(entry);
         objects.learn(entry);
         positions.learn(entry);
@@ -59,6 +67,11 @@ final class Run {
         } else {
             elements.forEach(consumer);
         }
+    }
+
+    /** Returns whether a shard was told to end before the scenario's duration. */
+    boolean isStopped() {
+        return stopped;
     }
 
     boolean isWarmup(long timeUs) {

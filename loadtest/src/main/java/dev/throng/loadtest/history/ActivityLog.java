@@ -86,6 +86,8 @@ final class ActivityLog {
                 observationCount,
                 markedCount,
                 byteCount - byteCount % HistoryRecord.Activity.BYTE_COUNT_UNIT));
+        session.history.counters.inputCount.add(inputCount);
+        session.history.counters.lateInputCount.add(lateInputCount);
         currentSlotMask = 0;
         inputCount = 0;
         lateInputCount = 0;

@@ -32,6 +32,10 @@ public sealed interface HistoryRecord {
     @Tag(60)
     record StartScheduled(long epochMs) implements HistoryRecord {}
 
+    /** The process was told to end the scenario at {@code endUs}. */
+    @Tag(150)
+    record StopScheduled(long endUs) implements HistoryRecord {}
+
     /** A server exited by itself or did not return after a fault, which fails the run. */
     @Tag(61)
     record ServerFailed(String message) implements HistoryRecord {}

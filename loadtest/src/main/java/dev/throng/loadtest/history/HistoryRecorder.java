@@ -23,6 +23,7 @@ public final class HistoryRecorder implements AutoCloseable {
 
     final RunPlan plan;
     final Sampling sampling;
+    final StrangerWeights strangerWeights = new StrangerWeights();
     final ProgressCounters counters = new ProgressCounters();
     private final Clock clock;
     private final long startNs;
@@ -49,6 +50,11 @@ public final class HistoryRecorder implements AutoCloseable {
     public void recordStart(Instant start) {
         append(new HistoryRecord.StartScheduled(start.toEpochMilli()));
         writer.flush();
+    }
+
+    /** Records that the scenario ends at {@code endNs}, which has not passed, instead of after its duration. */
+    public void recordStop(long endNs) {
+        append(new HistoryRecord.StopScheduled(toTimeUs(endNs)));
     }
 
     /** Records that a server exited by itself or did not return after a fault. */
@@ -163,8 +169,9 @@ public final class HistoryRecorder implements AutoCloseable {
         return botStages;
     }
 
-    public Progress getProgress() {
-        return counters.createSummary();
+    /** Returns the totals, and the latency samples since the previous call. */
+    public Progress takeProgress(double cpuSeconds) {
+        return counters.takeSummary(cpuSeconds);
     }
 
     /** Completes the history. Later records are ignored. */

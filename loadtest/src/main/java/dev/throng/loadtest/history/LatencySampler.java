@@ -71,25 +71,33 @@ final class LatencySampler {
         }
     }
 
-    /**
-     * Picks a subject uniformly. A group always shares a process, while a stranger does so with probability 1 /
-     * shardCount; the weight undoes that, so that every pair of the run counts equally.
-     */
+    /** Picks a subject of this process uniformly. The weight makes every pair of the run count equally. */
     private void startProbe(long nowUs) {
         int localCount = table.countLocalAvatars();
         if (localCount == 0) {
             return;
         }
+        var strangerCounts = new int[2];
+        table.forEachFirstTierAvatar(candidate -> {
+            if (!isMember(candidate.entity.id)) {
+                strangerCounts[candidate.entity.session == null ? 0 : 1]++;
+            }
+        });
+        double strangerWeight = session.history.strangerWeights.addFirstTier(
+                session.x, session.y, strangerCounts[0] + strangerCounts[1], strangerCounts[1]);
         Observation observation = table.getLocalAvatar(random.nextInt(localCount));
         Session subject = observation.entity.session;
         if (subject != null && subject.online && !subject.slowReader) {
-            boolean member = subject == session || session.roster.memberIds().contains(subject.avatarId);
-            int weight = localCount * (member ? 1 : session.history.plan.shardCount());
+            int weight = (int) Math.round(localCount * (isMember(subject.avatarId) ? 1 : strangerWeight));
             var probe = new LatencyProbe(observation, subject, nowUs, weight, relations.isRelated(subject.avatarId));
             observation.addProbes(1);
             probes.add(probe);
             subject.latencyProbes.add(probe);
         }
+    }
+
+    private boolean isMember(long avatarId) {
+        return avatarId == session.avatarId || session.roster.memberIds().contains(avatarId);
     }
 
     private boolean tryFinish(LatencyProbe probe, int ownRegionId, long nowUs) {
@@ -116,7 +124,7 @@ final class LatencySampler {
             }
         }
         long latencyUs = Math.max(0, arrivalUs - dueUs);
-        session.history.counters.latencyUs.recordValueWithCount(latencyUs, probe.weight);
+        session.history.counters.latencyMs.recordValueWithCount(Math.ceilDiv(latencyUs, 1000), probe.weight);
         session.history.append(new HistoryRecord.LatencySample(
                 session.avatarId,
                 probe.subject.avatarId,

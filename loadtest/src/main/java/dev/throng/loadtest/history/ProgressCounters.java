@@ -1,5 +1,6 @@
 package dev.throng.loadtest.history;
 
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Recorder;
 
@@ -9,14 +10,24 @@ final class ProgressCounters {
     final LongAdder handoffCount = new LongAdder();
     final LongAdder refusedCount = new LongAdder();
     final LongAdder violationCount = new LongAdder();
-    final Recorder latencyUs = new Recorder(2);
+    final LongAdder inputCount = new LongAdder();
+    final LongAdder lateInputCount = new LongAdder();
+    final Recorder latencyMs = new Recorder(3);
 
-    Progress createSummary() {
+    Progress takeSummary(double cpuSeconds) {
+        var weights = new TreeMap<Long, Long>();
+        latencyMs
+                .getIntervalHistogram()
+                .recordedValues()
+                .forEach(value -> weights.put(value.getValueIteratedTo(), value.getCountAtValueIteratedTo()));
         return new Progress(
                 avatarCount.intValue(),
                 handoffCount.sum(),
                 refusedCount.sum(),
-                latencyUs.getIntervalHistogram().getValueAtPercentile(99) / 1000.0,
-                violationCount.sum());
+                violationCount.sum(),
+                inputCount.sum(),
+                lateInputCount.sum(),
+                cpuSeconds,
+                weights);
     }
 }

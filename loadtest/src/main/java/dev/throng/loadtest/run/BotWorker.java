@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  *   <li>It reads an {@link Assignment} in JSON, prepares, and writes {@link #READY_LINE}.
  * <li>It reads the assignment of a {@link WarmUpCluster}, or {@link #SIMULATED_WARM_UP_LINE}, warms up, and writes {@link #READY_LINE}.
  *   <li>It reads the start instant, and writes its progress in JSON every second.
+ *   <li>It may read the instant of an early stop.
  *   <li>It exits with status 0 once the history is complete, or at once if its input closes.
  * </ol>
  */
@@ -44,7 +45,32 @@ public final class BotWorker {
     static final String READY_LINE = "ready";
     static final String SIMULATED_WARM_UP_LINE = "simulate";
 
-    record Assignment(BotSettings settings, int shardIndex, int shardCount, int threadCount) {}
+    /** The process plays part {@code processIndex} of {@code processCount} of the groups of {@code machine}. */
+    record Assignment(
+            BotSettings settings,
+            Machine machine,
+            int processIndex,
+            int processCount,
+            int shardIndex,
+            int shardCount,
+            int threadCount) {
+        static Assignment create(BotSettings settings, WorkerLayout layout, int processIndex) {
+            return new Assignment(
+                    settings,
+                    layout.machine(),
+                    processIndex,
+                    layout.processCount(),
+                    layout.firstShardIndex() + processIndex,
+                    layout.shardCount(),
+                    layout.threadCount());
+        }
+
+        /** Returns this process's assignment in a run of this machine alone. */
+        Assignment toWarmUp(BotSettings warmUpSettings) {
+            return new Assignment(
+                    warmUpSettings, Machine.ONLY, processIndex, processCount, processIndex, processCount, threadCount);
+        }
+    }
 
     private BotWorker() {}
 
@@ -93,8 +119,16 @@ public final class BotWorker {
         output.println(READY_LINE);
 
         Instant start = Instant.parse(startLine.join());
-        Thread.ofPlatform().daemon().start(() -> readLine(input));
-        player.playScenario(runPlan, start, progress -> output.println(MAPPER.<JsonNode>valueToTree(progress)));
+        Thread.ofPlatform().daemon().start(() -> {
+            while (true) {
+                player.stopAt(Instant.parse(readLine(input)));
+            }
+        });
+        // A terminal sends its interrupt to every process of the command.
+        try (var signal = new StopSignal(() -> player.stopAt(Instant.now()))) {
+            player.playScenario(runPlan, start, progress -> output.println(MAPPER.<JsonNode>valueToTree(progress)));
+            signal.markSuccessful();
+        }
     }
 
     /** Returns the next line. The end of the input means that the parent is gone, and halts the process. */

@@ -2,7 +2,9 @@ package dev.throng.loadtest.run;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
+import dev.throng.loadtest.bots.BotSwarm;
 import dev.throng.loadtest.history.Progress;
+import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.server.UsageException;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -12,10 +14,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,14 +32,18 @@ final class BotWorkers implements AutoCloseable {
 
     private static final int MIN_THREAD_COUNT_WITH_C2 = 4;
 
+    /** The time that a bot process may need, after the bots have settled, to complete its history. */
+    private static final int EXIT_TIMEOUT_SECONDS = 120;
+
     private final List<Process> processes = new ArrayList<>();
-    private final Map<Process, Progress> progressByProcess = new ConcurrentHashMap<>();
+    private final Map<Process, Progress> progressByProcess = new HashMap<>();
 
     private BotWorkers() {}
 
     /** Starts the processes, and returns when all of them await {@link #startScenario}. */
     static BotWorkers launch(BotSettings settings, WorkerLayout layout) throws IOException, InterruptedException {
-        int botCount = settings.source().load().getAvatarCount() / layout.shardCount();
+        int botCount =
+                layout.machine().estimateAvatarCount(settings.source().load().getAvatarCount()) / layout.processCount();
         List<String> command = createCommand(layout, botCount);
         var workers = new BotWorkers();
         try {
@@ -45,16 +52,15 @@ final class BotWorkers implements AutoCloseable {
                 builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
                 Process process = builder.start();
                 workers.processes.add(process);
-                var assignment = new BotWorker.Assignment(
-                        settings, layout.firstShardIndex() + index, layout.shardCount(), layout.threadCount());
+                var assignment = BotWorker.Assignment.create(settings, layout, index);
                 writeLine(process, BotWorker.MAPPER.writeValueAsString(assignment));
             }
             workers.waitUntilReady();
             if (layout.requiresWarmUpCluster(botCount)) {
                 try (var cluster = WarmUpCluster.start(settings, layout)) {
                     for (int index = 0; index < layout.processCount(); index++) {
-                        var assignment = new BotWorker.Assignment(
-                                cluster.getBotSettings(), index, layout.processCount(), layout.threadCount());
+                        var assignment = BotWorker.Assignment.create(settings, layout, index)
+                                .toWarmUp(cluster.getBotSettings());
                         writeLine(workers.processes.get(index), BotWorker.MAPPER.writeValueAsString(assignment));
                     }
                     cluster.injectFailure();
@@ -77,6 +83,31 @@ final class BotWorkers implements AutoCloseable {
         broadcastLine(start.toString());
     }
 
+    /** Ends the scenario early, after {@link #startScenario}. Any thread may call it. */
+    void stopScenario(Instant end) {
+        for (Process process : processes) {
+            try {
+                writeLine(process, end.toString());
+            } catch (IOException e) {
+                LOG.debug("bot process pid={} has already exited", process.pid(), e);
+            }
+        }
+    }
+
+    /** Returns when every process has completed its history. Until then it passes the number of each second, 0.5 s into it. */
+    void waitUntilFinished(RunClock clock, Scenario scenario, IntConsumer secondConsumer)
+            throws IOException, InterruptedException {
+        double deadlineSeconds = scenario.durationSeconds() + BotSwarm.MAX_SETTLE_SECONDS + EXIT_TIMEOUT_SECONDS;
+        for (int second = 1; !isFinished(); second++) {
+            if (second > deadlineSeconds) {
+                throw new IOException("the bot processes did not finish within %.0f s".formatted(deadlineSeconds));
+            }
+            // The statuses are requested, and the processes report, at each whole second.
+            clock.sleepUntil(second + 0.5);
+            secondConsumer.accept(second);
+        }
+    }
+
     /** Returns whether every process has completed its history. Throws if one has failed. */
     boolean isFinished() throws IOException {
         boolean finished = true;
@@ -90,9 +121,11 @@ final class BotWorkers implements AutoCloseable {
         return finished;
     }
 
-    /** Returns the latest progress of each process. */
-    List<Progress> getProgress() {
-        return List.copyOf(progressByProcess.values());
+    /** Returns the latest totals of all processes, and their latency samples since the previous call. */
+    synchronized Progress takeProgress() {
+        Progress total = progressByProcess.values().stream().reduce(Progress.NONE, Progress::plus);
+        progressByProcess.replaceAll((_, progress) -> progress.withSamples(Map.of()));
+        return total;
     }
 
     @Override
@@ -133,7 +166,7 @@ final class BotWorkers implements AutoCloseable {
             for (String line;
                     (line = process.inputReader(StandardCharsets.UTF_8).readLine()) != null; ) {
                 if (line.startsWith("{")) {
-                    progressByProcess.put(process, BotWorker.MAPPER.readValue(line, Progress.class));
+                    addProgress(process, BotWorker.MAPPER.readValue(line, Progress.class));
                 } else {
                     LOG.warn("bot process pid={}: {}", process.pid(), line);
                 }
@@ -141,6 +174,10 @@ final class BotWorkers implements AutoCloseable {
         } catch (IOException e) {
             LOG.debug("progress of bot process pid={} ended", process.pid(), e);
         }
+    }
+
+    private synchronized void addProgress(Process process, Progress progress) {
+        progressByProcess.merge(process, progress, (older, newer) -> newer.addSamplesOf(older));
     }
 
     private static void writeLine(Process process, String line) throws IOException {

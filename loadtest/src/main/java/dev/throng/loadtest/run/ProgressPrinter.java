@@ -1,6 +1,5 @@
 package dev.throng.loadtest.run;
 
-import dev.throng.loadtest.bots.BotSwarm;
 import dev.throng.loadtest.history.Progress;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.protocol.node.WorldStatus;
@@ -16,9 +15,6 @@ final class ProgressPrinter {
     private static final int ROW_INTERVAL_SECONDS = 2;
     private static final int ROWS_PER_HEADER = 30;
 
-    /** The time that a bot process may need, after the bots have settled, to complete its history. */
-    private static final int EXIT_TIMEOUT_SECONDS = 120;
-
     private final PrintStream output;
     private final RunClock clock;
     private final Supplier<List<NodeStatus>> statuses;
@@ -33,21 +29,15 @@ final class ProgressPrinter {
     /** Returns when {@code workers} have finished. {@code healthCheck} runs every second until then. */
     void followWorkers(BotWorkers workers, Scenario scenario, Runnable healthCheck)
             throws IOException, InterruptedException {
-        double deadlineSeconds = scenario.durationSeconds() + BotSwarm.MAX_SETTLE_SECONDS + EXIT_TIMEOUT_SECONDS;
-        for (int second = 1; !workers.isFinished(); second++) {
-            if (second > deadlineSeconds) {
-                throw new IOException("the bot processes did not finish within %.0f s".formatted(deadlineSeconds));
-            }
-            // Half a second after the statuses are requested.
-            clock.sleepUntil(second + 0.5);
+        workers.waitUntilFinished(clock, scenario, second -> {
             healthCheck.run();
             if (second % ROW_INTERVAL_SECONDS == 0 && second <= scenario.durationSeconds()) {
-                printRow(second, workers.getProgress());
+                printRow(second, workers.takeProgress());
             }
-        }
+        });
     }
 
-    private void printRow(int second, List<Progress> progress) {
+    private void printRow(int second, Progress progress) {
         if (rowCount++ % ROWS_PER_HEADER == 0) {
             output.printf(
                     ROW_FORMAT, "time", "avatars", "regions", "servers", "handoffs", "p99 ms", "refused", "violations");
@@ -62,15 +52,12 @@ final class ProgressPrinter {
         output.printf(
                 ROW_FORMAT,
                 second + " s",
-                progress.stream().mapToLong(Progress::avatarCount).sum(),
+                progress.avatarCount(),
                 nodes.isEmpty() ? "-" : regionCount,
                 nodes.isEmpty() ? "-" : nodes.size(),
-                progress.stream().mapToLong(Progress::handoffCount).sum(),
-                Math.round(progress.stream()
-                        .mapToDouble(Progress::recentP99Ms)
-                        .max()
-                        .orElse(0)),
-                progress.stream().mapToLong(Progress::refusedCount).sum(),
-                progress.stream().mapToLong(Progress::violationCount).sum());
+                progress.handoffCount(),
+                progress.computeP99Ms(),
+                progress.refusedCount(),
+                progress.violationCount());
     }
 }

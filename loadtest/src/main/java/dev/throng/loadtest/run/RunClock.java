@@ -22,6 +22,12 @@ record RunClock(long startNs) {
         return (System.nanoTime() - startNs) / 1e9;
     }
 
+    /** Returns the time until the next whole second after the start. */
+    long getNanosUntilNextSecond() {
+        double seconds = getSeconds();
+        return Scenario.toNanos(Math.max(1, Math.floor(seconds) + 1) - seconds);
+    }
+
     void sleepUntil(double seconds) throws InterruptedException {
         Thread.sleep(Duration.ofNanos(Scenario.toNanos(seconds - getSeconds())));
     }

@@ -1,5 +1,6 @@
 package dev.throng.loadtest.run;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.throng.client.ClientLoop;
 import dev.throng.client.netty.NettyClientGroup;
 import dev.throng.gateway.token.JwtTokens;
@@ -15,10 +16,13 @@ import dev.throng.loadtest.scenario.PlannedGroup;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Roster;
 import dev.throng.server.TelemetryProbe;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,19 +37,21 @@ final class ShardPlayer {
     private final List<PlannedGroup> groups;
     private final JwtTokens tokens;
     private final NettyClientGroup clients;
+    private final CompletableFuture<Instant> stop = new CompletableFuture<>();
 
     ShardPlayer(BotWorker.Assignment assignment) {
         settings = assignment.settings();
         shardIndex = assignment.shardIndex();
         plan = Plan.create(settings.source().load());
-        groups = plan.getShard(shardIndex, assignment.shardCount());
+        groups = Plan.partition(assignment.machine().selectGroups(plan), assignment.processCount())
+                .get(assignment.processIndex());
         tokens = new JwtTokens(settings.credentials().readTokenKey(), InstantSource.system());
         clients = new NettyClientGroup(
                 assignment.threadCount(), settings.credentials().getAuthorityFile(), settings.transport());
     }
 
     int getBotCount() {
-        return groups.stream().mapToInt(PlannedGroup::size).sum();
+        return PlannedGroup.countAvatars(groups);
     }
 
     void warmUpConnections() throws InterruptedException {
@@ -53,6 +59,11 @@ final class ShardPlayer {
                 clients.getLoops(),
                 settings.gatewayAddresses(),
                 tokens.issueToken(new Identity(1, false, Roster.NONE), TOKEN_LIFETIME_MARGIN.negated()));
+    }
+
+    /** Ends the scenario early. Any thread may call it; only the first call counts. */
+    void stopAt(Instant end) {
+        stop.complete(end);
     }
 
     /** Reports the progress every second, and returns when the threads have ended and the history is complete. */
@@ -66,6 +77,7 @@ final class ShardPlayer {
             recorder.recordStart(start);
             List<ClientLoop> loops = clients.getLoops();
             List<List<PlannedGroup>> groupsByLoop = Plan.partition(groups, loops.size());
+            List<BotSwarm> swarms = new ArrayList<>();
             var runningLoops = new CountDownLatch(loops.size());
             for (int index = 0; index < loops.size(); index++) {
                 var environment = new BotEnvironment(
@@ -74,13 +86,26 @@ final class ShardPlayer {
                         identity -> tokens.issueToken(identity, tokenLifetime),
                         recorder,
                         clock.startNs());
-                new BotSwarm(environment, plan, groupsByLoop.get(index)).start(runningLoops::countDown);
+                swarms.add(new BotSwarm(environment, plan, groupsByLoop.get(index)));
+                swarms.getLast().start(runningLoops::countDown);
             }
+            var _ = stop.thenAccept(end -> {
+                long endNs = Math.max(
+                        System.nanoTime(),
+                        clock.startNs() + Duration.between(start, end).toNanos());
+                recorder.recordStop(endNs);
+                swarms.forEach(swarm -> swarm.stopAt(endNs));
+            });
             var probe = new TelemetryProbe();
-            while (!runningLoops.await(1, TimeUnit.SECONDS)) {
+            double startCpuSeconds = readCpuSeconds();
+            while (!runningLoops.await(clock.getNanosUntilNextSecond(), TimeUnit.NANOSECONDS)) {
                 recorder.recordBotTelemetry(probe.read(recorder.getBotStages()));
-                progressConsumer.accept(recorder.getProgress());
+                progressConsumer.accept(recorder.takeProgress(readCpuSeconds() - startCpuSeconds));
             }
         }
+    }
+
+    private static double readCpuSeconds() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime() / 1e9;
     }
 }

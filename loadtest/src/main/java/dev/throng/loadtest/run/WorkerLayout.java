@@ -4,6 +4,8 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import dev.throng.loadtest.cluster.CpuList;
 import dev.throng.protocol.game.Limits;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param cpus where the processes run, or null for anywhere
  */
 record WorkerLayout(
+        Machine machine,
         int firstShardIndex,
         int processCount,
         int shardCount,
@@ -43,16 +46,23 @@ record WorkerLayout(
                 cpus != null ? cpus.count() : Math.min(Math.ceilDiv(avatarCount, BOTS_PER_UNPINNED_THREAD), coreCount);
         int threadCount = Math.max(1, totalThreadCount / minProcessCount);
         int processCount = Math.max(minProcessCount, totalThreadCount / threadCount);
-        return new WorkerLayout(0, processCount, processCount, threadCount, cpus);
+        return new WorkerLayout(Machine.ONLY, 0, processCount, processCount, threadCount, cpus);
     }
 
-    /** Plans one of {@code machineCount} machines. Every machine derives the same process count. */
-    static WorkerLayout planRemote(
-            int avatarCount, int machineIndex, int machineCount, @Nullable CpuList cpus, int coreCount) {
-        int processCount = Math.ceilDiv(avatarCount, machineCount * MAX_BOTS_PER_PROCESS);
-        int threadCount = Math.ceilDiv(cpus != null ? cpus.count() : coreCount, processCount);
+    /** Plans one machine of several. Each derives the process counts of all, so their shards are disjoint. */
+    static WorkerLayout planRemote(int avatarCount, Machine machine, @Nullable CpuList cpus, int coreCount) {
+        int[] processCounts = IntStream.range(0, machine.weights().size())
+                .map(index -> new Machine(index, machine.weights()).estimateAvatarCount(avatarCount))
+                .map(botCount -> Math.ceilDiv(botCount, MAX_BOTS_PER_PROCESS))
+                .toArray();
+        int processCount = processCounts[machine.index()];
         return new WorkerLayout(
-                machineIndex * processCount, processCount, machineCount * processCount, threadCount, cpus);
+                machine,
+                Arrays.stream(processCounts, 0, machine.index()).sum(),
+                processCount,
+                Arrays.stream(processCounts).sum(),
+                Math.ceilDiv(cpus != null ? cpus.count() : coreCount, processCount),
+                cpus);
     }
 
     /**

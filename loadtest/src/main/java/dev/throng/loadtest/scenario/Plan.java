@@ -86,11 +86,6 @@ public final class Plan {
         return groups;
     }
 
-    /** Returns the groups of the bot process with {@code shardIndex} in 0..{@code shardCount} - 1. */
-    public List<PlannedGroup> getShard(int shardIndex, int shardCount) {
-        return partition(groups, shardCount).get(shardIndex);
-    }
-
     private static List<Integer> drawGroupSizes(Population population, RandomGenerator random) {
         var sampler = new WeightedSampler(population.groupSizes().stream()
                 .mapToDouble(Population.GroupSize::weight)

@@ -13,6 +13,10 @@ import java.util.stream.LongStream;
  */
 public record PlannedGroup(
         int populationIndex, long firstAvatarId, int size, long joinNs, Position spawn, List<PlannedStep> steps) {
+    public static int countAvatars(List<PlannedGroup> groups) {
+        return groups.stream().mapToInt(PlannedGroup::size).sum();
+    }
+
     /** Returns the party of the members' login tokens. Its identifier is that of the first member. */
     public Roster createParty() {
         return size == 1

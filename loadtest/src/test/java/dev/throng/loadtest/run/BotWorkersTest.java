@@ -4,17 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.throng.client.ClientTransport;
+import dev.throng.loadtest.check.Report;
+import dev.throng.loadtest.check.Verdict;
 import dev.throng.loadtest.scenario.ScenarioSource;
 import dev.throng.server.UsageException;
 import dev.throng.server.security.Credentials;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.Channels;
+import java.nio.channels.Pipe;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,7 +31,7 @@ class BotWorkersTest {
     private static final String SCENARIO = """
             {"name": "a", "seed": 1, "durationSeconds": 600, "populations": [
               {"name": "a", "count": 2, "spawn": {"shape": "gaussian", "x": 1, "y": 1, "sigma": 0}}]}""";
-    private static final WorkerLayout LAYOUT = new WorkerLayout(0, 2, 2, 1, null);
+    private static final WorkerLayout LAYOUT = new WorkerLayout(Machine.ONLY, 0, 2, 2, 1, null);
 
     @TempDir
     Path directory;
@@ -50,6 +58,39 @@ class BotWorkersTest {
             }
             assertThat(processes).hasSize(2).noneMatch(ProcessHandle::isAlive);
         }
+    }
+
+    @Test
+    void supervisedRunStopsEarlyWithHistoryThatCanBeChecked() throws Exception {
+        try (var gateway = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            BotSettings settings =
+                    createSettings(gateway.getLocalPort(), Credentials.generate(directory.resolve("keys"), List.of()));
+            Pipe commandPipe = Pipe.open();
+            Pipe eventPipe = Pipe.open();
+            Future<?> run = executor.submit(() -> {
+                try (var output = new PrintStream(Channels.newOutputStream(eventPipe.sink()))) {
+                    new RemoteRun(settings, Machine.ONLY, null, List.of())
+                            .playSupervised(Channels.newInputStream(commandPipe.source()), output);
+                }
+                return null;
+            });
+            try (var commands = new PrintStream(Channels.newOutputStream(commandPipe.sink()));
+                    var events = new BufferedReader(Channels.newReader(eventPipe.source(), StandardCharsets.UTF_8))) {
+                assertThat(events.readLine()).isEqualTo("{\"event\":\"ready\",\"avatarCount\":2}");
+                commands.println("start " + Instant.now().plusSeconds(2));
+                assertThat(events.readLine()).startsWith("{\"event\":\"progress\",\"second\":1,\"avatarCount\":0,");
+                commands.println("mistyped");
+                commands.println("stop");
+                assertThat(events.lines().toList()).last().isEqualTo("{\"event\":\"finished\"}");
+            }
+            run.get();
+        }
+
+        Report report = RunReport.check(List.of(directory), List.of()).checkerReport();
+        assertThat(report.verdict()).isEqualTo(Verdict.VOID);
+        assertThat(report.findings()).anyMatch(finding -> finding.startsWith("load: the run was stopped after"));
+        assertThat(report.findings()).noneMatch(finding -> finding.contains("histories end before"));
     }
 
     @Test

@@ -43,17 +43,22 @@ class WorkerLayoutTest {
 
     @Test
     void givesMachinesOfDifferentSizesDisjointShards() {
-        assertThat(WorkerLayout.planRemote(20_000, 0, 2, null, 2)).isEqualTo(new WorkerLayout(0, 3, 6, 1, null));
-        assertThat(WorkerLayout.planRemote(20_000, 1, 2, null, 12)).isEqualTo(new WorkerLayout(3, 3, 6, 4, null));
+        var first = new Machine(0, List.of(1.0, 3.0));
+        var second = new Machine(1, first.weights());
+
+        assertThat(WorkerLayout.planRemote(20_000, first, null, 2))
+                .isEqualTo(new WorkerLayout(first, 0, 2, 6, 1, null));
+        assertThat(WorkerLayout.planRemote(20_000, second, null, 12))
+                .isEqualTo(new WorkerLayout(second, 2, 4, 6, 3, null));
     }
 
     @Test
     void requiresWarmUpClusterOnlyForLargeProcessesWithBusyThreads() {
-        assertThat(new WorkerLayout(0, 1, 1, 4, null).requiresWarmUpCluster(1_200))
+        assertThat(new WorkerLayout(Machine.ONLY, 0, 1, 1, 4, null).requiresWarmUpCluster(1_200))
                 .isTrue();
-        assertThat(new WorkerLayout(0, 1, 1, 16, null).requiresWarmUpCluster(3_000))
+        assertThat(new WorkerLayout(Machine.ONLY, 0, 1, 1, 16, null).requiresWarmUpCluster(3_000))
                 .isFalse();
-        assertThat(new WorkerLayout(0, 1, 1, 1, null).requiresWarmUpCluster(400))
+        assertThat(new WorkerLayout(Machine.ONLY, 0, 1, 1, 1, null).requiresWarmUpCluster(400))
                 .isFalse();
     }
 

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Rectangle;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -24,20 +28,41 @@ class PlanTest {
     }
 
     @Test
-    void assignsEveryAvatarToOneOfNearlyEqualShards() {
-        Plan plan = Plan.create(FIELD);
+    void assignsEveryAvatarToOneShardInProportionToWeights() {
+        List<PlannedGroup> groups = Plan.create(FIELD).getGroups();
+        List<Double> weights = List.of(1.0, 0.5, 1.0, 2.0, 1.0, 0.25, 1.25);
         List<Long> avatarIds = new ArrayList<>();
-        for (int shardIndex = 0; shardIndex < 7; shardIndex++) {
-            int previousCount = avatarIds.size();
-            for (PlannedGroup group : plan.getShard(shardIndex, 7)) {
+        for (int shardIndex = 0; shardIndex < weights.size(); shardIndex++) {
+            List<PlannedGroup> shard = AreaShards.selectShard(groups, weights, shardIndex);
+            for (PlannedGroup group : shard) {
                 LongStream.range(0, group.size()).forEach(index -> avatarIds.add(group.firstAvatarId() + index));
             }
-            assertThat(avatarIds.size() - previousCount).isCloseTo(10_000, within(Limits.MAX_GROUP_SIZE));
+            assertThat(PlannedGroup.countAvatars(shard))
+                    .isCloseTo((int) (10_000 * weights.get(shardIndex)), within(Limits.MAX_GROUP_SIZE));
         }
 
         avatarIds.sort(null);
         assertThat(avatarIds)
                 .isEqualTo(LongStream.rangeClosed(1, 70_005).boxed().toList());
+    }
+
+    @Test
+    void givesShardsDisjointAreas() {
+        List<PlannedGroup> groups = Plan.create(FIELD).getGroups();
+        for (int shardIndex = 0; shardIndex < 11; shardIndex++) {
+            List<PlannedGroup> shard = AreaShards.selectShard(groups, Collections.nCopies(11, 1.0), shardIndex);
+            IntSummaryStatistics xs =
+                    shard.stream().mapToInt(group -> group.spawn().x()).summaryStatistics();
+            IntSummaryStatistics ys =
+                    shard.stream().mapToInt(group -> group.spawn().y()).summaryStatistics();
+            var interior = new Rectangle(xs.getMin() + 1, ys.getMin() + 1, xs.getMax(), ys.getMax());
+
+            assertThat(groups.stream()
+                            .filter(group -> interior.contains(
+                                    group.spawn().x(), group.spawn().y())))
+                    .isNotEmpty()
+                    .allMatch(Set.copyOf(shard)::contains);
+        }
     }
 
     @Test
