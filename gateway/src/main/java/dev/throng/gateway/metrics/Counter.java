@@ -49,6 +49,8 @@ public enum Counter {
     USABLE_CAPACITY,
     SHEDDING_SUSPENDED,
     VIEWS,
+    /** The avatars that the mirror follows. */
+    MIRRORED_AVATARS,
     MIRROR_ENTITIES,
     MIRROR_HANDLES,
     STREAM_SUBSCRIPTIONS;

@@ -191,6 +191,7 @@ public final class Mirror {
             }
             index = new SpatialIndex(writer.copyPositions(), keyframeCount, index.keyframeCount != keyframeCount);
             counters.set(Counter.MIRROR_ENTITIES, (long) index.avatars.size() + index.objects.size());
+            counters.set(Counter.MIRRORED_AVATARS, index.avatars.size());
             indexDueNs = TickPhase.findNextTimeNs(
                     tickTimeNs + INDEX_PHASE_NS, nowNs + INDEX_INTERVAL_TICKS * Limits.TICK_NS - Limits.TICK_NS / 2);
         }
