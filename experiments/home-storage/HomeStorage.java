@@ -185,7 +185,7 @@ public final class HomeStorage {
                     int batchIndex = storedCount.get() / BATCH_SIZE;
                     var batch = new Channels.Batch(ShardIds.of(1001, 1), 3L * batchIndex + 1,
                             createBatch(cluster, batchIndex).stream().map(ChannelMessage.CODEC::encode).toList());
-                    byte[] message = WorldMessage.CODEC.encode(new WorldMessage.ChannelBatch(cluster.getHomeShardId(0), batch));
+                    byte[] message = WorldMessage.CODEC.encode(new WorldMessage.ChannelBatch(cluster.getHomeShardId(0), 0, batch));
                     cluster.founders().forEach(node -> network.getGatewayTransport().send(node.nodeId(), Service.WORLD, message));
                     dueNs = System.nanoTime() + 100_000_000L;
                 }

@@ -27,6 +27,7 @@ import picocli.CommandLine.Command;
             DrainCommand.class,
             DecommissionCommand.class,
             GrantCommand.class,
+            SettingsCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             SimulateCommand.class,

@@ -5,6 +5,7 @@ import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeState;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.server.admin.NodeControl;
 import dev.throng.server.admin.ProcessIdentity;
@@ -13,12 +14,15 @@ import dev.throng.server.registry.NodeRegistry;
 import dev.throng.server.registry.RegistryEntry;
 import dev.throng.world.GrantResult;
 import dev.throng.world.cluster.ShardAvailability;
+import dev.throng.world.settings.SettingsClient;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +72,10 @@ abstract class Components implements NodeRegistry.Member {
     abstract void requestDecommission(boolean decommissioning);
 
     abstract GrantResult grantItem(long avatarId, long itemId);
+
+    /** Starts {@code request} on the world thread, and waits for its result. */
+    abstract VersionedSettings callSettingsClient(
+            BiConsumer<SettingsClient, CompletableFuture<VersionedSettings>> request);
 
     int getNodeId() {
         return context.descriptor().nodeId();

@@ -3,12 +3,16 @@ package dev.throng.server;
 import dev.throng.gateway.Gateway;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.server.admin.ApiException;
 import dev.throng.world.GrantResult;
 import dev.throng.world.cluster.ShardAvailability;
+import dev.throng.world.settings.SettingsClient;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /** A dedicated gateway. Its {@link WorldStatus} has no shards, and holds what its directory knows of the world's health. */
 final class GatewayComponents extends Components {
@@ -104,6 +108,12 @@ final class GatewayComponents extends Components {
     GrantResult grantItem(long avatarId, long itemId) {
         throw new ApiException(
                 ApiException.BAD_REQUEST, "nodeId=%d is a gateway; send the grant to a node".formatted(getNodeId()));
+    }
+
+    @Override
+    VersionedSettings callSettingsClient(BiConsumer<SettingsClient, CompletableFuture<VersionedSettings>> request) {
+        throw new ApiException(
+                ApiException.BAD_REQUEST, "nodeId=%d is a gateway; ask a node for the settings".formatted(getNodeId()));
     }
 
     @Override

@@ -2,12 +2,14 @@ package dev.throng.server;
 
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.server.net.PeerTransport;
 import dev.throng.world.GrantResult;
 import dev.throng.world.WorldNode;
 import dev.throng.world.cluster.NodeLifecycle;
 import dev.throng.world.cluster.ShardAvailability;
+import dev.throng.world.settings.SettingsClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +17,15 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The world of a node, and its embedded gateway if it has one. */
 final class NodeComponents extends Components {
-    private static final Duration GRANT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
     private final PeerTransport transport;
     private final WorldNode world;
@@ -88,10 +92,21 @@ final class NodeComponents extends Components {
 
     @Override
     GrantResult grantItem(long avatarId, long itemId) {
-        var result = new CompletableFuture<GrantResult>();
-        directoryLoop.execute(() -> world.grantItem(avatarId, itemId, result));
+        return waitForShard("the grant", result -> world.grantItem(avatarId, itemId, result));
+    }
+
+    @Override
+    VersionedSettings callSettingsClient(BiConsumer<SettingsClient, CompletableFuture<VersionedSettings>> request) {
+        return waitForShard(
+                "the home shard that owns the settings", result -> request.accept(world.getSettingsClient(), result));
+    }
+
+    /** The world repeats {@code request} until its result is done. */
+    private <T> T waitForShard(String description, Consumer<CompletableFuture<T>> request) {
+        var result = new CompletableFuture<T>();
+        directoryLoop.execute(() -> request.accept(result));
         try {
-            return LoopCalls.waitForResult(result, GRANT_TIMEOUT, "the grant");
+            return LoopCalls.waitForResult(result, REQUEST_TIMEOUT, description);
         } finally {
             result.cancel(false);
         }

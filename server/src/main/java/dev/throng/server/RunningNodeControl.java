@@ -2,6 +2,7 @@ package dev.throng.server;
 
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.protocol.telemetry.CpuAllocation;
 import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.server.admin.AdminMessages;
@@ -13,6 +14,7 @@ import dev.throng.server.net.NetworkCounters;
 import dev.throng.server.net.PeerAddresses;
 import dev.throng.server.registry.Coordination;
 import dev.throng.world.GrantResult;
+import dev.throng.world.settings.SettingsClient;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -112,6 +114,16 @@ record RunningNodeControl(
     @Override
     public GrantResult grantItem(long avatarId, long itemId) {
         return requireStarted().grantItem(avatarId, itemId);
+    }
+
+    @Override
+    public VersionedSettings readSettings() {
+        return requireStarted().callSettingsClient(SettingsClient::readSettings);
+    }
+
+    @Override
+    public VersionedSettings proposeSettings(VersionedSettings proposal) {
+        return requireStarted().callSettingsClient((client, result) -> client.proposeSettings(proposal, result));
     }
 
     @Override

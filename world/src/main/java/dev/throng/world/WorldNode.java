@@ -29,6 +29,7 @@ import dev.throng.world.partition.Partitioner;
 import dev.throng.world.region.NodeLoad;
 import dev.throng.world.region.RegionLeader;
 import dev.throng.world.region.RegionState;
+import dev.throng.world.settings.SettingsClient;
 import dev.throng.world.shard.Leadership;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Outbox;
@@ -60,6 +61,7 @@ public final class WorldNode implements Component {
     private final Advertiser advertiser;
     private final Partitioner partitioner;
     private final ItemGrants itemGrants;
+    private final SettingsClient settingsClient;
     private final Map<Integer, Leadership> leaderships = new TreeMap<>();
     private final Set<ShardReplica> newShards = new LinkedHashSet<>();
     private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
@@ -93,6 +95,7 @@ public final class WorldNode implements Component {
         this.advertiser = new Advertiser(context, gossip, nodeLoad);
         this.partitioner = new Partitioner(context, nodeLoad, advertiser);
         this.itemGrants = new ItemGrants(context);
+        this.settingsClient = new SettingsClient(context);
         this.backgroundWindow = new BackgroundWindow(context.nanoTime());
         this.lastTickNs = context.nanoTime() - Limits.TICK_NS;
         this.pollDueNs = context.nanoTime();
@@ -257,6 +260,10 @@ public final class WorldNode implements Component {
         itemGrants.add(avatarId, itemId, result);
     }
 
+    public SettingsClient getSettingsClient() {
+        return settingsClient;
+    }
+
     /** Returns the counters and gauges of the world and of replication. */
     public Map<String, Long> getCounters() {
         Map<String, Long> counters = context.getMetrics().copyCounters();
@@ -270,6 +277,11 @@ public final class WorldNode implements Component {
                 nodeLoad.getLeaders().stream()
                         .mapToLong(RegionLeader::countHints)
                         .sum());
+        counters.put(
+                "settingsVersion",
+                leaderships.values().stream()
+                        .mapToLong(leadership -> leadership.getSettings().version())
+                        .reduce(getDirectory().getSettings().version(), Math::min));
         counters.put("usableCapacity", (long) context.getUsableCapacity());
         counters.put("avoided", advertiser.describeNode().avoided() ? 1L : 0);
         counters.putAll(host.getCounters());
@@ -316,6 +328,7 @@ public final class WorldNode implements Component {
         lifecycle.updateState();
         advertiser.onTick(leaderships.values());
         itemGrants.onTick();
+        settingsClient.onTick();
         context.getRulesVerifier().reportDifferences();
     }
 
@@ -332,6 +345,7 @@ public final class WorldNode implements Component {
             case WorldMessage.TransferReply reply -> partitioner.onReply(senderNodeId, reply);
             case WorldMessage.CreateShard create -> host.createShard(create.definition());
             case WorldMessage.GrantReply reply -> itemGrants.onReply(reply);
+            case WorldMessage.SettingsReply reply -> settingsClient.onReply(reply);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.throng.protocol.node;
 
 import dev.throng.protocol.codec.Tag;
+import dev.throng.protocol.settings.VersionedSettings;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -75,6 +76,10 @@ public sealed interface Advertisement extends DirectoryUpdate {
             return state != NodeState.ACTIVE;
         }
     }
+
+    /** Settings that some shard has committed. */
+    @Tag(160)
+    record CommittedSettings(VersionedSettings settings) implements Advertisement {}
 
     /** A peer has stopped hearing the node whose latest advertisement is {@code node}. A newer one refutes this. */
     @Tag(3)

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The position of an advertisement in the order of its subject.
  *
- * @param key a shard identifier, a negated node identifier, or less for a gateway
+ * @param key a shard identifier, 0 for the settings, a negated node identifier, or less for a gateway
  */
 public record AdvertisementVersion(int key, long major, long minor) {
     public static AdvertisementVersion of(Advertisement advertisement) {
@@ -14,6 +14,8 @@ public record AdvertisementVersion(int key, long major, long minor) {
             case Advertisement.Suspicion(Advertisement.Node node) ->
                 new AdvertisementVersion(-node.getNodeId(), node.sequence(), 1);
             case Advertisement.Shard shard -> new AdvertisementVersion(shard.shardId(), shard.term(), shard.sequence());
+            case Advertisement.CommittedSettings committed ->
+                new AdvertisementVersion(0, committed.settings().version(), 0);
             case Advertisement.Gateway gateway ->
                 new AdvertisementVersion(
                         -ShardIds.MAX_NODE_ID - gateway.getGatewayId(),
@@ -29,7 +31,7 @@ public record AdvertisementVersion(int key, long major, long minor) {
     /** Returns the advertisement with this key in {@code directory}, whatever its version. A suspected node has its last own one. */
     public @Nullable Advertisement findStored(Directory directory) {
         if (key >= 0) {
-            return directory.findShard(key);
+            return key == 0 ? new Advertisement.CommittedSettings(directory.getSettings()) : directory.findShard(key);
         }
         return -key <= ShardIds.MAX_NODE_ID
                 ? directory.findNode(-key)

@@ -1,5 +1,6 @@
 package dev.throng.protocol.node;
 
+import dev.throng.protocol.settings.VersionedSettings;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -34,6 +35,7 @@ public final class Directory {
     private final LeafIndex leafIndex = new LeafIndex(shards.values());
 
     private HomeMap homeMap;
+    private VersionedSettings settings = VersionedSettings.INITIAL;
 
     public Directory(ClusterDefinition cluster, Clock clock) {
         this.cluster = cluster;
@@ -43,6 +45,11 @@ public final class Directory {
 
     public HomeMap getHomeMap() {
         return homeMap;
+    }
+
+    /** Returns the newest settings that this thread has heard of. A shard's state may depend only on those that it has adopted. */
+    public VersionedSettings getSettings() {
+        return settings;
     }
 
     public ClusterDefinition getCluster() {
@@ -82,6 +89,12 @@ public final class Directory {
                 if (known == null || !known.leaves().equals(shard.leaves())) {
                     leafIndex.onLeavesChanged();
                 }
+            }
+            case Advertisement.CommittedSettings(VersionedSettings committed) -> {
+                if (!committed.isNewerThan(settings)) {
+                    return false;
+                }
+                settings = committed;
             }
             case Advertisement.Gateway gateway -> {
                 Advertisement.Gateway known = findGateway(gateway.getGatewayId());
@@ -208,7 +221,11 @@ public final class Directory {
 
     /** Returns the whole directory. Gateways come last, since their advertisements refer to nodes. */
     public List<Advertisement> listAdvertisements() {
-        List<Advertisement> advertisements = new ArrayList<>(shards.values());
+        List<Advertisement> advertisements = new ArrayList<>();
+        if (settings.isNewerThan(VersionedSettings.INITIAL)) {
+            advertisements.add(new Advertisement.CommittedSettings(settings));
+        }
+        advertisements.addAll(shards.values());
         for (NodeEntry entry : nodes.values()) {
             advertisements.add(
                     entry.suspected ? new Advertisement.Suspicion(entry.advertisement) : entry.advertisement);

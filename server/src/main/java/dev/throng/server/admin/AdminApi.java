@@ -47,7 +47,7 @@ public final class AdminApi {
     }
 
     public Map<String, AdminServer.Route> createRoutes(boolean faultInjection) {
-        Map<String, AdminServer.Route> routes = new HashMap<>();
+        Map<String, AdminServer.Route> routes = new HashMap<>(new SettingsRoutes(node).createRoutes());
         routes.put("GET /health", _ -> run(node::checkHealth));
         routes.put("GET /health/cluster", _ -> run(this::requireAvailableShards));
         routes.put("GET /ready", _ -> run(this::requireReady));

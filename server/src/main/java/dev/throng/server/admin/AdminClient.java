@@ -1,5 +1,6 @@
 package dev.throng.server.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.throng.server.Json;
 import dev.throng.server.UsageException;
 import dev.throng.server.security.Credentials;
@@ -70,6 +71,23 @@ public final class AdminClient implements AutoCloseable {
         post(address, "/api/items", new AdminMessages.ItemGrant(avatarId, itemId));
     }
 
+    public JsonNode fetchSettings(String address) throws IOException {
+        return Json.MAPPER.readTree(send(createRequest(address, SettingsRoutes.PATH)));
+    }
+
+    /** Sends {@code patch}, a JSON document, and returns the new settings. Invalid settings throw {@link UsageException}. */
+    public JsonNode changeSettings(String address, byte[] patch) throws IOException {
+        HttpRequest request = createRequest(address, SettingsRoutes.PATH)
+                .method("PATCH", HttpRequest.BodyPublishers.ofByteArray(patch))
+                .build();
+        HttpResponse<byte[]> response = exchange(request);
+        if (response.statusCode() == ApiException.BAD_REQUEST) {
+            throw new UsageException(
+                    Json.MAPPER.readTree(response.body()).path("error").asText());
+        }
+        return Json.MAPPER.readTree(requireSuccess(response));
+    }
+
     /** Needs a node with {@code --fault-injection}. */
     public void setPartition(String address, AdminMessages.Partition partition) throws IOException {
         post(address, "/api/faults/partition", partition);
@@ -138,20 +156,27 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private byte[] send(HttpRequest.Builder builder) throws IOException {
-        HttpRequest request = builder.build();
-        HttpResponse<byte[]> response;
+        return requireSuccess(exchange(builder.build()));
+    }
+
+    private HttpResponse<byte[]> exchange(HttpRequest request) throws IOException {
         try {
-            response = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
+            return http.send(request, HttpResponse.BodyHandlers.ofByteArray());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IOException("request to %s was interrupted".formatted(request.uri()), e);
         } catch (IOException e) {
             throw new IOException("request to %s failed: %s".formatted(request.uri(), e), e);
         }
+    }
+
+    private static byte[] requireSuccess(HttpResponse<byte[]> response) throws IOException {
         if (response.statusCode() != 200) {
             throw new IOException("%s returned status=%d: %s"
                     .formatted(
-                            request.uri(), response.statusCode(), new String(response.body(), StandardCharsets.UTF_8)));
+                            response.uri(),
+                            response.statusCode(),
+                            new String(response.body(), StandardCharsets.UTF_8)));
         }
         return response.body();
     }

@@ -40,6 +40,10 @@ public final class AdminServer implements AutoCloseable {
     /** Answers one method and path. */
     public interface Route {
         Response answer(byte[] requestBody) throws IOException;
+
+        default int getMaxRequestBytes() {
+            return MAX_REQUEST_BYTES;
+        }
     }
 
     private final HttpServer server;
@@ -126,9 +130,10 @@ public final class AdminServer implements AutoCloseable {
         if (route == null) {
             throw new ApiException(ApiException.NOT_FOUND, "unknown route: " + routeName);
         }
-        byte[] body = exchange.getRequestBody().readNBytes(MAX_REQUEST_BYTES + 1);
-        if (body.length > MAX_REQUEST_BYTES) {
-            throw new ApiException(ApiException.TOO_LARGE, "request body exceeds maxBytes=" + MAX_REQUEST_BYTES);
+        byte[] body = exchange.getRequestBody().readNBytes(route.getMaxRequestBytes() + 1);
+        if (body.length > route.getMaxRequestBytes()) {
+            throw new ApiException(
+                    ApiException.TOO_LARGE, "request body exceeds maxBytes=" + route.getMaxRequestBytes());
         }
         return route.answer(body);
     }

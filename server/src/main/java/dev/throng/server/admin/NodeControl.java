@@ -2,6 +2,7 @@ package dev.throng.server.admin;
 
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.UnavailableShard;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.world.GrantResult;
 import java.util.List;
 
@@ -38,6 +39,12 @@ public interface NodeControl {
 
     /** Waits until the avatar's answer to the grant is committed. */
     GrantResult grantItem(long avatarId, long itemId);
+
+    /** Waits for the settings of the shard that owns them. */
+    VersionedSettings readSettings();
+
+    /** Commits {@code proposal} if it is the next version, and returns the settings after that. */
+    VersionedSettings proposeSettings(VersionedSettings proposal);
 
     void setPartition(AdminMessages.Partition request);
 

@@ -11,6 +11,7 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.UnavailableShard;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.protocol.telemetry.CpuAllocation;
 import dev.throng.protocol.telemetry.Telemetry;
 import dev.throng.server.FreePorts;
@@ -150,6 +151,18 @@ class AdminApiTest {
             calls.add("grant " + avatarId);
             onGrant.run();
             return grantResult;
+        }
+
+        @Override
+        public VersionedSettings readSettings() {
+            calls.add("readSettings");
+            return VersionedSettings.INITIAL;
+        }
+
+        @Override
+        public VersionedSettings proposeSettings(VersionedSettings proposal) {
+            calls.add("proposeSettings");
+            return proposal;
         }
 
         @Override

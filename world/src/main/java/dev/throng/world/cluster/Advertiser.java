@@ -81,9 +81,10 @@ public final class Advertiser {
                 context.getSlowness().isAvoided());
     }
 
-    /** Advertises at once the regions whose part of the split tree has changed, and the home shards whose range has. */
+    /** Advertises at once the regions whose part of the split tree has changed, the home shards whose range has, and newer settings. */
     public void advertiseTreeChanges(Collection<Leadership> leaderships) {
         for (Leadership leadership : leaderships) {
+            gossip.advertiseSettings(leadership.getSettings());
             if ((leadership.getLeader() instanceof RegionLeader region && region.takeLeavesChanged())
                     || (leadership.getLeader() instanceof HomeLeader home && home.takeRangeChanged())) {
                 gossip.advertiseShard(leadership.createAdvertisement());

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How a changed advertisement is forwarded. A routine one follows the broadcast tree of its origin. */
 enum Dissemination {
-    /** Whole and to every peer, since it may report the failure of a tree's node: leaders, membership and node states. */
+    /** Whole and to every peer, since it may report the failure of a tree's node: leaders, membership, node states and settings. */
     FLOOD(3),
     /** A routine change of the split tree. */
     URGENT(3),
@@ -26,7 +26,7 @@ enum Dissemination {
     /** Call it before {@code directory} stores {@code advertisement}. */
     static Dissemination classify(Advertisement advertisement, Directory directory) {
         return switch (advertisement) {
-            case Advertisement.Suspicion _ -> FLOOD;
+            case Advertisement.Suspicion _, Advertisement.CommittedSettings _ -> FLOOD;
             case Advertisement.Node node -> {
                 Advertisement.Node known = directory.findNode(node.getNodeId());
                 yield known == null
@@ -59,6 +59,7 @@ enum Dissemination {
             case Advertisement.Gateway gateway ->
                 gateway.leaseNodeIds().isEmpty() ? 0 : gateway.leaseNodeIds().getFirst();
             case Advertisement.Shard shard -> shard.leaderNodeId();
+            case Advertisement.CommittedSettings _ -> 0;
         };
     }
 

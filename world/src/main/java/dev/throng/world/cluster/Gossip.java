@@ -9,6 +9,7 @@ import dev.throng.protocol.node.DirectoryUpdate;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeState;
 import dev.throng.protocol.node.WorldNotice;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.WorldMessage;
 import java.util.List;
@@ -144,6 +145,13 @@ public final class Gossip {
         return overlay.getNodeCount();
     }
 
+    void advertiseSettings(VersionedSettings settings) {
+        if (settings.isNewerThan(directory.getSettings())) {
+            var advertisement = new Advertisement.CommittedSettings(settings);
+            accept(advertisement, advertisement, 0);
+        }
+    }
+
     void advertiseNode(Advertisement.Node node) {
         publish(node.withSequence(++nodeSequence));
     }
@@ -254,7 +262,7 @@ public final class Gossip {
         return switch (advertisement) {
             case Advertisement.Node node -> node;
             case Advertisement.Suspicion suspicion -> suspicion.node();
-            case Advertisement.Shard _, Advertisement.Gateway _ -> null;
+            case Advertisement.Shard _, Advertisement.Gateway _, Advertisement.CommittedSettings _ -> null;
         };
     }
 

@@ -12,6 +12,7 @@ import dev.throng.protocol.node.HomeRange;
 import dev.throng.protocol.node.SessionEnd;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldNotice;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.storage.BlobStore;
 import dev.throng.rules.GameRules;
@@ -87,6 +88,7 @@ public final class HomeState implements ShardState {
     /** The range that {@link #activeGroups} covers. */
     private HomeRange indexedRange = HomeRange.EMPTY;
 
+    private VersionedSettings settings = VersionedSettings.INITIAL;
     private BiConsumer<RulesCall, RulesOutcome> outcomeListener = (_, _) -> {};
 
     public HomeState(
@@ -218,6 +220,7 @@ public final class HomeState implements ShardState {
                 case Command.GrantItem grant -> grants.grantWithoutLimit(grant);
                 case Command.StartGrant start -> grants.startGrant(start);
                 case Command.DefineShard define -> defineShard(define.definition());
+                case Command.AdoptSettings _ -> {}
                 case Command.Redirect redirect -> split.applyRedirect(redirect);
                 case Command.ForSplit step -> split.applyCommand(step);
             }
@@ -227,6 +230,16 @@ public final class HomeState implements ShardState {
             rebuildActiveGroups();
         }
         tables.forEach(HashedTable::flushChanges);
+    }
+
+    @Override
+    public VersionedSettings getSettings() {
+        return settings;
+    }
+
+    @Override
+    public void setSettings(VersionedSettings newSettings) {
+        settings = newSettings;
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.RegionStreams;
 import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.rules.GameRules;
 import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Actions;
@@ -64,6 +65,7 @@ public final class RegionState implements ShardState {
     private RegionObserver observer = RegionObserver.NONE;
     private BiConsumer<RulesCall, RulesOutcome> outcomeListener = (_, _) -> {};
     private boolean entryDefersRulesCalls;
+    private VersionedSettings settings = VersionedSettings.INITIAL;
     private long frameNumber;
     private long nowMs;
     private long allocatedIdCount;
@@ -123,6 +125,16 @@ public final class RegionState implements ShardState {
         chatNotices.recordChats(getLatestFrame(), nowMs);
         stream.publishFrame(frameNumber, entry.ownerNodeId(), entities.getChanged());
         entities.endTick();
+    }
+
+    @Override
+    public VersionedSettings getSettings() {
+        return settings;
+    }
+
+    @Override
+    public void setSettings(VersionedSettings newSettings) {
+        settings = newSettings;
     }
 
     @Override
@@ -354,7 +366,7 @@ public final class RegionState implements ShardState {
 
     private void applyCommand(Command.ForRegion command) {
         switch (command) {
-            case Command.ReplaceSession _, Command.Format2ReplaceSession _ -> {}
+            case Command.AdoptSettings _, Command.ReplaceSession _, Command.Format2ReplaceSession _ -> {}
             case Command.Release release ->
                 release.entityIds()
                         .forEach(id -> release(entities.find(id), release.target(), release.reservationKey()));

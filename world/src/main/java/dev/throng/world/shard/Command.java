@@ -7,6 +7,7 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.ChatNotice;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.channel.Channels;
 import dev.throng.world.entity.GroupMessage;
@@ -131,6 +132,10 @@ public sealed interface Command {
      */
     @Tag(28)
     record Redirect(Channels.Acknowledgement received, List<Integer> childIds) implements ForRegion, ForHome {}
+
+    /** Switches to {@code settings} if they are newer. It applies before everything else in its entry. */
+    @Tag(160)
+    record AdoptSettings(VersionedSettings settings) implements ForRegion, ForHome {}
 
     /** A step of a home shard's split. */
     sealed interface ForSplit extends ForHome {}

@@ -4,9 +4,11 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.Replica;
 import dev.throng.replication.channel.ChannelPump;
 import dev.throng.replication.channel.Channels;
+import dev.throng.world.settings.SettingsLeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +50,7 @@ public final class Leadership {
     private final ShardState state;
     private final ShardLeader leader;
     private final ChannelPump pump;
+    private final SettingsLeader settingsLeader;
     private final boolean home;
     private final long startNs;
     private final TickTimer timer;
@@ -88,7 +91,8 @@ public final class Leadership {
         this.outbox = outbox;
         this.state = state;
         this.leader = leader;
-        this.pump = new ChannelPump(replica.getShardId(), outbox.getChannels(), new DirectoryLink(context));
+        this.pump = new ChannelPump(replica.getShardId(), outbox.getChannels(), new DirectoryLink(context, state));
+        this.settingsLeader = new SettingsLeader(context, state);
         this.home = ShardIds.isHome(replica.getShardId());
         this.startNs = context.nanoTime();
         this.dueNs = startNs;
@@ -108,6 +112,10 @@ public final class Leadership {
 
     public ShardLeader getLeader() {
         return leader;
+    }
+
+    public VersionedSettings getSettings() {
+        return state.getSettings();
     }
 
     public long getStartNs() {
@@ -130,7 +138,13 @@ public final class Leadership {
 
     public void onMessage(int senderNodeId, WorldMessage.ForShard message) {
         switch (message) {
-            case WorldMessage.ChannelBatch batch -> pump.onBatch(batch.batch());
+            case WorldMessage.ChannelBatch batch -> {
+                // The source repeats a batch that has overtaken the gossip of its settings.
+                if (settingsLeader.canAdoptVersion(batch.settingsVersion())) {
+                    pump.onBatch(batch.batch());
+                }
+            }
+            case WorldMessage.SettingsRequest request -> settingsLeader.onRequest(senderNodeId, request);
             case WorldMessage.ChannelAcknowledgement acknowledgement ->
                 pump.onAcknowledgement(acknowledgement.acknowledgement(), context.nanoTime());
             case WorldMessage.ChannelRedirect(int _, Command.Redirect redirect) ->
@@ -219,13 +233,17 @@ public final class Leadership {
     }
 
     private boolean hasPendingWork() {
-        return leader.hasPendingWork() || pump.hasPendingWork() || !redirectsByHomeId.isEmpty();
+        return leader.hasPendingWork()
+                || pump.hasPendingWork()
+                || !redirectsByHomeId.isEmpty()
+                || settingsLeader.hasPendingWork();
     }
 
     void onCommitted(long applyStartNs, long startCpuTimeNs) {
         Proposal proposal = proposals.remove();
         timer.onCommitted(proposal.inputCount, proposal.proposedNs, applyStartNs, context.nanoTime());
         pump.onCommitted(proposal.batches, context.nanoTime());
+        settingsLeader.onCommitted();
         if (proposal.planned) {
             plannedEntryInFlight = false;
             leader.onCommitted();
@@ -248,6 +266,7 @@ public final class Leadership {
         stateTimeNs += TimeUnit.MILLISECONDS.toNanos(elapsedMs);
         List<Command> commands = new ArrayList<>();
         List<Entry.InputBatch> inputs = new ArrayList<>();
+        settingsLeader.collectCommands(commands);
         boolean planned = !plannedEntryInFlight;
         if (planned) {
             commands.addAll(redirectsByHomeId.values());
@@ -284,7 +303,7 @@ public final class Leadership {
         }
     }
 
-    private record DirectoryLink(NodeContext context) implements ChannelPump.Link {
+    private record DirectoryLink(NodeContext context, ShardState state) implements ChannelPump.Link {
         @Override
         public int findLeaderNodeId(int shardId) {
             return context.getDirectory().findLeaderNodeId(shardId);
@@ -292,7 +311,8 @@ public final class Leadership {
 
         @Override
         public void sendBatch(int targetShardId, Channels.Batch batch) {
-            context.sendToShard(new WorldMessage.ChannelBatch(targetShardId, batch));
+            context.sendToShard(new WorldMessage.ChannelBatch(
+                    targetShardId, state.getSettings().version(), batch));
         }
 
         @Override

@@ -94,6 +94,7 @@ public final class ShardReplica implements StateMachine {
         long previousCallCount = rules.getJarCallCount();
         outbox.setEntryFormatVersion(entry.formatVersion());
         state.setApplyTime(lastApplyNs);
+        adoptSettings(entry);
         Channels channels = outbox.getChannels();
         entry.acknowledgements().forEach(channels::acknowledge);
         for (Channels.Batch batch : entry.batches()) {
@@ -170,6 +171,15 @@ public final class ShardReplica implements StateMachine {
     @Override
     public void onClosed() {
         state.close();
+    }
+
+    private void adoptSettings(Entry entry) {
+        for (Command command : entry.commands()) {
+            if (command instanceof Command.AdoptSettings adopt
+                    && adopt.settings().isNewerThan(state.getSettings())) {
+                state.setSettings(adopt.settings());
+            }
+        }
     }
 
     private boolean tryApplyMessage(int sourceShardId, ChannelMessage message) {

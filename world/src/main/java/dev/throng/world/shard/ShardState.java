@@ -2,6 +2,7 @@ package dev.throng.world.shard;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.world.entity.RulesCall;
 import dev.throng.world.entity.RulesOutcome;
 import java.util.List;
@@ -19,6 +20,11 @@ public interface ShardState {
 
     /** Applies a message of the current entry. Messages come before {@link #finishEntry}. */
     void applyMessage(int sourceShardId, ChannelMessage message);
+
+    /** Returns the settings that the shard has adopted. {@link Snapshots} and {@link StateHash} cover them, and {@link #write} does not. */
+    VersionedSettings getSettings();
+
+    void setSettings(VersionedSettings settings);
 
     /** Applies the rest of the entry. */
     void finishEntry(Entry entry);

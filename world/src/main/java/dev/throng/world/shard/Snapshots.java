@@ -2,6 +2,7 @@ package dev.throng.world.shard;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.LazyChunks;
 import dev.throng.replication.storage.BlobStore;
 import java.util.ArrayList;
@@ -10,7 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The snapshot format: a header chunk (version, state chunk count), the state in chunks, then the shard's own chunks. */
+/** The snapshot format: a header chunk (version, state chunk count, adopted settings if any), the state in chunks, then the shard's own chunks. */
 public final class Snapshots {
     private static final int MAX_CHUNK_BYTES = 1 << 20;
 
@@ -53,6 +54,9 @@ public final class Snapshots {
         var header = new ByteWriter();
         header.writeSigned(Entry.FORMAT_VERSION);
         header.writeVarint(stateChunks.size());
+        if (state.getSettings().isNewerThan(VersionedSettings.INITIAL)) {
+            VersionedSettings.CODEC.write(header, state.getSettings());
+        }
         List<byte[]> chunks = new ArrayList<>(List.of(header.toByteArray()));
         chunks.addAll(createLazyList(stateChunks));
         return LazyChunks.concatenateLists(chunks, extraChunks);
@@ -62,6 +66,7 @@ public final class Snapshots {
         var header = new ByteReader(chunks.getFirst());
         int formatVersion = readFormatVersion(header);
         int stateEndIndex = 1 + header.readBounded(chunks.size() - 1);
+        state.setSettings(header.hasRemaining() ? VersionedSettings.CODEC.read(header) : VersionedSettings.INITIAL);
         var bytes = new ByteWriter();
         chunks.subList(1, stateEndIndex).forEach(chunk -> bytes.writeRaw(chunk, 0, chunk.length));
         var reader = new ByteReader(bytes.array(), 0, bytes.size());

@@ -16,7 +16,8 @@ public final class StateHash {
         return formatVersion == 2
                 ? state.computeFormat2Hash()
                 : (formatVersion == 3 ? state.computeFormat3Hash() : state.computeHash()) * 31
-                        + new StateHash().hashEncoding(outbox::write);
+                        + new StateHash().hashEncoding(outbox::write)
+                        + state.getSettings().version(); // A version has only one value.
     }
 
     /** Returns the hash of what {@code encoder} writes. The sum of such hashes is a hash of a set. */

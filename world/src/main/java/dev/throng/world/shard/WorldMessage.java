@@ -8,6 +8,7 @@ import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.AdvertisementVersion;
 import dev.throng.protocol.node.DirectoryUpdate;
 import dev.throng.protocol.node.FrameReference;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.channel.Channels;
 import dev.throng.world.entity.GroupMessage;
@@ -56,8 +57,16 @@ public sealed interface WorldMessage {
     record SyncReply(long requestId, long bootNonce, long batchNumber, List<Advertisement> advertisements)
             implements ForGossip {}
 
+    /** {@code settingsVersion} is the source's. The target must run under it first, so that no entity returns to older settings. */
     @Tag(2)
-    record ChannelBatch(int shardId, Channels.Batch batch) implements ForShard {}
+    record ChannelBatch(int shardId, long settingsVersion, Channels.Batch batch) implements ForShard {}
+
+    /** Reads the settings. {@code proposals} is empty, or has a version to commit first if it is the next one. */
+    @Tag(160)
+    record SettingsRequest(int shardId, long requestId, List<VersionedSettings> proposals) implements ForShard {}
+
+    @Tag(161)
+    record SettingsReply(long requestId, VersionedSettings settings) implements WorldMessage {}
 
     @Tag(3)
     record ChannelAcknowledgement(int shardId, Channels.Acknowledgement acknowledgement) implements ForShard {}

@@ -1,0 +1,65 @@
+package dev.throng.server.admin;
+
+import dev.throng.protocol.settings.VersionedSettings;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the cluster's settings, and changes them by compare-and-set. */
+final class SettingsRoutes {
+    private static final Logger LOG = LoggerFactory.getLogger(SettingsRoutes.class);
+
+    static final String PATH = "/api/settings";
+
+    /** Holds the largest valid settings, indented and in UTF-16. */
+    static final int MAX_REQUEST_BYTES = 1 << 20;
+
+    private final NodeControl node;
+
+    SettingsRoutes(NodeControl node) {
+        this.node = node;
+    }
+
+    Map<String, AdminServer.Route> createRoutes() {
+        return Map.of("GET " + PATH, _ -> createResponse(node.readSettings()), "PATCH " + PATH, new PatchRoute());
+    }
+
+    private static Response createResponse(VersionedSettings settings) throws IOException {
+        return Response.ofJson(SettingsJson.createDocument(settings));
+    }
+
+    private VersionedSettings applyPatch(SettingsJson.Patch patch) {
+        VersionedSettings current = node.readSettings();
+        long expectedVersion = patch.expectedVersion().orElse(current.version());
+        // A repeated request has the same identifier, and so learns whether its first attempt took effect.
+        long changeId = UUID.nameUUIDFromBytes(patch.fields().toString().getBytes(StandardCharsets.UTF_8))
+                .getMostSignificantBits();
+        VersionedSettings proposal = current.createSuccessor(changeId, patch.applyTo(current.values()));
+        if (expectedVersion == current.version()) {
+            current = node.proposeSettings(proposal);
+        }
+        if (!current.includesChange(expectedVersion + 1, changeId)) {
+            throw new ApiException(
+                    ApiException.CONFLICT,
+                    "version=%d is not current: the settings have version=%d. Read them, and make the change again"
+                            .formatted(expectedVersion, current.version()));
+        }
+        LOG.atInfo().addKeyValue("version", expectedVersion + 1).log("Changed the settings");
+        return current;
+    }
+
+    private final class PatchRoute implements AdminServer.Route {
+        @Override
+        public Response answer(byte[] requestBody) throws IOException {
+            return createResponse(applyPatch(SettingsJson.parsePatch(requestBody)));
+        }
+
+        @Override
+        public int getMaxRequestBytes() {
+            return MAX_REQUEST_BYTES;
+        }
+    }
+}
