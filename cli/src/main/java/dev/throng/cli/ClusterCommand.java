@@ -78,6 +78,7 @@ final class ClusterCommand {
                     state.directory,
                     nodes.count,
                     nodes.gatewayCount,
+                    nodes.zoneCount,
                     nodes.capacity,
                     CpuList.parseOptional("--server-cpus", cpuList),
                     nodes.tls,

@@ -17,6 +17,9 @@ final class LocalNodeOptions {
                     "The count of dedicated gateways, which then serve all clients; with 0, every node serves some.")
     int gatewayCount;
 
+    @Option(names = "--zones", paramLabel = "Z", description = "Spreads the servers evenly over Z availability zones.")
+    int zoneCount;
+
     @Option(names = "--node-capacity", paramLabel = "AVATARS", description = "The most avatars that a node is given.")
     int capacity = ClusterOptions.DEFAULT_NODE_CAPACITY;
 

@@ -59,6 +59,7 @@ final class RunCommand implements Callable<Integer> {
         // Validates the options before anything is created.
         var _ = createClusterOptions(outputDirectory, cpus);
         LocalRun.requireFaultTargets(scenario, nodes.count, nodes.gatewayCount);
+        LocalRun.requireZones(scenario, nodes.zoneCount);
         reportOption.prepareDirectory();
 
         RunDirectory directory = RunDirectory.create(outputDirectory);
@@ -101,6 +102,7 @@ final class RunCommand implements Callable<Integer> {
                 stateDirectory,
                 nodes.count,
                 nodes.gatewayCount,
+                nodes.zoneCount,
                 nodes.capacity,
                 cpus.serverCpus(),
                 nodes.tls,

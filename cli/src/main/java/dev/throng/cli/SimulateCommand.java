@@ -2,6 +2,7 @@ package dev.throng.cli;
 
 import dev.throng.client.ClientTransport;
 import dev.throng.loadtest.check.Report;
+import dev.throng.loadtest.run.LocalRun;
 import dev.throng.loadtest.scenario.Fault;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.protocol.node.ShardIds;
@@ -85,6 +86,14 @@ final class SimulateCommand implements Callable<Integer> {
     Integer gatewayCount;
 
     @Option(
+            names = "--zones",
+            paramLabel = "Z",
+            description =
+                    "The availability zones of the servers. Default: 0 with --scenario, else drawn from the seed.")
+    @Nullable
+    Integer zoneCount;
+
+    @Option(
             names = "--transport",
             paramLabel = "websocket|udp",
             description = "The clients' transport. Default: udp with --scenario, else drawn from the seed.")
@@ -113,6 +122,13 @@ final class SimulateCommand implements Callable<Integer> {
         if (gatewayCount != null) {
             UsageException.requireRange("--gateways", gatewayCount, 0, MAX_GATEWAY_COUNT);
         }
+        if (zoneCount != null) {
+            UsageException.requireRange(
+                    "--zones",
+                    zoneCount,
+                    0,
+                    scenarioRun == null ? ReplicaPlacement.REPLICA_COUNT : scenarioRun.nodeCount);
+        }
         ReportOption.prepareDirectory(reportFile);
         // Replicas report each injected disk fault as an error, which would bury the results.
         LogConfigurator.disableByDefault("dev.throng.replication");
@@ -137,6 +153,7 @@ final class SimulateCommand implements Callable<Integer> {
 
     private SimulationSpec generateSpec(long seed) {
         SimulationSpec spec = SpecGenerator.generateSpec(seed, workloads, gatewayCount);
+        spec = zoneCount == null ? spec : spec.withZoneCount(zoneCount);
         spec = transport == null ? spec : spec.withTransport(transport);
         return faultFree ? spec.withoutFaults() : spec;
     }
@@ -158,11 +175,12 @@ final class SimulateCommand implements Callable<Integer> {
         if (!result.isPassed()) {
             printFailure(result);
             System.out.printf(
-                    "  Replay: throng simulate --seed %d --workload %s%s%s%s%n",
+                    "  Replay: throng simulate --seed %d --workload %s%s%s%s%s%n",
                     result.seed(),
                     result.scenarioName().toUpperCase(Locale.ROOT),
                     faultFree ? " --no-faults" : "",
                     gatewayCount == null ? "" : " --gateways " + gatewayCount,
+                    zoneCount == null ? "" : " --zones " + zoneCount,
                     transport == null ? "" : " --transport " + transport.name().toLowerCase(Locale.ROOT));
         }
     }
@@ -197,8 +215,10 @@ final class SimulateCommand implements Callable<Integer> {
                 options.lossPercent / 100.0);
         Scenario scenario = ScenarioOptions.readSource(options.file, options.scale, firstSeed)
                 .load();
+        LocalRun.requireZones(scenario, Objects.requireNonNullElse(zoneCount, 0));
         SimulationSpec spec = applyGatewayCount(
                         SimulationSpec.ofScenario(scenario, options.nodeCount, options.nodeCapacity))
+                .withZoneCount(Objects.requireNonNullElse(zoneCount, 0))
                 .withClientLinks(links);
         SeedResult result = Simulation.runSpec(spec, cluster -> System.out.println(cluster.formatProgress()));
         System.out.println("Counters: " + result.counters());

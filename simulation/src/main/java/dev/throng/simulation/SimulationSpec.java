@@ -52,6 +52,11 @@ public record SimulationSpec(
                 clientLinks);
     }
 
+    public SimulationSpec withZoneCount(int zoneCount) {
+        return new SimulationSpec(
+                scenario, cluster.withZoneCount(zoneCount), faults, timingChecked, churnPopulationIndex, clientLinks);
+    }
+
     public SimulationSpec withSessionCapacity(int sessionCapacity) {
         return new SimulationSpec(
                 scenario,

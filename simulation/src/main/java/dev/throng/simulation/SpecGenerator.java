@@ -124,6 +124,7 @@ public final class SpecGenerator {
         var cluster = new ClusterProfile(
                 nodeCount,
                 0,
+                0,
                 GatewayOptions.DEFAULTS.sessionCapacity(),
                 capacity,
                 Latency.ofMicros(random.nextInt(50, 1_000), random.nextInt(20, 1_500)),

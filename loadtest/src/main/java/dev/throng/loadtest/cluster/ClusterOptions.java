@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stateDirectory holds the credentials, and each node's data directory and log; an existing world is resumed
  * @param gatewayCount the dedicated gateways, or 0 for a gateway in each node
+ * @param zoneCount the availability zones over which the servers are spread, or 0 for none
  * @param cpus the CPUs of all servers, or null for any
  * @param basePort the first of 8 consecutive ports per node, or 0 for a free range
  * @param faultInjection enables the admin endpoints that partitions and clock skew need
@@ -21,6 +22,7 @@ public record ClusterOptions(
         Path stateDirectory,
         int nodeCount,
         int gatewayCount,
+        int zoneCount,
         int nodeCapacity,
         @Nullable CpuList cpus,
         boolean tls,
@@ -38,6 +40,7 @@ public record ClusterOptions(
         stateDirectory = stateDirectory.toAbsolutePath().normalize();
         UsageException.requireRange("--nodes", nodeCount, MIN_NODE_COUNT, MAX_NODE_COUNT);
         UsageException.requireRange("--gateways", gatewayCount, 0, MAX_GATEWAY_COUNT);
+        UsageException.requireRange("--zones", zoneCount, 0, nodeCount);
         NodeOptions.validateCapacity(nodeCapacity);
         if (basePort != 0) {
             UsageException.requireRange(
@@ -49,6 +52,32 @@ public record ClusterOptions(
         if (rulesJar != null && !Files.isRegularFile(rulesJar)) {
             throw new UsageException("--rules=%s is not a file".formatted(rulesJar));
         }
+    }
+
+    /** Creates the options of a cluster without zones. */
+    public ClusterOptions(
+            Path stateDirectory,
+            int nodeCount,
+            int gatewayCount,
+            int nodeCapacity,
+            @Nullable CpuList cpus,
+            boolean tls,
+            @Nullable Path rulesJar,
+            int basePort,
+            boolean faultInjection,
+            @Nullable String zooKeeper) {
+        this(
+                stateDirectory,
+                nodeCount,
+                gatewayCount,
+                0,
+                nodeCapacity,
+                cpus,
+                tls,
+                rulesJar,
+                basePort,
+                faultInjection,
+                zooKeeper);
     }
 
     /** Creates the options of a cluster whose nodes serve the clients. */
@@ -75,11 +104,25 @@ public record ClusterOptions(
         return getCpuCount() * (nodeCapacity >= LARGE_NODE_CAPACITY ? 2 : 1) >= nodeCount;
     }
 
+    /** Returns the zone of a node or gateway, in rotation. {@code zoneCount} must be positive. */
+    public static String formatZone(int serverId, int zoneCount) {
+        return "zone-" + (1 + (serverId - 1) % zoneCount);
+    }
+
     public ClusterOptions withGateways(int count) {
+        return withLayout(count, zoneCount);
+    }
+
+    public ClusterOptions withZones(int count) {
+        return withLayout(gatewayCount, count);
+    }
+
+    private ClusterOptions withLayout(int newGatewayCount, int newZoneCount) {
         return new ClusterOptions(
                 stateDirectory,
                 nodeCount,
-                count,
+                newGatewayCount,
+                newZoneCount,
                 nodeCapacity,
                 cpus,
                 tls,

@@ -51,6 +51,9 @@ final class ServerCommandLine {
                                 .directory(),
                 "--tls=" + options.tls(),
                 "--fault-injection=" + options.faultInjection()));
+        if (options.zoneCount() > 0) {
+            command.add("--zone=" + ClusterOptions.formatZone(serverId, options.zoneCount()));
+        }
         return command;
     }
 

@@ -12,7 +12,7 @@ import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Chooses the servers of a fault. Only the targets {@code gateway} and {@code all} include dedicated gateways. */
+/** Chooses the servers of a fault. Only the targets {@code gateway}, {@code zone} and {@code all} include dedicated gateways. */
 final class FaultTargets {
     private static final int ENSEMBLE_SIZE = 5;
 
@@ -45,8 +45,12 @@ final class FaultTargets {
                         statuses.stream().filter(NodeStatus::zooKeeperLeader).map(FaultTargets::getNodeId),
                         shuffledNodeIds.stream().filter(nodeId -> nodeId <= ENSEMBLE_SIZE));
             case RANDOM -> Stream.empty();
+            case ZONE -> listZoneServerIds(statuses, fault.count()).stream();
             case ALL -> availableNodeIds.stream();
         };
+        if (fault.target() == Fault.Target.ZONE) {
+            return preferredNodeIds.toList();
+        }
         List<Integer> nodeIds = Stream.concat(preferredNodeIds, shuffledNodeIds.stream())
                 .filter(availableNodeIds::contains)
                 .distinct()
@@ -59,6 +63,18 @@ final class FaultTargets {
                         nodeIds.stream(), select(fault.toGatewayPair(), availableNodeIds, allStatuses, random).stream())
                 .distinct()
                 .limit(2)
+                .toList();
+    }
+
+    private static List<Integer> listZoneServerIds(List<NodeStatus> statuses, int zoneCount) {
+        List<String> zones = rank(statuses, FaultTargets::countAvatars)
+                .map(status -> status.world().node().zone())
+                .distinct()
+                .limit(zoneCount)
+                .toList();
+        return statuses.stream()
+                .filter(status -> zones.contains(status.world().node().zone()))
+                .map(FaultTargets::getNodeId)
                 .toList();
     }
 

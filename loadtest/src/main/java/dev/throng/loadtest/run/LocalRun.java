@@ -41,6 +41,16 @@ public final class LocalRun {
         this.output = output;
     }
 
+    /** Throws unless {@code zoneCount} suffices for each fault with the target {@code zone}. */
+    public static void requireZones(Scenario scenario, int zoneCount) {
+        for (Fault fault : scenario.faults()) {
+            if (fault.target() == Fault.Target.ZONE && fault.count() > zoneCount) {
+                throw new UsageException("faults: the fault with atSeconds=%s hits count=%d zones, but --zones=%d"
+                        .formatted(fault.atSeconds(), fault.count(), zoneCount));
+            }
+        }
+    }
+
     /** Throws unless a cluster of {@code nodeCount} nodes and {@code gatewayCount} dedicated gateways has enough targets for each fault. */
     public static void requireFaultTargets(Scenario scenario, int nodeCount, int gatewayCount) {
         for (Fault fault : scenario.faults()) {

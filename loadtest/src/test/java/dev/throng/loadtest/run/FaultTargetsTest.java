@@ -34,6 +34,8 @@ class FaultTargetsTest {
                 .startsWith(4)
                 .containsOnly(1, 2, 3, 4, 5);
         assertThat(selectNodes(Fault.Target.RANDOM, 3, ALL_NODE_IDS)).hasSize(3).doesNotHaveDuplicates();
+        assertThat(selectNodes(Fault.Target.ZONE, 1, ALL_NODE_IDS)).containsExactly(1, 4, 7);
+        assertThat(selectNodes(Fault.Target.ZONE, 2, ALL_NODE_IDS)).containsExactly(1, 3, 4, 6, 7);
         assertThat(selectNodes(Fault.Target.ALL, 1, ALL_NODE_IDS)).isEqualTo(ALL_NODE_IDS);
     }
 
@@ -113,7 +115,7 @@ class FaultTargetsTest {
                 List.of(1));
         var region = new WorldStatus.ShardStatus(
                 ShardIds.of(nodeId, 1), false, List.of(), List.of(), List.of(), avatarCount, 0, replicas, replicas);
-        var node = new NodeDescriptor(nodeId, 1, "domain", "peer", "client", "admin", 1000);
+        var node = new NodeDescriptor(nodeId, 1, "domain", "zone-" + nodeId % 3, "peer", "client", "admin", 1000);
         var world = new WorldStatus(node, true, false, 0, List.of(home, region), Map.of(), 0, 0, List.of(), List.of());
         return new NodeStatus(
                 world,

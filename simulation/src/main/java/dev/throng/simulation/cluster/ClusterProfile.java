@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
  * The machines of a simulated cluster.
  *
  * @param gatewayCount the dedicated gateways; with 0, each node embeds one
+ * @param zoneCount the availability zones over which the servers are spread, or 0 for none
  * @param peerLatency one way, between two nodes
  * @param clientLatency one way, drawn once for each connection
  * @param maxDiskLatencyNs the longest synced write of a healthy disk
@@ -20,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 public record ClusterProfile(
         int nodeCount,
         int gatewayCount,
+        int zoneCount,
         int sessionCapacity,
         int nodeCapacity,
         Latency peerLatency,
@@ -31,6 +33,7 @@ public record ClusterProfile(
     public ClusterProfile {
         Limits.requireRange("nodeCount", nodeCount, ReplicaPlacement.REPLICA_COUNT, ShardIds.MAX_NODE_ID);
         Limits.requireRange("gatewayCount", gatewayCount, 0, ShardIds.MAX_NODE_ID - nodeCount);
+        Limits.requireRange("zoneCount", zoneCount, 0, nodeCount);
         Limits.requireRange("nodeCapacity", nodeCapacity, 1, Integer.MAX_VALUE);
     }
 
@@ -42,7 +45,22 @@ public record ClusterProfile(
         return new ClusterProfile(
                 nodeCount,
                 newGatewayCount,
+                zoneCount,
                 newSessionCapacity,
+                nodeCapacity,
+                peerLatency,
+                clientLatency,
+                maxDiskLatencyNs,
+                replicationLimits,
+                worldTiming);
+    }
+
+    public ClusterProfile withZoneCount(int newZoneCount) {
+        return new ClusterProfile(
+                nodeCount,
+                gatewayCount,
+                newZoneCount,
+                sessionCapacity,
                 nodeCapacity,
                 peerLatency,
                 clientLatency,
@@ -55,6 +73,7 @@ public record ClusterProfile(
         return new ClusterProfile(
                 nodeCount,
                 gatewayCount,
+                zoneCount,
                 sessionCapacity,
                 nodeCapacity,
                 peerLatency,
@@ -68,6 +87,7 @@ public record ClusterProfile(
     public static ClusterProfile createDataCentre(int nodeCount, int nodeCapacity) {
         return new ClusterProfile(
                 nodeCount,
+                0,
                 0,
                 GatewayOptions.DEFAULTS.sessionCapacity(),
                 nodeCapacity,

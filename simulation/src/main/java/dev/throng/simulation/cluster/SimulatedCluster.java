@@ -90,6 +90,10 @@ public final class SimulatedCluster {
         return servers.stream().filter(server -> server.getRole().hasGateway()).toList();
     }
 
+    public List<SimulatedNode> listZoneServers(String zone) {
+        return servers.stream().filter(server -> server.getZone().equals(zone)).toList();
+    }
+
     public List<SimulatedProcess> listProcesses() {
         return servers.stream().flatMap(server -> server.findProcess().stream()).toList();
     }

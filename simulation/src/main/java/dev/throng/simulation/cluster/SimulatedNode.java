@@ -1,5 +1,6 @@
 package dev.throng.simulation.cluster;
 
+import dev.throng.loadtest.cluster.ClusterOptions;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.replication.storage.MemoryStorage;
 import dev.throng.simulation.network.GatewayPort;
@@ -23,6 +24,7 @@ public final class SimulatedNode {
     private final MemoryStorage storage;
     private DriftingClock clock;
     private String failureDomain;
+    private String zone;
     private @Nullable SimulatedProcess process;
 
     SimulatedNode(SimulatedCluster cluster, int nodeId, ServerRole role, SplittableRandom random) {
@@ -31,6 +33,8 @@ public final class SimulatedNode {
         this.role = role;
         this.random = random;
         failureDomain = formatHost(nodeId);
+        int zoneCount = cluster.getProfile().zoneCount();
+        zone = zoneCount == 0 ? NodeDescriptor.NO_ZONE : ClusterOptions.formatZone(nodeId, zoneCount);
         clientPort = cluster.getClientNetwork().getPort(formatClientAddress(nodeId));
         clock = new DriftingClock(cluster.getLoop(), 0);
         storage = new MemoryStorage(clock, random.split());
@@ -78,6 +82,15 @@ public final class SimulatedNode {
         failureDomain = other.failureDomain;
     }
 
+    public String getZone() {
+        return zone;
+    }
+
+    /** Makes later processes report {@code zone}. */
+    public void setZone(String zone) {
+        this.zone = zone;
+    }
+
     /** Starts a process with a new boot nonce and clock origin, unless one is running. */
     public void start() {
         if (process == null) {
@@ -107,6 +120,7 @@ public final class SimulatedNode {
                 nodeId,
                 random.nextLong(),
                 failureDomain,
+                zone,
                 host + ":1",
                 formatClientAddress(nodeId),
                 "http://" + host,

@@ -37,7 +37,7 @@ public final class ScenarioFaults {
                 switch (fault.target()) {
                     case ALL, RANDOM -> cluster.getServers();
                     case GATEWAY -> cluster.getGateways();
-                    case COORDINATOR, BUSIEST, BUSIEST_AND_REPLICA -> cluster.getNodes();
+                    case COORDINATOR, BUSIEST, BUSIEST_AND_REPLICA, ZONE -> cluster.getNodes();
                 });
         nodes.removeIf(node -> node.findProcess().isEmpty());
         Collections.shuffle(nodes, random);
@@ -50,10 +50,19 @@ public final class ScenarioFaults {
             case GATEWAY ->
                 nodes.sort(Comparator.comparingInt(
                         node -> -node.findProcess().orElseThrow().getGateway().getSessionCount()));
-            case BUSIEST, BUSIEST_AND_REPLICA ->
+            case BUSIEST, BUSIEST_AND_REPLICA, ZONE ->
                 nodes.sort(Comparator.comparingInt(node -> -listShards(node).stream()
                         .mapToInt(WorldStatus.ShardStatus::avatarCount)
                         .sum()));
+        }
+        if (fault.target() == Fault.Target.ZONE) {
+            return nodes.stream()
+                    .map(SimulatedNode::getZone)
+                    .distinct()
+                    .limit(fault.count())
+                    .flatMap(zone -> cluster.listZoneServers(zone).stream())
+                    .filter(server -> server.findProcess().isPresent())
+                    .toList();
         }
         if (fault.target() == Fault.Target.BUSIEST_AND_REPLICA && !nodes.isEmpty()) {
             listShards(nodes.getFirst()).stream()

@@ -96,6 +96,7 @@ final class CrowdFaults {
         List<WorldCluster.Node> nodes = new ArrayList<>(cluster.listRunningNodes());
         Collections.shuffle(nodes, random);
         return switch (fault.target()) {
+            case ZONE -> throw new IllegalArgumentException("target=ZONE needs a cluster with zones");
             case ALL -> nodes;
             case GATEWAY -> List.of();
             case RANDOM, COORDINATOR -> nodes.stream().limit(fault.count()).toList();
