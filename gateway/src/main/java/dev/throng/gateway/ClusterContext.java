@@ -1,5 +1,6 @@
 package dev.throng.gateway;
 
+import dev.throng.gateway.area.AreaBalancer;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.protocol.node.Directory;
@@ -20,7 +21,8 @@ record ClusterContext(
         StandbyCandidates standbys,
         ClusterHealth health,
         LatenessMonitor lateness,
-        MigrationPacer migrations) {
+        MigrationPacer migrations,
+        AreaBalancer areas) {
 
     static ClusterContext create(
             NodeEnvironment environment,
@@ -40,6 +42,7 @@ record ClusterContext(
                 new StandbyCandidates(descriptor, directory, environment.clock().nanoTime()),
                 new ClusterHealth(descriptor, environment.transport(), directory),
                 new LatenessMonitor(environment.clock().nanoTime()),
-                new MigrationPacer(environment.clock()));
+                new MigrationPacer(environment.clock()),
+                new AreaBalancer(descriptor.nodeId(), environment.random()));
     }
 }

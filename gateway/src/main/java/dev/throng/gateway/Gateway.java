@@ -147,6 +147,9 @@ public final class Gateway implements Component {
             // A disconnected gateway takes the others for failed, when its clients need them most.
             if (!context.health().isDisconnected(nowNs)) {
                 context.standbys().refresh();
+                advertiser.setAreaKeys(context.areas().describeSessions());
+                context.areas()
+                        .refresh(selectPool(directory.listGateways()), selectPool(directory.listAvailableGateways()));
             }
             context.voice().refresh(nowNs);
             rendezvous.expireEntries(nowNs);
@@ -202,13 +205,20 @@ public final class Gateway implements Component {
     private void balanceSessions() {
         Advertisement.Lateness lateness = context.lateness().getLateness();
         advertiser.setLateness(lateness);
-        balancer.planRedirects(advertiser.describeCurrentState(), directory.listAvailableGateways())
+        balancer.planRedirects(advertiser.describeCurrentState(), selectPool(directory.listAvailableGateways()))
+                .map(plan -> plan.isShedding() || !context.areas().isActive() ? plan : RedirectPlan.EMPTY)
                 .ifPresent(plan -> context.migrations().setPlan(plan, getSessionCount()));
         advertiser.setUsableCapacity(balancer.getUsableCapacity());
         counters.set(Counter.DELAY_MS, lateness.delayMs());
         counters.set(Counter.BACKLOG_MS, lateness.backlogMs());
         counters.set(Counter.USABLE_CAPACITY, balancer.getUsableCapacity());
         counters.set(Counter.SHEDDING_SUSPENDED, balancer.isSuspended() ? 1 : 0);
+    }
+
+    private List<Advertisement.Gateway> selectPool(List<Advertisement.Gateway> gateways) {
+        return gateways.stream()
+                .filter(gateway -> gateway.pool().equals(shared.options.pool()))
+                .toList();
     }
 
     private void onNotice(int senderNodeId, WorldNotice notice) {

@@ -19,6 +19,7 @@ final class GatewayAdvertiser {
     private boolean draining;
     private Lateness lateness = Lateness.NONE;
     private int usableCapacity;
+    private List<Integer> areaKeys = List.of();
     private boolean urgent;
     /** Starts at the gateway count, so all gateways together send about four insignificant changes a second. */
     private int remainingDelayCount;
@@ -28,8 +29,7 @@ final class GatewayAdvertiser {
         this.directory = directory;
         this.shared = shared;
         usableCapacity = shared.options.sessionCapacity();
-        advertisement =
-                new Advertisement.Gateway(descriptor, 0, false, List.of(), false, 0, shared.options.sessionCapacity());
+        advertisement = createAdvertisement(List.of());
     }
 
     /** Returns whether a change should not wait for the next periodic renewal. */
@@ -51,6 +51,10 @@ final class GatewayAdvertiser {
         usableCapacity = newUsableCapacity;
     }
 
+    void setAreaKeys(List<Integer> newAreaKeys) {
+        areaKeys = newAreaKeys;
+    }
+
     /** Returns the advertisement with the changes that have yet to be sent. */
     Advertisement.Gateway describeCurrentState() {
         return createAdvertisement(advertisement.leaseNodeIds());
@@ -70,7 +74,9 @@ final class GatewayAdvertiser {
         int change = Math.max(
                 Math.abs(shared.sessionCount.get() - advertisement.sessionCount()),
                 Math.abs(usableCapacity - advertisement.usableCapacity()));
-        boolean changed = change > 0 || lateness.differsMeasurably(advertisement.lateness());
+        boolean changed = change > 0
+                || !areaKeys.equals(advertisement.areaKeys())
+                || lateness.differsMeasurably(advertisement.lateness());
         remainingDelayCount = Math.max(0, remainingDelayCount - 1);
         if (urgent
                 || !leaseNodeIds.equals(advertisement.leaseNodeIds())
@@ -95,6 +101,8 @@ final class GatewayAdvertiser {
                 shared.sessionCount.get(),
                 shared.options.sessionCapacity(),
                 usableCapacity,
-                lateness);
+                lateness,
+                shared.options.pool(),
+                areaKeys);
     }
 }

@@ -1,6 +1,7 @@
 package dev.throng.gateway;
 
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Advertisement;
 
 /**
  * The limits of one gateway.
@@ -8,8 +9,9 @@ import dev.throng.protocol.game.Limits;
  * @param maxConnectionCount the most client connections, standbys included; keep it below the file descriptor limit
  * @param helloTimeoutMs how long a connection may stay unauthenticated
  * @param sessionCapacity the most sessions that balancing and admission plan for this gateway; resumes may exceed it
+ * @param pool the name of the gateways among which sessions are balanced and shed
  */
-public record GatewayOptions(int maxConnectionCount, int helloTimeoutMs, int sessionCapacity) {
+public record GatewayOptions(int maxConnectionCount, int helloTimeoutMs, int sessionCapacity, String pool) {
     /** A client has one active connection and two standbys. */
     private static final int CONNECTIONS_PER_SESSION = 3;
 
@@ -23,10 +25,18 @@ public record GatewayOptions(int maxConnectionCount, int helloTimeoutMs, int ses
 
     /** Derives {@code sessionCapacity} from {@code maxConnectionCount}. */
     public GatewayOptions(int maxConnectionCount, int helloTimeoutMs) {
-        this(maxConnectionCount, helloTimeoutMs, Math.ceilDiv(maxConnectionCount, CONNECTIONS_PER_SESSION));
+        this(
+                maxConnectionCount,
+                helloTimeoutMs,
+                Math.ceilDiv(maxConnectionCount, CONNECTIONS_PER_SESSION),
+                Advertisement.Gateway.DEFAULT_POOL);
     }
 
     public GatewayOptions withSessionCapacity(int newSessionCapacity) {
-        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, newSessionCapacity);
+        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, newSessionCapacity, pool);
+    }
+
+    public GatewayOptions withPool(String newPool) {
+        return new GatewayOptions(maxConnectionCount, helloTimeoutMs, sessionCapacity, newPool);
     }
 }

@@ -50,9 +50,6 @@ final class Session implements ViewOwner {
 
     private static final long PENDING_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    /** A redirected login starts here after all if its client has not left by then. */
-    private static final long LOGIN_REDIRECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
-
     private static final long ATTACH_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
 
     /** A stall longer than a failover suggests that inputs go to the wrong region, or that the session has ended. */
@@ -88,7 +85,7 @@ final class Session implements ViewOwner {
     private final SessionHeartbeat heartbeat;
     private final Set<Long> pinnedIds = new LinkedHashSet<>();
     private State state = State.LOGGING_IN;
-    private ClientMessage.@Nullable Login redirectedLogin;
+    private ClientMessage.@Nullable Login login;
     private @Nullable OwnerSearch search;
     private GatewayRequest.@Nullable LoginChallenge unansweredChallenge;
 
@@ -155,18 +152,18 @@ final class Session implements ViewOwner {
         return state == State.RESET_REQUIRED;
     }
 
-    void login(ClientMessage.Login login) {
-        if (placement.tryRedirectLogin(startNs)) {
-            redirectedLogin = login;
-        } else {
-            startLogin(login);
+    void login(ClientMessage.Login request) {
+        login = request;
+        if (!placement.tryRedirectLogin(startNs)) {
+            startLogin(request);
         }
     }
 
-    private void startLogin(ClientMessage.Login login) {
-
+    private void startLogin(ClientMessage.Login request) {
         var attempt = new OwnerSearch.Login(
-                login.spawn(), startNs - TimeUnit.MILLISECONDS.toNanos(login.ageMs()), login.preferSavedPosition());
+                request.spawn(),
+                startNs - TimeUnit.MILLISECONDS.toNanos(request.ageMs()),
+                request.preferSavedPosition());
         search = new OwnerSearch(context, identity, sessionId, attempt, 0);
         // After a pause, the release of an abandoned login is in the same batch, and the login must have no effect.
         context.tasks().execute(() -> {
@@ -347,7 +344,7 @@ final class Session implements ViewOwner {
         sessionConfirmedNs = context.nanoTime();
         if (isAttached()) {
             relay.onVersion(avatar.lastInputSequence(), attached.regionId());
-        } else {
+        } else if (state != State.LOGGING_IN || !placement.tryRedirectToArea(avatar, sessionConfirmedNs)) {
             startStreaming(attached);
         }
     }
@@ -379,11 +376,8 @@ final class Session implements ViewOwner {
 
         if (search != null) {
             search.checkTimeout(nowNs);
-        } else if (redirectedLogin != null
-                && state == State.LOGGING_IN
-                && nowNs - startNs >= LOGIN_REDIRECT_TIMEOUT_NS) {
-            startLogin(redirectedLogin);
-            redirectedLogin = null;
+        } else if (login != null && state == State.LOGGING_IN && placement.isLoginRedirectExpired(nowNs)) {
+            startLogin(login);
         }
         if (isAttached()) {
             if (relay.isResendDue(nowNs)) {
@@ -420,6 +414,7 @@ final class Session implements ViewOwner {
     /** Only {@link ClientChannel} calls this. */
     void close() {
         state = State.CLOSED;
+        placement.close();
         search = null;
         voice.setRoster(Roster.NONE);
         if (view != null) {
@@ -575,6 +570,7 @@ final class Session implements ViewOwner {
         }
         voice.start(logoutConfirmed ? Roster.NONE : attached.state().roster(), resumed);
         relay.start(attached);
+        placement.start(attached.state());
         try {
             ClientView opened = context.views().openView(attached, cursor, this);
             if (state == State.STREAMING) {

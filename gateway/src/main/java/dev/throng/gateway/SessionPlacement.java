@@ -1,16 +1,22 @@
 package dev.throng.gateway;
 
+import dev.throng.gateway.area.AreaBalancer;
+import dev.throng.gateway.area.AreaKeys;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.view.ClientView;
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.GatewayMessage;
+import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Limits;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Tells one session's client where its standbys belong, and redirects it when the gateway drains, sheds or balances. */
-final class SessionPlacement {
+/** Tells one session's client where its standbys belong, and redirects it when the gateway drains, sheds or balances, or serves another area. */
+final class SessionPlacement implements AreaBalancer.MovableSession {
+    /** A redirected login starts here after all if its client has not left by then. */
+    private static final long LOGIN_REDIRECT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final long URGENT_REPEAT_NS = TimeUnit.SECONDS.toNanos(2);
 
     /** A client that cannot follow a redirect must not use up the planned ones. */
@@ -24,6 +30,7 @@ final class SessionPlacement {
     private final long startNs;
     private long lastRedirectNs = Long.MIN_VALUE;
     private List<Endpoint> announcedCandidates = List.of();
+    private volatile @Nullable Endpoint requestedTarget;
 
     SessionPlacement(SessionContext context, ClientChannel channel) {
         this.context = context;
@@ -64,6 +71,40 @@ final class SessionPlacement {
         return !targets.isEmpty();
     }
 
+    /** Redirects a login whose avatar is in another gateway's area, and returns whether it did. No login is redirected twice. */
+    boolean tryRedirectToArea(AvatarState avatar, long nowNs) {
+        Endpoint target = lastRedirectNs == Long.MIN_VALUE && !channel.isPrepared()
+                ? context.cluster().areas().takeLoginTarget(computeAreaKey(avatar))
+                : null;
+        if (target != null) {
+            context.counters().increment(Counter.AREA_REDIRECTS);
+            sendRedirect(target, List.of(), nowNs);
+        }
+        return target != null;
+    }
+
+    boolean isLoginRedirectExpired(long nowNs) {
+        return nowNs - lastRedirectNs >= LOGIN_REDIRECT_TIMEOUT_NS;
+    }
+
+    void start(AvatarState avatar) {
+        context.cluster().areas().addSession(this, computeAreaKey(avatar));
+    }
+
+    void close() {
+        context.cluster().areas().removeSession(this);
+    }
+
+    @Override
+    public void requestMove(Endpoint target) {
+        requestedTarget = target;
+    }
+
+    private static int computeAreaKey(AvatarState avatar) {
+        long groupId = avatar.roster().groupId();
+        return AreaKeys.computeKey(avatar.position(), groupId == 0 ? avatar.avatarId() : groupId);
+    }
+
     private void sendRedirect(Endpoint target, List<Integer> alternativeIds, long nowNs) {
         lastRedirectNs = nowNs;
         context.counters().increment(Counter.REDIRECTS);
@@ -73,7 +114,10 @@ final class SessionPlacement {
     private GatewayMessage.@Nullable Redirect takeRedirect(long nowNs) {
         MigrationPacer migrations = context.cluster().migrations();
         boolean draining = migrations.isDraining();
-        if (!draining && !migrations.hasPlannedRedirects()) {
+        Endpoint areaTarget = requestedTarget;
+        if (areaTarget != null) {
+            requestedTarget = null;
+        } else if (!draining && !migrations.hasPlannedRedirects()) {
             return null;
         }
         long repeatNs = draining || migrations.isShedding() ? URGENT_REPEAT_NS : BALANCE_REPEAT_NS;
@@ -81,7 +125,9 @@ final class SessionPlacement {
             return null;
         }
         if (!draining) {
-            return migrations.takePlannedRedirect();
+            return areaTarget == null
+                    ? migrations.takePlannedRedirect()
+                    : new GatewayMessage.Redirect(areaTarget, List.of());
         }
         List<Endpoint> targets = context.cluster().standbys().getDrainTargets();
         return !targets.isEmpty() && migrations.tryTakeRedirect()

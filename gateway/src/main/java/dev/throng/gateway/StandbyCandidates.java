@@ -8,6 +8,7 @@ import dev.throng.protocol.node.NodeDescriptor;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** The gateways in other failure domains that take this gateway's sessions when it fails. Only {@link #refresh} needs the cluster thread. */
 final class StandbyCandidates {
@@ -42,7 +43,7 @@ final class StandbyCandidates {
         return endpoints;
     }
 
-    /** Returns the candidates that are below their usable capacity, or all if none is. */
+    /** Returns the candidates of this pool that are below their usable capacity. A condition that none meets is dropped. */
     List<Endpoint> getDrainTargets() {
         return drainTargets;
     }
@@ -72,13 +73,17 @@ final class StandbyCandidates {
         if (!selected.isEmpty() && !selected.equals(endpoints)) {
             endpoints = selected;
         }
-        List<Endpoint> preferred =
-                endpoints.stream().filter(this::isBelowUsableCapacity).toList();
-        drainTargets = preferred.isEmpty() ? endpoints : preferred;
+        Advertisement.Gateway own = directory.findGateway(self.nodeId());
+        List<Endpoint> ownPool = preferMatching(
+                endpoints, gateway -> own != null && gateway.pool().equals(own.pool()));
+        drainTargets = preferMatching(ownPool, gateway -> gateway.sessionCount() < gateway.usableCapacity());
     }
 
-    private boolean isBelowUsableCapacity(Endpoint endpoint) {
-        Advertisement.Gateway gateway = directory.findGateway(endpoint.nodeId());
-        return gateway != null && gateway.sessionCount() < gateway.usableCapacity();
+    private List<Endpoint> preferMatching(List<Endpoint> candidates, Predicate<Advertisement.Gateway> condition) {
+        List<Endpoint> matching = candidates.stream()
+                .filter(endpoint -> directory.findGateway(endpoint.nodeId()) instanceof Advertisement.Gateway gateway
+                        && condition.test(gateway))
+                .toList();
+        return matching.isEmpty() ? candidates : matching;
     }
 }

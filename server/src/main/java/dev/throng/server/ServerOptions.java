@@ -171,15 +171,21 @@ abstract class ServerOptions {
     @Nullable
     Integer sessionCapacity;
 
+    @Option(
+            names = "--pool",
+            paramLabel = "NAME",
+            description =
+                    "The gateways, such as those of one site, among which sessions are balanced and shed. Only a failure moves a session to another pool.")
+    String pool = GatewayOptions.DEFAULTS.pool();
+
     /** Returns 0 for a server without a world. */
     abstract int getAvatarCapacity();
 
     abstract boolean hasGateway();
 
     GatewayOptions createGatewayOptions() {
-        return sessionCapacity == null
-                ? new GatewayOptions(maxConnectionCount, helloTimeoutMs)
-                : new GatewayOptions(maxConnectionCount, helloTimeoutMs, sessionCapacity);
+        GatewayOptions options = new GatewayOptions(maxConnectionCount, helloTimeoutMs).withPool(pool);
+        return sessionCapacity == null ? options : options.withSessionCapacity(sessionCapacity);
     }
 
     /** Throws {@link UsageException} for a missing option or a value out of range. */
@@ -192,6 +198,7 @@ abstract class ServerOptions {
         if (sessionCapacity != null) {
             UsageException.requireRange("--session-capacity", sessionCapacity, 1, maxConnectionCount);
         }
+        UsageException.requireRange("length of --pool", pool.length(), 1, MAX_NAME_LENGTH);
         UsageException.requireRange("--hello-timeout-ms", helloTimeoutMs, 1, 600_000);
         UsageException.requireRange("--drain-timeout-seconds", drainTimeoutSeconds, 0, 86_400);
         UsageException.requireRange(

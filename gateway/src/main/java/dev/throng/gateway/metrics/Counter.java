@@ -18,6 +18,7 @@ public enum Counter {
     SESSIONS_EXPIRED,
     LOGOUTS,
     REDIRECTS,
+    AREA_REDIRECTS,
     PINGS,
     INPUTS_RELAYED,
     INPUT_BATCHES,

@@ -218,6 +218,8 @@ public sealed interface Advertisement extends DirectoryUpdate {
      * @param suspected set by a node that takes the gateway for failed. A greater {@code sequence} refutes it
      * @param leaseNodeIds the nodes that feed the gateway's directory and detect its failure
      * @param usableCapacity the sessions that the gateway can serve as punctually as its peers, at most {@code sessionCapacity}
+     * @param pool the gateways among which sessions are balanced and shed
+     * @param areaKeys quantiles of the positions at which the gateway's sessions started
      */
     @Tag(4)
     record Gateway(
@@ -229,9 +231,13 @@ public sealed interface Advertisement extends DirectoryUpdate {
             int sessionCount,
             int sessionCapacity,
             int usableCapacity,
-            Lateness lateness)
+            Lateness lateness,
+            String pool,
+            List<Integer> areaKeys)
             implements Advertisement {
-        /** Creates the advertisement of a gateway that has never been late. */
+        public static final String DEFAULT_POOL = "default";
+
+        /** Creates the advertisement of a gateway of the default pool that has never been late. */
         public Gateway(
                 NodeDescriptor descriptor,
                 long sequence,
@@ -249,7 +255,9 @@ public sealed interface Advertisement extends DirectoryUpdate {
                     sessionCount,
                     sessionCapacity,
                     sessionCapacity,
-                    Lateness.NONE);
+                    Lateness.NONE,
+                    DEFAULT_POOL,
+                    List.of());
         }
 
         public int getGatewayId() {
@@ -270,7 +278,9 @@ public sealed interface Advertisement extends DirectoryUpdate {
                     sessionCount,
                     sessionCapacity,
                     usableCapacity,
-                    lateness);
+                    lateness,
+                    pool,
+                    areaKeys);
         }
     }
 
