@@ -6,6 +6,7 @@ import dev.throng.client.ThrongClient;
 import dev.throng.loadtest.bots.BotEnvironment;
 import dev.throng.loadtest.bots.BotSwarm;
 import dev.throng.loadtest.history.BotRecorder;
+import dev.throng.loadtest.history.ClientView;
 import dev.throng.loadtest.history.RecordingListener;
 import dev.throng.loadtest.scenario.PlannedGroup;
 import dev.throng.protocol.client.EntityView;
@@ -101,6 +102,7 @@ final class ChurnBot {
             String token = environment.tokenIssuer().apply(identity);
             var options = new LoginOptions(environment.gatewayAddresses(), () -> token, drawElement(destinations));
             client = environment.loop().login(options, new RecordingListener(recorder, this));
+            recorder.setView(ClientView.of(client));
         }
 
         @Override

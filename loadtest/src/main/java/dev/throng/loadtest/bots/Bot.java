@@ -3,6 +3,7 @@ package dev.throng.loadtest.bots;
 import dev.throng.client.ClientListener;
 import dev.throng.client.LoginOptions;
 import dev.throng.loadtest.history.BotRecorder;
+import dev.throng.loadtest.history.ClientView;
 import dev.throng.loadtest.history.RecordingListener;
 import dev.throng.loadtest.scenario.Plan;
 import dev.throng.loadtest.scenario.Population;
@@ -194,6 +195,7 @@ final class Bot implements ClientListener {
         var options = new LoginOptions(environment.gatewayAddresses(), () -> token, steering.getAssignedPosition());
         state = State.LOGGING_IN;
         var client = environment.loop().login(options, new RecordingListener(recorder, this));
+        recorder.setView(ClientView.of(client));
         session = new BotSession(context, identity.avatarId(), client, recorder, slowReader, tick, random);
     }
 

@@ -73,6 +73,7 @@ final class Avatar {
     /** For each reset, the time since the client was last up to date. It may have lost the versions of that time. */
     final List<Interval> recentResets = new ArrayList<>();
 
+    boolean viewAudited = true;
     long groupId;
 
     /** When the client learnt of {@code groupId}. */

@@ -90,6 +90,11 @@ final class AvatarRegistry {
         return login;
     }
 
+    /** Returns the share of the avatars whose bots audited their whole views. */
+    double computeAuditedViewFraction() {
+        return avatars.stream().filter(avatar -> avatar.viewAudited).count() / (double) Math.max(1, avatars.size());
+    }
+
     void noteForeignAvatar() {
         foreignAvatarSeen = true;
     }
@@ -115,6 +120,7 @@ final class AvatarRegistry {
                 setGroup(login.avatar, loggedIn.state().roster(), timeUs);
                 series.raise(Metric.AVATARS, timeUs, ++onlineCount);
             }
+            case HistoryRecord.ViewUnaudited(long avatarId) -> get(avatarId).viewAudited = false;
             case HistoryRecord.LogoutSent(int sessionId) -> getLogin(entry, sessionId).logoutSentUs = timeUs;
             case HistoryRecord.SessionEnded ended -> onSessionEnded(getLogin(entry, ended.sessionId()), ended, timeUs);
             case HistoryRecord.StateReset(AvatarState state) -> {

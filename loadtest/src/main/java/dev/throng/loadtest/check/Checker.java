@@ -137,6 +137,7 @@ public final class Checker {
                 latency.getLatency(),
                 run.getJudgedMax(Metric.MAX_INPUT_DELAY_MS),
                 load.getStaleFraction(),
+                TimeSeries.round(run.avatars.computeAuditedViewFraction()),
                 series.getTotal(Metric.HANDOFFS),
                 series.getTotal(Metric.REPARTITION_MOVES),
                 series.getTotal(Metric.SPLITS),
@@ -156,6 +157,9 @@ public final class Checker {
                 coreCount,
                 coreCount == 0 ? 0 : TimeSeries.round(series.getMax(Metric.AVATARS) / coreCount),
                 (long) series.getMax(Metric.MAX_RESIDENT_BYTES),
+                (long) series.getMax(Metric.MAX_MIRRORED_AVATARS),
+                Math.rint(series.sum(Metric.BYTES_ACROSS_ZONES, run.firstJudgedSecond, run.endSecond)
+                        / Math.max(1, series.sum(Metric.AVATARS, run.firstJudgedSecond, run.endSecond))),
                 load.getBytesPerClientPerSecond(),
                 load.getWorstLateFraction(),
                 createPopulations(),

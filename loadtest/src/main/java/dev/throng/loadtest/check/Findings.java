@@ -1,6 +1,7 @@
 package dev.throng.loadtest.check;
 
 import dev.throng.loadtest.history.Promise;
+import dev.throng.loadtest.history.ViolationLog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -8,14 +9,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Counts violations, keeps a sample of each kind, and derives the verdict. Concurrent checks may report violations. */
 @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency.
 final class Findings {
-    private static final Pattern NUMBERS = Pattern.compile("-?\\d+(?:[.,] ?-?\\d+)*+");
-
     /** Messages that differ only in numbers are of one kind, so that a frequent kind hides no other. */
     private record Kind(Promise promise, boolean safety, String pattern) {}
 
@@ -110,7 +108,7 @@ final class Findings {
     }
 
     private void addFinding(boolean safety, Promise promise, long count, long timeUs, String message) {
-        var kind = new Kind(promise, safety, NUMBERS.matcher(message).replaceAll("#"));
+        var kind = new Kind(promise, safety, ViolationLog.toPattern(message));
         synchronized (this) {
             counts.merge(promise, count, Long::sum);
             series.add(Metric.VIOLATIONS, timeUs, count);

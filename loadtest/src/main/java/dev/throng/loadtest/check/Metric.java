@@ -29,6 +29,8 @@ enum Metric {
     MAX_NEIGHBOUR_SKEW_MS("maxNeighbourSkewMs"),
     SERVER_CPU_SECONDS("serverCpuSeconds"),
     MAX_RESIDENT_BYTES("maxResidentBytes"),
+    MAX_MIRRORED_AVATARS("maxMirroredAvatars"),
+    BYTES_ACROSS_ZONES("bytesAcrossZones"),
     BYTES_PER_CLIENT("bytesPerClientPerSecond"),
     INPUTS("inputs"),
     LATE_INPUTS("lateInputs");

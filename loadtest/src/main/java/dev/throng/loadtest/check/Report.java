@@ -34,6 +34,7 @@ public record Report(
         Latency latencyMs,
         double maxInputDelayMs,
         double staleFraction,
+        double auditedViewFraction,
         long handoffs,
         long repartitionMoves,
         long splits,
@@ -53,6 +54,8 @@ public record Report(
         int serverCores,
         double avatarsPerServerCore,
         long maxResidentBytes,
+        long maxMirroredAvatars,
+        double bytesAcrossZonesPerAvatarPerSecond,
         double bytesPerClientPerSecond,
         double worstWindowLateInputFraction,
         Map<String, Population> populations,
@@ -165,12 +168,19 @@ public record Report(
                 refusedGroups,
                 bytesPerClientPerSecond * 8 / 1000,
                 latencyMs.worstWindowBotLagP99));
+        if (auditedViewFraction > 0 && auditedViewFraction < 1) {
+            lines.add(String.format(
+                    Locale.ROOT,
+                    "sampling    %.1f%% of the bots audited their whole views",
+                    100 * auditedViewFraction));
+        }
         if (serverCores > 0) {
             lines.add(String.format(
                     Locale.ROOT,
-                    "cost        %.0f avatars per provisioned server core; cores: %d",
+                    "cost        %.0f avatars per provisioned server core; cores: %d; the largest mirror held %d avatars",
                     avatarsPerServerCore,
-                    serverCores));
+                    serverCores,
+                    maxMirroredAvatars));
         }
         lines.add("partition   %d splits, %d merges, %d handoffs; %d regions at peak, %d at the end"
                 .formatted(splits, merges, handoffs, peakRegions, finalRegions));

@@ -1,6 +1,7 @@
 package dev.throng.loadtest.check;
 
 import dev.throng.loadtest.history.HistoryRecord.ServerCpus;
+import dev.throng.loadtest.history.HistoryRecord.ServerFanOut;
 import dev.throng.loadtest.history.HistoryRecord.ServerSample;
 import dev.throng.loadtest.history.Promise;
 import dev.throng.protocol.node.Rectangle;
@@ -22,6 +23,7 @@ final class ServerCheck implements Check {
 
     private final Run run;
     private final Map<Integer, TimedSample> previousSamples = new HashMap<>();
+    private final Map<Integer, Long> bytesAcrossZonesByServerId = new HashMap<>();
     private final Map<Integer, ServerCpus> cpusByServerId = new HashMap<>();
 
     ServerCheck(Run run) {
@@ -42,6 +44,9 @@ final class ServerCheck implements Check {
     public void onEntry(Entry entry) {
         if (entry.record() instanceof ServerCpus cpus) {
             cpusByServerId.put(cpus.serverId(), cpus);
+        }
+        if (entry.record() instanceof ServerFanOut fanOut) {
+            onFanOut(fanOut, entry.timeUs());
         }
         if (!(entry.record() instanceof ServerSample sample)) {
             return;
@@ -76,6 +81,16 @@ final class ServerCheck implements Check {
             if (!run.excuses.isSkewExcused(area, interval)) {
                 checkSkew(sample, timeUs);
             }
+        }
+    }
+
+    /** A total that has fallen is that of a new process. */
+    private void onFanOut(ServerFanOut fanOut, long timeUs) {
+        run.series.raise(Metric.MAX_MIRRORED_AVATARS, timeUs, (double) fanOut.mirroredAvatarCount());
+        long total = fanOut.bytesAcrossZones();
+        Long previous = bytesAcrossZonesByServerId.put(fanOut.serverId(), total);
+        if (previous != null) {
+            run.series.add(Metric.BYTES_ACROSS_ZONES, timeUs, total < previous ? total : total - previous);
         }
     }
 

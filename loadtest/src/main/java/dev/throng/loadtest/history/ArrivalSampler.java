@@ -1,12 +1,12 @@
 package dev.throng.loadtest.history;
 
 import dev.throng.loadtest.history.HistoryRecord.ViewFilled;
-import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Position;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.MutableInteger;
 
 /** Records how a sampled client's view fills after its login or its own teleport, and times its reconnects. */
 final class ArrivalSampler {
@@ -15,7 +15,6 @@ final class ArrivalSampler {
     private static final long NONE = Long.MIN_VALUE;
 
     private final Session session;
-    private final ViewAudit view;
     private final boolean sampled;
     private final List<ViewFilled.Step> steps = new ArrayList<>();
     private boolean teleport;
@@ -23,9 +22,8 @@ final class ArrivalSampler {
     private long arrivedUs = NONE;
     private long reconnectDueUs = NONE;
 
-    ArrivalSampler(Session session, ViewAudit view, long loginDueUs) {
+    ArrivalSampler(Session session, long loginDueUs) {
         this.session = session;
-        this.view = view;
         dueUs = loginDueUs;
         sampled = !session.slowReader && session.history.sampling.isArrivalSampled(session.avatarId);
     }
@@ -59,11 +57,12 @@ final class ArrivalSampler {
         if (arrivedUs == NONE) {
             return;
         }
-        int count = 0;
-        for (EntityView entity : view.getEntities()) {
+        var nearCount = new MutableInteger();
+        session.getView().forEachEntity(entity -> {
             boolean near = Position.isWithin(entity.x() - session.x, entity.y() - session.y, VIEW_RADIUS);
-            count += near && Ids.isAvatar(entity.id()) && entity.id() != session.avatarId ? 1 : 0;
-        }
+            nearCount.value += near && Ids.isAvatar(entity.id()) && entity.id() != session.avatarId ? 1 : 0;
+        });
+        int count = nearCount.get();
         if (steps.isEmpty() || count > steps.getLast().avatarCount()) {
             steps.add(new ViewFilled.Step(nowUs - dueUs, count));
         }

@@ -8,6 +8,7 @@ import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Input;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Records one login of one bot. The bot passes it every listener callback and tells it what it sends, all on the bot's
- * thread. It owns {@link EntityView#attachment()}.
+ * thread. It owns {@link EntityView#attachment()}. In a large run most bots audit only their own avatar among the entities of
+ * their view; see {@link Sampling#isViewAudited}.
  */
 public final class BotRecorder implements ClientListener {
     private static final long NO_TIME = Long.MIN_VALUE;
@@ -32,6 +34,8 @@ public final class BotRecorder implements ClientListener {
     private final ViewSampler viewSampler;
     private final VoiceAudit voice;
     private final ArrivalSampler arrivals;
+    private final boolean viewAudited;
+    private final long avatarId;
     private long frameTimeUs = NO_TIME;
     private boolean reconnecting;
     private long reconnectDeadlineUs;
@@ -41,7 +45,9 @@ public final class BotRecorder implements ClientListener {
     private int ownerNodeId = -1;
     private int gatewayNodeId = -1;
 
-    BotRecorder(Session session, long loginDueUs) {
+    BotRecorder(Session session, boolean viewAudited, long loginDueUs) {
+        this.viewAudited = viewAudited;
+        avatarId = session.avatarId;
         this.session = session;
         history = session.history;
         var random = new SplittableRandom(history.plan.seed() * 31 + session.avatarId);
@@ -49,13 +55,18 @@ public final class BotRecorder implements ClientListener {
         activity = new ActivityLog(session);
         inputs = new InputAudit(session, activity);
         actions = new ActionAudit(session, relations);
-        var table = new ObservationTable();
-        latency = new LatencySampler(session, table, relations, random);
-        view = new ViewAudit(session, table, new ChatAudit(session, relations), latency);
-        members = new MemberAudit(session, relations, view::findEntity);
+        latency = new LatencySampler(session, relations, random);
+        view = new ViewAudit(session, new ChatAudit(session, relations), latency);
+        members = new MemberAudit(
+                session, relations, entityId -> session.getView().findEntity(entityId));
         viewSampler = new ViewSampler(session, relations, view, random);
         voice = new VoiceAudit(session, relations);
-        arrivals = new ArrivalSampler(session, view, loginDueUs);
+        arrivals = new ArrivalSampler(session, loginDueUs);
+    }
+
+    /** Sets the view of the bot's client. Call it directly after the login has started. */
+    public void setView(ClientView clientView) {
+        session.setView(clientView);
     }
 
     /** Records an input that was due at {@code dueNs}. It also drives the periodic checks, so call it at 20 Hz. */
@@ -85,13 +96,17 @@ public final class BotRecorder implements ClientListener {
             }
         }
         if (!session.wasAbsentSince(nowUs)) {
-            activity.countObservations(view.getFirstTierCount(), view.getMarkedCount());
+            if (viewAudited) {
+                activity.countObservations(view.getFirstTierCount(), view.getMarkedCount());
+            }
             relations.checkDeliveries(nowUs);
         }
-        view.poll(nowUs);
         members.poll(nowUs);
         latency.poll(regionId, nowUs);
-        viewSampler.poll(nowUs);
+        if (viewAudited) {
+            view.poll(nowUs);
+            viewSampler.poll(nowUs);
+        }
         voice.poll(nowUs);
     }
 
@@ -215,7 +230,10 @@ public final class BotRecorder implements ClientListener {
 
     @Override
     public void onEnter(EntityView entity) {
-        if (session.online) {
+        if (session.online && !Ids.isAvatar(entity.id())) {
+            history.getEntity(entity.id()).recordObject(entity);
+        }
+        if (isAudited(entity)) {
             view.onEnter(entity, getFrameTimeUs());
             if (entity.id() == session.avatarId) {
                 inputs.onOwnEntry(entity);
@@ -226,7 +244,7 @@ public final class BotRecorder implements ClientListener {
     @Override
     public void onUpdate(EntityView entity, List<EntityEvent> events) {
         members.onEvents(entity, events);
-        if (session.online && view.onUpdate(entity, events, getFrameTimeUs())) {
+        if (isAudited(entity) && view.onUpdate(entity, events, getFrameTimeUs())) {
             inputs.onOwnUpdate(events, frameTimeUs);
             arrivals.onOwnUpdate(events, frameTimeUs);
             actions.onOwnUpdate(entity.version(), events, frameTimeUs);
@@ -235,7 +253,7 @@ public final class BotRecorder implements ClientListener {
 
     @Override
     public void onUpdates(UpdateBatch updates) {
-        if (session.online) {
+        if (viewAudited && session.online) {
             view.onUpdates(updates, getFrameTimeUs());
         }
     }
@@ -262,22 +280,26 @@ public final class BotRecorder implements ClientListener {
 
     @Override
     public void onTierChange(EntityView entity) {
-        if (session.online) {
+        latency.onExit(entity, getFrameTimeUs());
+        if (isAudited(entity)) {
             view.onTierChange(entity, getFrameTimeUs());
         }
     }
 
     @Override
     public void onStaleChange(EntityView entity) {
-        if (session.online) {
+        if (viewAudited && session.online) {
             view.onStaleChange(entity, history.getTimeUs());
         }
     }
 
     @Override
     public void onLeave(EntityView entity) {
+        latency.onExit(entity, getFrameTimeUs());
+        if (isAudited(entity)) {
+            view.onLeave(entity);
+        }
         if (session.online) {
-            view.onLeave(entity, getFrameTimeUs());
             members.onLeave(entity, frameTimeUs);
         }
     }
@@ -292,6 +314,7 @@ public final class BotRecorder implements ClientListener {
         if (session.online) {
             long nowUs = history.getTimeUs();
             view.onReset(reading, nowUs);
+            latency.onViewReset(nowUs);
             members.startView(nowUs);
             viewSampler.start(nowUs);
         }
@@ -300,15 +323,20 @@ public final class BotRecorder implements ClientListener {
     @Override
     public void onFrameEnd() {
         view.onFrameEnd(getFrameTimeUs());
+        latency.onFrameEnd(frameTimeUs);
         arrivals.onFrameEnd(frameTimeUs);
         frameTimeUs = NO_TIME;
+    }
+
+    private boolean isAudited(EntityView entity) {
+        return (viewAudited || entity.id() == avatarId) && session.online;
     }
 
     /** Returns the time at which the current frame began; its first callback starts it. */
     private long getFrameTimeUs() {
         if (frameTimeUs == NO_TIME) {
             frameTimeUs = history.getTimeUs();
-            if (session.online) {
+            if (viewAudited && session.online) {
                 view.onFrameStart(frameTimeUs);
             }
         }

@@ -14,8 +14,8 @@ import java.util.zip.CRC32C;
  */
 final class HistoryFormat {
     static final int MAGIC = 0x54485248;
-    static final int VERSION = 3;
-    /** Version 2 lacks only the records whose tags start at 60. */
+    static final int VERSION = 4;
+    /** Versions 2 and 3 lack only some kinds of records. */
     static final int MIN_VERSION = 2;
 
     static final int HEADER_BYTES = 2 * Integer.BYTES;

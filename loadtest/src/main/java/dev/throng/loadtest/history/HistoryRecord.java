@@ -90,6 +90,10 @@ public sealed interface HistoryRecord {
     @Tag(45)
     record GatewayCapacity(int gatewayId, int sessionCapacity) implements HistoryRecord {}
 
+    /** The avatars in a gateway's mirror, and the bytes that a server's process has sent to other zones. */
+    @Tag(152)
+    record ServerFanOut(int serverId, long mirroredAvatarCount, long bytesAcrossZones) implements HistoryRecord {}
+
     /** The CPUs of a server. Servers with one {@code host} share a machine. */
     @Tag(52)
     record ServerCpus(int serverId, String host, CpuAllocation cpus) implements HistoryRecord {}
@@ -139,6 +143,10 @@ public sealed interface HistoryRecord {
                     dueUs);
         }
     }
+
+    /** The bot audits only its own avatar among the entities of its view. It follows {@link LoginStarted}. */
+    @Tag(151)
+    record ViewUnaudited(long avatarId) implements HistoryRecord {}
 
     /** The part of an {@link Identity} that a history stores. */
     record Claims(long avatarId, boolean performer, Roster party) {}

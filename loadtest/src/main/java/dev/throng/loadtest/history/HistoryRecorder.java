@@ -13,14 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /** Records the history of one process. It is thread-safe, and deterministic when used from one thread. */
 public final class HistoryRecorder implements AutoCloseable {
-    /** Further violations of a promise are only counted, so that a broken run's history stays small. */
-    private static final int MAX_DESCRIBED_VIOLATIONS = 100;
-
     final RunPlan plan;
     final Sampling sampling;
     final StrangerWeights strangerWeights = new StrangerWeights();
@@ -33,7 +29,7 @@ public final class HistoryRecorder implements AutoCloseable {
     private final Map<Long, SharedEntity> entities = new ConcurrentHashMap<>();
     private final AtomicInteger sessionCount = new AtomicInteger();
     private final AtomicInteger faultCount = new AtomicInteger();
-    private final AtomicLongArray violationCounts = new AtomicLongArray(Promise.values().length);
+    private final ViolationLog violationLog = new ViolationLog(this::append);
 
     /** Starts a history. {@code startNs} is the start of the scenario on {@code clock}, the clock of all due times. */
     public HistoryRecorder(Clock clock, long startNs, RunPlan plan, HistorySink sink) {
@@ -76,7 +72,13 @@ public final class HistoryRecorder implements AutoCloseable {
     public BotRecorder startSession(Identity identity, String population, boolean slowReader, long loginDueNs) {
         int sessionId = sessionCount.incrementAndGet();
         append(new HistoryRecord.LoginStarted(sessionId, identity, population, slowReader, toTimeUs(loginDueNs)));
-        return new BotRecorder(new Session(this, sessionId, identity.avatarId(), slowReader), toTimeUs(loginDueNs));
+        long groupId = identity.party().groupId();
+        boolean viewAudited = sampling.isViewAudited(plan.seed(), groupId != 0 ? groupId : identity.avatarId());
+        if (!viewAudited) {
+            append(new HistoryRecord.ViewUnaudited(identity.avatarId()));
+        }
+        return new BotRecorder(
+                new Session(this, sessionId, identity.avatarId(), slowReader), viewAudited, toTimeUs(loginDueNs));
     }
 
     /** Records a fault directly before it is injected, and returns its identifier. */
@@ -149,6 +151,11 @@ public final class HistoryRecorder implements AutoCloseable {
         append(new HistoryRecord.GatewayCapacity(serverId, sessionCapacity));
     }
 
+    /** Records the fields of {@link HistoryRecord.ServerFanOut}. Call it about every second. */
+    public void recordServerFanOut(int serverId, long mirroredAvatarCount, long bytesAcrossZones) {
+        append(new HistoryRecord.ServerFanOut(serverId, mirroredAvatarCount, bytesAcrossZones));
+    }
+
     /** Records the CPUs of a server. Call it about every second. */
     public void recordServerCpus(int serverId, String peerAddress, CpuAllocation cpus) {
         append(new HistoryRecord.ServerCpus(serverId, peerAddress.replaceFirst(":\\d+$", ""), cpus));
@@ -176,14 +183,8 @@ public final class HistoryRecorder implements AutoCloseable {
 
     /** Completes the history. Later records are ignored. */
     @Override
-    @SuppressWarnings("EnumOrdinal")
     public void close() {
-        for (Promise promise : Promise.values()) {
-            long extraCount = violationCounts.getAndSet(promise.ordinal(), 0) - MAX_DESCRIBED_VIOLATIONS;
-            if (extraCount > 0) {
-                append(new HistoryRecord.Violation(promise, extraCount, extraCount + " further violations"));
-            }
-        }
+        violationLog.flush();
         writer.close();
     }
 
@@ -203,12 +204,9 @@ public final class HistoryRecorder implements AutoCloseable {
         writer.appendBatched(version);
     }
 
-    @SuppressWarnings("EnumOrdinal")
     void reportViolation(Promise promise, String message) {
         counters.violationCount.increment();
-        if (violationCounts.incrementAndGet(promise.ordinal()) <= MAX_DESCRIBED_VIOLATIONS) {
-            append(new HistoryRecord.Violation(promise, 1, message));
-        }
+        violationLog.addViolation(promise, message, getTimeUs());
     }
 
     SharedEntity getEntity(long entityId) {

@@ -1,12 +1,12 @@
 package dev.throng.loadtest.history;
 
+import dev.throng.protocol.client.EntityView;
 import org.agrona.collections.LongArrayList;
 
 /** One observer's wait for the effect of one subject's next input. The subject's thread sets the volatile fields. */
 final class LatencyProbe {
     static final long UNKNOWN = Long.MAX_VALUE;
 
-    final Observation observation;
     final Session subject;
     final long createdUs;
     final int weight;
@@ -24,12 +24,20 @@ final class LatencyProbe {
 
     int subjectRegionId;
 
-    LatencyProbe(Observation observation, Session subject, long createdUs, int weight, boolean related) {
-        this.observation = observation;
+    LatencyProbe(Session subject, long createdUs, int weight, boolean related) {
         this.subject = subject;
         this.createdUs = createdUs;
         this.weight = weight;
         this.related = related;
+    }
+
+    /** Notes the subject as the observer's first tier has it at {@code nowUs}. */
+    void addSighting(EntityView entity, long nowUs) {
+        if (arrivals.isEmpty() || entity.version() > arrivals.getLong(arrivals.size() - 2)) {
+            arrivals.addLong(entity.version());
+            arrivals.addLong(nowUs);
+            subjectRegionId = entity.regionId();
+        }
     }
 
     /** Returns when the observer got the version with the input, or {@link #UNKNOWN}. */

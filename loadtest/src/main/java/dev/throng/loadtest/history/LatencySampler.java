@@ -1,9 +1,13 @@
 package dev.throng.loadtest.history;
 
+import dev.throng.protocol.client.EntityView;
+import dev.throng.protocol.client.Tier;
+import dev.throng.protocol.game.Ids;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
+import org.agrona.collections.MutableInteger;
 
 /**
  * Samples input-to-visible latency between this bot and first-tier avatars whose bots share its clock. A probe starts
@@ -16,43 +20,49 @@ final class LatencySampler {
     private static final long MIN_UNFINISHED_US = 100_000;
 
     private final Session session;
-    private final ObservationTable table;
     private final Relations relations;
     private final SplittableRandom random;
     private final List<LatencyProbe> probes = new ArrayList<>();
     private long nextProbeUs = Long.MIN_VALUE;
 
-    LatencySampler(Session session, ObservationTable table, Relations relations, SplittableRandom random) {
-        this.table = table;
+    LatencySampler(Session session, Relations relations, SplittableRandom random) {
         this.session = session;
         this.relations = relations;
         this.random = random;
     }
 
-    void onUpdate(Observation observation, int regionId, long nowUs) {
-        for (LatencyProbe probe : probes) {
-            if (probe.observation == observation) {
-                probe.arrivals.addLong(observation.getVersion());
-                probe.arrivals.addLong(nowUs);
-                probe.subjectRegionId = regionId;
+    /** Notes the subjects' versions after a frame that arrived at {@code frameUs}. */
+    void onFrameEnd(long frameUs) {
+        for (int index = 0; index < probes.size(); index++) {
+            LatencyProbe probe = probes.get(index);
+            EntityView entity =
+                    probe.exitUs == LatencyProbe.UNKNOWN ? session.getView().findEntity(probe.subject.avatarId) : null;
+            if (entity != null) {
+                probe.addSighting(entity, frameUs);
             }
         }
     }
 
-    void onExit(Observation observation, long nowUs) {
-        for (LatencyProbe probe : probes) {
-            if (probe.observation == observation) {
+    /** Notes that {@code entity} has left the view or its tier. */
+    void onExit(EntityView entity, long nowUs) {
+        for (int index = 0; index < probes.size(); index++) {
+            LatencyProbe probe = probes.get(index);
+            if (probe.subject.avatarId == entity.id() && probe.exitUs == LatencyProbe.UNKNOWN) {
+                probe.addSighting(entity, nowUs);
                 probe.exitUs = nowUs;
             }
         }
     }
 
-    /** Passes the table index of each first-tier avatar that has an unfinished probe. */
-    void forEachProbedIndex(IntConsumer consumer) {
-        for (int position = 0; position < probes.size(); position++) {
-            Observation observation = probes.get(position).observation;
-            if (!observation.removed) {
-                consumer.accept(observation.index);
+    void onViewReset(long nowUs) {
+        probes.forEach(probe -> probe.exitUs = Math.min(probe.exitUs, nowUs));
+    }
+
+    /** Passes each first-tier avatar that has an unfinished probe. */
+    void forEachProbedId(LongConsumer consumer) {
+        for (int index = 0; index < probes.size(); index++) {
+            if (probes.get(index).exitUs == LatencyProbe.UNKNOWN) {
+                consumer.accept(probes.get(index).subject.avatarId);
             }
         }
     }
@@ -60,7 +70,7 @@ final class LatencySampler {
     void poll(int ownRegionId, long nowUs) {
         for (int index = probes.size() - 1; index >= 0; index--) {
             if (tryFinish(probes.get(index), ownRegionId, nowUs)) {
-                probes.remove(index).observation.addProbes(-1);
+                probes.remove(index);
             }
         }
         if (nowUs >= nextProbeUs) {
@@ -71,26 +81,35 @@ final class LatencySampler {
         }
     }
 
-    /** Picks a subject of this process uniformly. The weight makes every pair of the run count equally. */
+    /**
+     * Picks a subject of this process, in proportion to the pairs of the run that it stands for. A group always shares a
+     * process, so a member stands only for itself.
+     */
     private void startProbe(long nowUs) {
-        int localCount = table.countLocalAvatars();
-        if (localCount == 0) {
-            return;
-        }
-        var strangerCounts = new int[2];
-        table.forEachFirstTierAvatar(candidate -> {
-            if (!isMember(candidate.entity.id)) {
-                strangerCounts[candidate.entity.session == null ? 0 : 1]++;
+        var members = new ArrayList<Session>();
+        var strangers = new ArrayList<Session>();
+        var remoteCount = new MutableInteger();
+        session.getView().forEachEntity(entity -> {
+            if (entity.tier() == Tier.FIRST && Ids.isAvatar(entity.id())) {
+                Session candidate = session.history.findSession(entity.id());
+                if (candidate == null) {
+                    remoteCount.increment();
+                } else {
+                    (isMember(entity.id()) ? members : strangers).add(candidate);
+                }
             }
         });
-        double strangerWeight = session.history.strangerWeights.addFirstTier(
-                session.x, session.y, strangerCounts[0] + strangerCounts[1], strangerCounts[1]);
-        Observation observation = table.getLocalAvatar(random.nextInt(localCount));
-        Session subject = observation.entity.session;
-        if (subject != null && subject.online && !subject.slowReader) {
-            int weight = (int) Math.round(localCount * (isMember(subject.avatarId) ? 1 : strangerWeight));
-            var probe = new LatencyProbe(observation, subject, nowUs, weight, relations.isRelated(subject.avatarId));
-            observation.addProbes(1);
+        double weightPerStranger = session.history.strangerWeights.addFirstTier(
+                session.x, session.y, remoteCount.get() + strangers.size(), strangers.size());
+        double weight = members.size() + strangers.size() * weightPerStranger;
+        if (weight == 0) {
+            return;
+        }
+        List<Session> candidates = random.nextDouble(weight) < members.size() ? members : strangers;
+        Session subject = candidates.get(random.nextInt(candidates.size()));
+        if (subject.online && !subject.slowReader) {
+            var probe =
+                    new LatencyProbe(subject, nowUs, (int) Math.round(weight), relations.isRelated(subject.avatarId));
             probes.add(probe);
             subject.latencyProbes.add(probe);
         }

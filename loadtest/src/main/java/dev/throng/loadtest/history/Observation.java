@@ -7,9 +7,6 @@ final class Observation {
     final int index;
     final SharedEntity entity;
 
-    /** Whether {@link #index} has been given up. */
-    boolean removed;
-
     /** The version whose missed deadline was already recorded, or -1. */
     long reportedVersion = -1;
 
@@ -20,7 +17,6 @@ final class Observation {
     List<ChatAudit.Message> uncheckedChats = List.of();
 
     private final ObservationTable table;
-    private int probeCount;
 
     Observation(ObservationTable table, int index, SharedEntity entity) {
         this.table = table;
@@ -30,13 +26,5 @@ final class Observation {
 
     long getVersion() {
         return table.getVersion(index);
-    }
-
-    /** Changes the number of unfinished {@link LatencyProbe}s of this entity. */
-    void addProbes(int count) {
-        probeCount += count;
-        if (!removed) {
-            table.setFlag(index, ObservationTable.PROBED, probeCount > 0);
-        }
     }
 }

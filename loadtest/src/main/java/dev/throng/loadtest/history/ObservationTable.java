@@ -21,12 +21,6 @@ final class ObservationTable {
     static final int FIRST_TIER_AVATAR = 2;
     static final int MARKED_STALE = 4;
 
-    /** The entity has an unfinished {@link LatencyProbe}. */
-    static final int PROBED = 8;
-
-    /** The entity is known to be the avatar of a bot in this process. */
-    private static final int LOCAL = 16;
-
     private static final Slot[] SHARED_SLOTS =
             IntStream.range(0, 2_048).mapToObj(Slot::new).toArray(Slot[]::new);
     private static final int VERSION = 0;
@@ -36,8 +30,7 @@ final class ObservationTable {
     private static final int FLAG_SHIFT = SharedEntity.FINGERPRINT_BITS;
     private static final long FINGERPRINT_MASK = (1L << FLAG_SHIFT) - 1;
 
-    private static final long REGULAR_UPDATE_MASK =
-            (long) (FIRST_TIER | PROBED) << FLAG_SHIFT | SharedEntity.OWNER_BITS;
+    private static final long REGULAR_UPDATE_MASK = (long) FIRST_TIER << FLAG_SHIFT | SharedEntity.OWNER_BITS;
 
     private final IntArrayList freeIndexes = new IntArrayList();
     private @Nullable Observation[] observations = new Observation[16];
@@ -67,7 +60,6 @@ final class ObservationTable {
     }
 
     void remove(int index) {
-        get(index).removed = true;
         observations[index] = null;
         fields[index * FIELD_COUNT + FINGERPRINT_AND_FLAGS] = 0;
         freeIndexes.addInt(index);
@@ -83,27 +75,6 @@ final class ObservationTable {
                 consumer.accept(get(index));
             }
         }
-    }
-
-    /** Returns the number of first-tier avatars whose bots run in this process. */
-    int countLocalAvatars() {
-        int count = 0;
-        for (int index = 0; index < endIndex; index++) {
-            if (hasFlag(index, FIRST_TIER_AVATAR) && (hasFlag(index, LOCAL) || get(index).entity.session != null)) {
-                setFlag(index, LOCAL, true);
-                count++;
-            }
-        }
-        return count;
-    }
-
-    /** Returns one of the avatars that {@link #countLocalAvatars} has just counted, by its zero-based {@code rank}. */
-    Observation getLocalAvatar(int rank) {
-        int index = -1;
-        for (int count = 0; count <= rank; count += hasFlag(index, LOCAL) ? 1 : 0) {
-            index++;
-        }
-        return get(index);
     }
 
     /** Reads each cache line of the fields in a short loop, so that the misses overlap. */
@@ -161,7 +132,7 @@ final class ObservationTable {
         fields[offset + UPDATED_US] = updatedUs;
     }
 
-    /** Stores a regular update: the next version of a first-tier entity without a probe, from the same owner. Returns false for any other. */
+    /** Stores a regular update: the next version of a first-tier entity, from the same owner. Returns false for any other. */
     boolean tryAdvanceVersion(int index, long version, long fingerprint, long updatedUs) {
         long[] words = fields;
         int offset = index * FIELD_COUNT;

@@ -6,6 +6,7 @@ import org.agrona.collections.Hashing;
  * How much of a run is checked. Small runs are checked in full. Every choice depends only on identifiers, versions and
  * time, never on owners or on what arrived.
  *
+ * @param auditedGroupInterval the bots of one in this many groups audit their whole views
  * @param secondTierMask one in {@code secondTierMask + 1} second-tier pairs is followed
  * @param compareMask observers compare one in {@code compareMask + 1} versions within their process
  * @param publishMask one in {@code publishMask + 1} versions is compared between processes in full
@@ -15,6 +16,7 @@ import org.agrona.collections.Hashing;
  * @param crowdSampleInterval one in this many view samples includes the crowd summary
  */
 record Sampling(
+        int auditedGroupInterval,
         int secondTierMask,
         int compareMask,
         int publishMask,
@@ -28,6 +30,8 @@ record Sampling(
     static final int BATCHED_VERSION_INTERVAL = 64;
 
     private static final int MAX_FULLY_CHECKED_AVATARS = 1_000;
+    private static final int MIN_AVATARS_WITH_UNAUDITED_VIEWS = 20_000;
+    private static final int LARGE_AUDITED_GROUP_INTERVAL = 10;
     private static final int LATENCY_SAMPLES_PER_SECOND = 5_000;
     private static final int VIEW_SAMPLES_PER_SECOND = 50;
     private static final long MAX_VIEW_INTERVAL_US = 40_000_000;
@@ -37,8 +41,10 @@ record Sampling(
 
     static Sampling create(int avatarCount) {
         long latencyIntervalUs = Math.max(200_000, avatarCount * 1_000_000L / LATENCY_SAMPLES_PER_SECOND);
+        int groupInterval = avatarCount < MIN_AVATARS_WITH_UNAUDITED_VIEWS ? 1 : LARGE_AUDITED_GROUP_INTERVAL;
         // Where whole views would be too far apart, each sample covers a slice, so the cost per avatar stays bounded.
-        long wholeViewIntervalUs = Math.max(1_000_000, avatarCount * 1_000_000L / VIEW_SAMPLES_PER_SECOND);
+        long wholeViewIntervalUs =
+                Math.max(1_000_000, avatarCount / groupInterval * 1_000_000L / VIEW_SAMPLES_PER_SECOND);
         long viewIntervalUs = Math.min(MAX_VIEW_INTERVAL_US, wholeViewIntervalUs);
         int samplesPerWholeView = (int) (wholeViewIntervalUs / viewIntervalUs);
         int viewMask = Integer.highestOneBit(Math.min(MAX_VIEW_SLICE_COUNT, samplesPerWholeView)) - 1;
@@ -46,8 +52,19 @@ record Sampling(
         int arrivalInterval = Math.max(1, avatarCount / AVATARS_WITH_SAMPLED_ARRIVALS);
         return avatarCount <= MAX_FULLY_CHECKED_AVATARS
                 ? new Sampling(
-                        0, 0, 3, false, latencyIntervalUs, viewIntervalUs, viewMask, crowdInterval, 4, arrivalInterval)
+                        groupInterval,
+                        0,
+                        0,
+                        3,
+                        false,
+                        latencyIntervalUs,
+                        viewIntervalUs,
+                        viewMask,
+                        crowdInterval,
+                        4,
+                        arrivalInterval)
                 : new Sampling(
+                        groupInterval,
                         7,
                         15,
                         4095,
@@ -58,6 +75,11 @@ record Sampling(
                         crowdInterval,
                         20,
                         arrivalInterval);
+    }
+
+    /** {@code groupId} is the avatar's identifier for an avatar without a party. */
+    boolean isViewAudited(long seed, long groupId) {
+        return Math.floorMod(hashPair(seed, groupId), auditedGroupInterval) == 0;
     }
 
     boolean isPairFollowed(long observerId, long entityId) {

@@ -5,9 +5,11 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one login that its audits share. Only the bot's thread writes it. Bots on other threads read the
@@ -55,6 +57,7 @@ final class Session {
 
     private volatile long absentUntilUs = Long.MIN_VALUE;
     private final long[] versionTimesUs = new long[RETAINED_VERSIONS];
+    private @Nullable ClientView view;
     private long lastDueUs;
     private long lagUs;
     private long lagTimeUs;
@@ -67,6 +70,14 @@ final class Session {
         this.sessionId = sessionId;
         this.avatarId = avatarId;
         this.slowReader = slowReader;
+    }
+
+    void setView(ClientView view) {
+        this.view = view;
+    }
+
+    ClientView getView() {
+        return Objects.requireNonNull(view, "BotRecorder.setView must precede the login's answer");
     }
 
     /** Call it before {@link #roster} changes to {@code nextRoster}. */

@@ -11,7 +11,6 @@ import dev.throng.protocol.game.Position;
 import java.util.Collection;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Checks one client's view as it arrives: order, gaps, explicit changes, update rate, staleness and resets. */
 final class ViewAudit {
@@ -29,7 +28,7 @@ final class ViewAudit {
     private final ChatAudit chat;
     private final LatencySampler latency;
     private final Long2ObjectHashMap<EntityView> entities = new Long2ObjectHashMap<>();
-    private final ObservationTable table;
+    private final ObservationTable table = new ObservationTable();
 
     private final long[] departedIds = new long[RETAINED_DEPARTURES];
     private final long[] departedVersions = new long[RETAINED_DEPARTURES];
@@ -45,8 +44,7 @@ final class ViewAudit {
     private long readingChangedUs = Long.MIN_VALUE;
     private boolean longReconnect;
 
-    ViewAudit(Session session, ObservationTable table, ChatAudit chat, LatencySampler latency) {
-        this.table = table;
+    ViewAudit(Session session, ChatAudit chat, LatencySampler latency) {
         this.session = session;
         this.chat = chat;
         this.latency = latency;
@@ -55,11 +53,6 @@ final class ViewAudit {
 
     Collection<EntityView> getEntities() {
         return entities.values();
-    }
-
-    @Nullable
-    EntityView findEntity(long entityId) {
-        return entities.get(entityId);
     }
 
     /** Returns the number of avatars in the first tier. */
@@ -80,7 +73,7 @@ final class ViewAudit {
         if (previous != null) {
             session.reportViolation(
                     Promise.P3, "saw entity %d enter twice, at version %d", entity.id(), entity.version());
-            unfollow(previous, nowUs);
+            unfollow(previous);
         }
         int index = (int) (entity.id() & (RETAINED_DEPARTURES - 1));
         if (departedIds[index] == entity.id() && entity.version() < departedVersions[index]) {
@@ -103,7 +96,7 @@ final class ViewAudit {
                     entity.version(),
                     entity.id(),
                     entity.tier());
-            unfollow(entity, nowUs);
+            unfollow(entity);
             follow(entity, nowUs);
             return entity.id() == session.avatarId;
         }
@@ -122,9 +115,6 @@ final class ViewAudit {
                     previousVersion);
         }
         setVersion(entity, index, nowUs);
-        if (table.hasFlag(index, ObservationTable.PROBED)) {
-            latency.onUpdate(table.get(index), entity.regionId(), nowUs);
-        }
         if (!events.isEmpty()) {
             chat.onEvents(table.get(index), events, nowUs);
         }
@@ -191,7 +181,7 @@ final class ViewAudit {
         if (entity.id() == session.avatarId) {
             session.reportViolation(Promise.P3, "saw its own avatar change tier at version %d", entity.version());
         }
-        unfollow(entity, nowUs);
+        unfollow(entity);
         follow(entity, nowUs);
     }
 
@@ -209,11 +199,11 @@ final class ViewAudit {
         }
     }
 
-    void onLeave(EntityView entity, long nowUs) {
+    void onLeave(EntityView entity) {
         if (entities.remove(entity.id()) == null) {
             session.reportViolation(Promise.P3, "saw entity %d leave without an entry", entity.id());
         }
-        remove(entity, nowUs);
+        remove(entity);
     }
 
     void onFrameEnd(long nowUs) {
@@ -238,7 +228,7 @@ final class ViewAudit {
                     "was reset although it was reading and had been away for at most 5 s");
         }
         longReconnect = false;
-        entities.values().forEach(entity -> remove(entity, nowUs));
+        entities.values().forEach(this::remove);
         entities.clear();
     }
 
@@ -277,7 +267,11 @@ final class ViewAudit {
 
     private void scanFirstTier(long nowUs) {
         scanUs = nowUs;
-        latency.forEachProbedIndex(index -> checkStaleness(index, nowUs));
+        latency.forEachProbedId(avatarId -> {
+            if (entities.get(avatarId) instanceof EntityView entity && entity.attachment() instanceof Slot(int index)) {
+                checkStaleness(index, nowUs);
+            }
+        });
         if (oldestUpdateUs >= nowUs - MAX_UNMARKED_US) {
             return;
         }
@@ -305,38 +299,33 @@ final class ViewAudit {
         observation.chatCheckedVersion = entity.version();
         entity.attach(slot);
         setVersion(entity, slot.index(), nowUs);
-        if (!avatar) {
-            observation.entity.recordObject(entity);
-        } else if (first) {
+        if (avatar && first) {
             firstTierCount++;
             table.setFlag(slot.index(), ObservationTable.FIRST_TIER_AVATAR, true);
             setMarked(slot.index(), entity.stale());
         }
     }
 
-    private void remove(EntityView entity, long nowUs) {
+    private void remove(EntityView entity) {
         int index = (int) (entity.id() & (RETAINED_DEPARTURES - 1));
         departedIds[index] = entity.id();
         departedVersions[index] = entity.version();
-        unfollow(entity, nowUs);
+        unfollow(entity);
     }
 
-    private void unfollow(EntityView entity, long nowUs) {
+    private void unfollow(EntityView entity) {
         if (entity.attachment() instanceof Slot(int index)) {
             if (table.hasFlag(index, ObservationTable.FIRST_TIER_AVATAR)) {
-                removeFromFirstTier(table.get(index), nowUs);
+                removeFromFirstTier(table.get(index));
             }
             table.remove(index);
         }
         entity.attach(null);
     }
 
-    private void removeFromFirstTier(Observation observation, long nowUs) {
+    private void removeFromFirstTier(Observation observation) {
         chat.checkCompleteness(observation);
         setMarked(observation.index, false);
-        if (table.hasFlag(observation.index, ObservationTable.PROBED)) {
-            latency.onExit(observation, nowUs);
-        }
         firstTierCount--;
     }
 

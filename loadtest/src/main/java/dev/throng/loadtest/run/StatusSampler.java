@@ -16,6 +16,9 @@ import java.util.concurrent.Executors;
 
 /** Records each server's status once a second. Each has its own thread, so a paused one delays no other. */
 final class StatusSampler implements AutoCloseable {
+    private static final String MIRRORED_AVATARS = "mirroredAvatars";
+    private static final String BYTES_ACROSS_ZONES = "peerBytesSentAcrossZones";
+
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<String, NodeStatus> statusesByAddress = new ConcurrentHashMap<>();
     private final Set<String> silentAddresses = new ConcurrentSkipListSet<>();
@@ -75,6 +78,10 @@ final class StatusSampler implements AutoCloseable {
                             : status.counters()
                                     .getOrDefault(NodeStatus.SESSION_CAPACITY, 0L)
                                     .intValue());
+            recorder.recordServerFanOut(
+                    server.nodeId(),
+                    status.counters().getOrDefault(MIRRORED_AVATARS, 0L),
+                    status.counters().getOrDefault(BYTES_ACROSS_ZONES, 0L));
             recorder.recordServerCpus(server.nodeId(), server.peerAddress(), status.cpus());
             recorder.recordTelemetry(server.nodeId(), server.bootNonce(), status.telemetry());
         } catch (IOException _) {

@@ -2,7 +2,9 @@ package dev.throng.loadtest.check;
 
 import dev.throng.loadtest.check.FakeEntity.Version;
 import dev.throng.loadtest.history.BotRecorder;
+import dev.throng.loadtest.history.ClientView;
 import dev.throng.protocol.client.CrowdSummary;
+import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
@@ -14,10 +16,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Turns versions into the callbacks that the client library makes. */
-final class FakeClient {
+final class FakeClient implements ClientView {
     final BotRecorder recorder;
     final Map<Long, FakeEntity> entities = new HashMap<>();
     /** The trades that the state of a login or reset lists. */
@@ -33,7 +36,18 @@ final class FakeClient {
         this.gatewayId = gatewayId;
         this.avatarId = avatarId;
         this.recorder = recorder;
+        recorder.setView(this);
         IntStream.range(0, Ids.STARTER_ITEM_COUNT).forEach(index -> itemIds.add(Ids.getStarterItemId(avatarId, index)));
+    }
+
+    @Override
+    public EntityView findEntity(long entityId) {
+        return entities.get(entityId);
+    }
+
+    @Override
+    public void forEachEntity(Consumer<EntityView> visitor) {
+        entities.values().forEach(visitor);
     }
 
     Version getOwnVersion() {

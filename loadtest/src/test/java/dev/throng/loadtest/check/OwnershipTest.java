@@ -31,6 +31,7 @@ class OwnershipTest extends SyntheticRunTestBase {
     @Test
     void rejectsForkBetweenProcessesOfSampledRun() {
         run.plannedAvatarCount = 100_000;
+        run.seed = SyntheticRun.AUDITING_SEED;
         run.shardCount = 2;
         run.doctor = (delivery, version) ->
                 delivery.observerId() > 2 && delivery.subjectId() == 1 && delivery.tick() / 64 == 1
@@ -42,6 +43,7 @@ class OwnershipTest extends SyntheticRunTestBase {
     @Test
     void findsShortForkInSampledRunAtChangeOfOwner() {
         run.plannedAvatarCount = 100_000;
+        run.seed = SyntheticRun.AUDITING_SEED;
         run.ownerByAvatarAndTick = (avatarId, tick) -> avatarId <= 2 || tick <= 100 ? 1 : 2;
         doctorOnce(1, 3, 100, version -> version.withX(5));
         assertViolates(Promise.P1, "second value of entity 3 version 101");

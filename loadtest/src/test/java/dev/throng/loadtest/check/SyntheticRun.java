@@ -47,6 +47,9 @@ final class SyntheticRun {
     static final Roster PARTY = new Roster(7, 1, List.of(1L, 2L));
     static final int NODE_COUNT = 5;
 
+    /** With this seed, avatars 1 to 4 audit their whole views in a run of any planned size. */
+    static final long AUDITING_SEED = 1439;
+
     /** One version on its way to one client. */
     record Delivery(int observerId, int subjectId, int tick) {}
 
@@ -56,6 +59,7 @@ final class SyntheticRun {
 
     private record Task(long timeMs, int order, Runnable action) {}
 
+    long seed = 1;
     int avatarCount = 4;
     int plannedAvatarCount;
     int shardCount = 1;
@@ -239,7 +243,7 @@ final class SyntheticRun {
         for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
             var plan = new RunPlan(
                     "synthetic",
-                    1,
+                    seed,
                     warmupSeconds * 1000L,
                     durationSeconds * 1000L,
                     Math.max(avatarCount, plannedAvatarCount),

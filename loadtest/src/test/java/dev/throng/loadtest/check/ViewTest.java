@@ -123,6 +123,7 @@ class ViewTest extends SyntheticRunTestBase {
     @Test
     void samplesEachViewEveryMinuteAndEachSliceInTurnAtFullSize() {
         run.plannedAvatarCount = 460_000;
+        run.seed = SyntheticRun.AUDITING_SEED;
         run.durationSeconds = 17 * 60;
         hideFrom(3, 4);
         Report report = run.check();

@@ -72,7 +72,7 @@ class HistoryFileTest {
     @Test
     void refusesUnknownVersion() throws IOException {
         flipBit(6);
-        assertRefused("formatVersion=259");
+        assertRefused("formatVersion=260");
     }
 
     @Test
@@ -96,8 +96,9 @@ class HistoryFileTest {
 
     @Test
     void readsVersion2() throws IOException {
-        flipBit(7);
-        assertThat(Files.readAllBytes(path)[7]).isEqualTo((byte) 2);
+        byte[] bytes = Files.readAllBytes(path);
+        bytes[7] = 2;
+        Files.write(path, bytes);
         assertThat(RunReport.check(List.of(directory), List.of()).getExitStatus())
                 .isZero();
     }
