@@ -208,10 +208,12 @@ final class DirectoryFeed {
         List<NodeDescriptor> nodes = directory.listNodes().stream()
                 .map(Advertisement.Node::descriptor)
                 .toList();
-        Set<String> usedDomains = nodes.stream()
+        List<NodeDescriptor> leased = nodes.stream()
                 .filter(node -> leasesByNodeId.containsKey(node.nodeId()))
-                .map(NodeDescriptor::failureDomain)
-                .collect(Collectors.toSet());
+                .toList();
+        Set<String> usedDomains =
+                leased.stream().map(NodeDescriptor::failureDomain).collect(Collectors.toSet());
+        Set<String> usedZones = leased.stream().map(NodeDescriptor::zone).collect(Collectors.toSet());
         boolean connected = findConnectedSinceNs().isPresent();
         Int2IntCounterMap counts = countLeases();
         return nodes.stream()
@@ -219,6 +221,7 @@ final class DirectoryFeed {
                 .min(Comparator.comparing((NodeDescriptor node) -> connected && directory.isSuspected(node.nodeId()))
                         .thenComparing(node -> usedDomains.contains(node.failureDomain()))
                         .thenComparingLong(node -> failureTimesNs.getOrDefault(node.nodeId(), Long.MIN_VALUE))
+                        .thenComparing(node -> usedZones.contains(node.zone()))
                         .thenComparingInt(node -> counts.get(node.nodeId()))
                         .thenComparingLong(node -> -RendezvousHash.computeWeight(environment.nodeId(), node.nodeId())));
     }

@@ -17,14 +17,17 @@ final class RendezvousHosts {
     RendezvousHosts(List<NodeDescriptor> gateways) {
         Map<String, Integer> indicesByDomain = new HashMap<>();
         gatewayIds = gateways.stream().mapToInt(NodeDescriptor::nodeId).toArray();
+        // Hosts in distinct zones are in distinct failure domains too.
+        boolean zoned = gateways.stream().allMatch(NodeDescriptor::hasZone)
+                && gateways.stream().map(NodeDescriptor::zone).distinct().count() >= HOST_COUNT;
         domainIndices = gateways.stream()
-                .mapToInt(gateway ->
-                        indicesByDomain.computeIfAbsent(gateway.failureDomain(), _ -> indicesByDomain.size()))
+                .map(gateway -> zoned ? gateway.zone() : gateway.failureDomain())
+                .mapToInt(domain -> indicesByDomain.computeIfAbsent(domain, _ -> indicesByDomain.size()))
                 .toArray();
         weights = new long[gatewayIds.length];
     }
 
-    /** Returns the gateways with the greatest weights for the group, at most one of each failure domain. */
+    /** Returns the gateways with the greatest weights for the group, at most one of each failure domain, or of each zone if there are three. */
     int[] selectHostIds(long groupId) {
         Arrays.setAll(weights, index -> RendezvousHash.computeWeight(groupId, gatewayIds[index]));
         int[] hostIds = new int[HOST_COUNT];

@@ -31,6 +31,8 @@ final class SimulatedNode {
     /** The failure domain of the next process. */
     String failureDomain;
 
+    String zone = NodeDescriptor.NO_ZONE;
+
     /** Unlike a blocked link, it does not apply to another process with this identifier. */
     List<Integer> unreachableNodeIds = List.of();
 
@@ -58,7 +60,7 @@ final class SimulatedNode {
     }
 
     void startProcess() {
-        descriptor = new NodeDescriptor(nodeId, cluster.random.nextLong(), failureDomain, "", "", "", 1);
+        descriptor = new NodeDescriptor(nodeId, cluster.random.nextLong(), failureDomain, zone, "", "", "", 1);
         directory = new Directory(new ClusterDefinition(1, List.of(descriptor)), clock);
         var environment = new NodeEnvironment(nodeId, clock, cluster.random.split(), (targetId, _, message) -> {
             if (!unreachableNodeIds.contains(targetId)) {

@@ -32,12 +32,14 @@ final class HostContext {
 
     private final Clock clock;
     private final long bootNonce;
+    private final boolean zoned;
     private final Map<Counter, Long> counters = new EnumMap<>(Counter.class);
     private long clockNs;
     private long nowNs;
     private long recentStallNs;
     private long wakeUpNs = Long.MAX_VALUE;
     private long nextSnapshotPartNs;
+    private long lastRepairNs;
     private boolean checkpointing;
 
     /** See {@link RaftHost#setDiskCopied}. */
@@ -55,6 +57,7 @@ final class HostContext {
         this.clock = environment.clock();
         this.bootNonce = node.bootNonce();
         this.failureDomain = node.failureDomain();
+        this.zoned = node.hasZone();
         this.storage = storage;
         this.directory = directory;
         this.limits = limits;
@@ -117,6 +120,16 @@ final class HostContext {
             nextSnapshotPartNs = nowNs + Timing.SNAPSHOT_PART_INTERVAL_NS;
         }
         return due;
+    }
+
+    /**
+     * Returns when a shard may start its next repair. In a cluster with zones the intervals are random, since all leaders notice a
+     * zone's loss together, and would otherwise send their snapshots together.
+     */
+    long reserveRepairTime() {
+        lastRepairNs =
+                Math.max(lastRepairNs, nowNs) + (zoned ? random.nextLong(2 * Timing.MEAN_REPAIR_INTERVAL_NS) : 0);
+        return lastRepairNs;
     }
 
     /** Admits one periodic checkpoint at a time, so that no tick pays for several snapshots. */

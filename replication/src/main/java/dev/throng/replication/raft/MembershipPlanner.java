@@ -3,12 +3,15 @@ package dev.throng.replication.raft;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.ShardIds;
+import dev.throng.replication.ZoneLimit;
 import dev.throng.replication.log.Membership;
 import dev.throng.replication.log.Membership.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +26,12 @@ import org.slf4j.LoggerFactory;
  *   <li>Rejoin: name the current incarnation of each restarted or new replica.
  *   <li>With six voters, remove the replaced one.
  *   <li>Promote a healthy learner, or remove one that is stalled, leaving or in another voter's failure domain.
- *   <li>Add a learner for a stalled voter, for one that shares its failure domain, for the preferred leader, or for a voter
- *       that is being decommissioned.
+ *   <li>Add a learner for a stalled voter, for one that shares its failure domain or exceeds the {@link ZoneLimit}, for the
+ *       preferred leader, or for a voter that is being decommissioned.
  * </ol>
+ *
+ * <p>Six voters need four, so the learner comes from a zone with fewer than two of the present five. Only if no such node is available
+ * does it come from the replaced voter's zone, which then has three of six for two commits.
  */
 final class MembershipPlanner {
     private static final Logger LOGGER = LoggerFactory.getLogger(MembershipPlanner.class);
@@ -35,6 +41,9 @@ final class MembershipPlanner {
     private final Leader leader;
     /** The last learner that did not respond, which other candidates now precede. */
     private int failedLearnerId;
+
+    /** The time that {@link HostContext#reserveRepairTime} has given this shard. */
+    private OptionalLong repairTimeNs = OptionalLong.empty();
 
     MembershipPlanner(RaftReplica replica, Leader leader) {
         this.replica = replica;
@@ -55,11 +64,45 @@ final class MembershipPlanner {
             }
         } else if (membership.members().size() > Membership.VOTER_COUNT) {
             advanceLearner(membership);
-        } else if (!replaceVoter(membership, this::isStalled)
+        } else if (!repairAtPace(membership)
                 && !replaceVoter(membership, nodeId -> sharesDomain(membership, nodeId))
                 && !addPreferredLeader(membership)) {
             replaceVoter(membership, context::isLeaving);
         }
+    }
+
+    /** A zone's loss or return makes most shards of the cluster need a repair at the same moment. */
+    private boolean repairAtPace(Membership membership) {
+        IntPredicate needsRepair = nodeId -> isStalled(nodeId) || exceedsZoneLimit(membership, nodeId);
+        if (membership.members().stream().noneMatch(member -> needsRepair.test(member.nodeId()))) {
+            return false;
+        }
+        if (repairTimeNs.isEmpty()) {
+            repairTimeNs = OptionalLong.of(context.reserveRepairTime());
+        }
+        if (context.getNowNs() < repairTimeNs.getAsLong()) {
+            return false;
+        }
+        repairTimeNs = OptionalLong.empty();
+        return replaceVoter(membership, needsRepair);
+    }
+
+    private boolean exceedsZoneLimit(Membership membership, int nodeId) {
+        Advertisement.Node node = context.directory.findNode(nodeId);
+        return node != null
+                && node.descriptor().hasZone()
+                && ZoneLimit.isZoneFull(listMembers(membership, nodeId), node.descriptor())
+                && ZoneLimit.isEnforced(context.directory);
+    }
+
+    /** Returns the members that the directory knows, without {@code excludedNodeId}. */
+    private List<NodeDescriptor> listMembers(Membership membership, int excludedNodeId) {
+        return membership.members().stream()
+                .filter(member -> member.nodeId() != excludedNodeId)
+                .map(member -> context.directory.findNode(member.nodeId()))
+                .filter(Objects::nonNull)
+                .map(Advertisement.Node::descriptor)
+                .toList();
     }
 
     private long findCurrentNonce(Member member) {
@@ -90,7 +133,7 @@ final class MembershipPlanner {
 
     private boolean replaceVoter(Membership membership, IntPredicate needsReplacement) {
         for (int voterId : listVotersToReplace(membership, needsReplacement)) {
-            int nodeId = chooseReplacement(membership, voterId);
+            int nodeId = chooseReplacement(membership, voterId, _ -> true);
             if (nodeId != 0) {
                 addLearner(membership, nodeId, voterId);
                 return true;
@@ -125,14 +168,15 @@ final class MembershipPlanner {
     }
 
     /** Prefers a node that shares a shard with this one, since each further peer costs a connection. */
-    private int chooseReplacement(Membership membership, int replacedNodeId) {
+    private int chooseReplacement(Membership membership, int replacedNodeId, Predicate<NodeDescriptor> filter) {
+        List<NodeDescriptor> voters = listMembers(membership, 0);
         List<NodeDescriptor> candidates = context.directory.listAvailableNodes().stream()
                 .map(Advertisement.Node::descriptor)
-                .filter(node -> canReplace(membership, node, replacedNodeId))
+                .filter(filter.and(createReplacementFilter(membership, replacedNodeId)))
                 .toList();
         List<NodeDescriptor> untried = narrowCandidates(candidates, node -> node.nodeId() != failedLearnerId);
         List<NodeDescriptor> peers = narrowCandidates(
-                untried,
+                narrowCandidates(untried, node -> !ZoneLimit.isZoneFull(voters, node)),
                 node -> context.replicas.values().stream()
                         .anyMatch(other -> other.getLog().getMembership().isVoter(node.nodeId())));
         return peers.isEmpty()
@@ -153,16 +197,49 @@ final class MembershipPlanner {
         if (preferred == null || preferred.draining() || !context.directory.isLive(nodeId)) {
             return false;
         }
-        Optional<Integer> replacedNodeId =
-                listVotersToReplace(membership, voterId -> canReplace(membership, preferred.descriptor(), voterId))
-                        .stream()
-                        .findFirst();
+        if (membership.findMember(nodeId) != null) {
+            return false;
+        }
+        if (freeZone(membership, preferred.descriptor())) {
+            return true;
+        }
+        Optional<Integer> replacedNodeId = listVotersToReplace(
+                        membership,
+                        voterId -> createReplacementFilter(membership, voterId).test(preferred.descriptor()))
+                .stream()
+                .findFirst();
         replacedNodeId.ifPresent(voterId -> addLearner(membership, nodeId, voterId));
         return replacedNodeId.isPresent();
     }
 
+    /** Starts to move a voter out of the zone of {@code node}, if that zone is full and another has room. */
+    private boolean freeZone(Membership membership, NodeDescriptor node) {
+        List<NodeDescriptor> voters = listMembers(membership, 0);
+        if (!ZoneLimit.isZoneFull(voters, node) || !ZoneLimit.isEnforced(context.directory)) {
+            return false;
+        }
+        int voterId = listVotersToReplace(
+                        membership,
+                        otherId -> voters.stream()
+                                .anyMatch(voter -> voter.nodeId() == otherId
+                                        && voter.zone().equals(node.zone())))
+                .getFirst();
+        int learnerId = chooseReplacement(membership, voterId, candidate -> !ZoneLimit.isZoneFull(voters, candidate));
+        if (learnerId != 0) {
+            addLearner(membership, learnerId, voterId);
+        }
+        return learnerId != 0;
+    }
+
+    private Predicate<NodeDescriptor> createReplacementFilter(Membership membership, int replacedNodeId) {
+        List<NodeDescriptor> limitingVoters =
+                ZoneLimit.isEnforced(context.directory) ? listMembers(membership, replacedNodeId) : List.of();
+        return candidate -> !ZoneLimit.isZoneFull(limitingVoters, candidate)
+                && hasFreeDomain(membership, candidate, replacedNodeId);
+    }
+
     /** A responsive member whose failure domain is not known yet might share the candidate's, so it blocks. */
-    private boolean canReplace(Membership membership, NodeDescriptor candidate, int replacedNodeId) {
+    private boolean hasFreeDomain(Membership membership, NodeDescriptor candidate, int replacedNodeId) {
         return membership.findMember(candidate.nodeId()) == null
                 && membership.members().stream()
                         .filter(member -> member.nodeId() != replacedNodeId)

@@ -38,6 +38,9 @@ final class Timing {
     static final long REPLACEMENT_TIMEOUT_NS = SECONDS.toNanos(20);
     static final long LEARNER_TIMEOUT_NS = SECONDS.toNanos(5);
 
+    /** Between the repairs that one node starts in a cluster with zones. See journal/zones.md. */
+    static final long MEAN_REPAIR_INTERVAL_NS = SECONDS.toNanos(1);
+
     /** The gap between two snapshot parts that one node sends. */
     static final long SNAPSHOT_PART_INTERVAL_NS = MILLISECONDS.toNanos(4);
 

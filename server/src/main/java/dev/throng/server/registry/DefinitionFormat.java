@@ -25,7 +25,7 @@ public final class DefinitionFormat {
 
     private record HashedFields(long clusterId, List<Long> ancestorIds, List<HashedFounder> founders) {}
 
-    private record HashedFounder(int nodeId, long bootNonce, String failureDomain) {}
+    private record HashedFounder(int nodeId, long bootNonce, String location) {}
 
     private DefinitionFormat() {}
 
@@ -67,9 +67,14 @@ public final class DefinitionFormat {
     /** Returns a hash, never 0, of the fields on which replicated state depends. Data directories store it. */
     public static long computeHash(ClusterDefinition definition) {
         List<HashedFounder> founders = definition.founders().stream()
-                .map(founder -> new HashedFounder(founder.nodeId(), founder.bootNonce(), founder.failureDomain()))
+                .map(founder -> new HashedFounder(founder.nodeId(), founder.bootNonce(), formatLocation(founder)))
                 .toList();
         byte[] fields = HASH_CODEC.encode(new HashedFields(definition.clusterId(), definition.ancestorIds(), founders));
         return UUID.nameUUIDFromBytes(fields).getMostSignificantBits();
+    }
+
+    /** Without a zone, the hash equals that of releases before 0.4.0. */
+    private static String formatLocation(NodeDescriptor founder) {
+        return founder.hasZone() ? founder.zone() + "\n" + founder.failureDomain() : founder.failureDomain();
     }
 }

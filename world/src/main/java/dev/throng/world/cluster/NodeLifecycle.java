@@ -1,10 +1,13 @@
 package dev.throng.world.cluster;
 
 import dev.throng.protocol.node.Advertisement;
+import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeState;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.ShardHost;
+import dev.throng.replication.ZoneLimit;
 import dev.throng.world.shard.NodeContext;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -90,16 +93,21 @@ public final class NodeLifecycle {
 
     /** Returns why the other nodes could not take this node's replicas, or null if they can. */
     private @Nullable String findBlockedReason() {
-        long domainCount = context.getDirectory().listAvailableNodes().stream()
+        List<NodeDescriptor> others = context.getDirectory().listAvailableNodes().stream()
                 // A node with sequence 0 is only listed in the definition or the registry, and may not exist.
                 .filter(node -> node.sequence() > 0 && node.descriptor().nodeId() != context.getNodeId())
-                .map(node -> node.descriptor().failureDomain())
-                .distinct()
-                .count();
-        return domainCount >= ReplicaPlacement.REPLICA_COUNT
+                .map(Advertisement.Node::descriptor)
+                .toList();
+        long domainCount =
+                others.stream().map(NodeDescriptor::failureDomain).distinct().count();
+        if (domainCount < ReplicaPlacement.REPLICA_COUNT) {
+            return "the other nodes that are up and not draining span failureDomainCount=%d, but each shard needs %d"
+                    .formatted(domainCount, ReplicaPlacement.REPLICA_COUNT);
+        }
+        return ZoneLimit.isAchievable(others) || !ZoneLimit.isEnforced(context.getDirectory())
                 ? null
-                : "the other nodes that are up and not draining span failureDomainCount=%d, but each shard needs %d"
-                        .formatted(domainCount, ReplicaPlacement.REPLICA_COUNT);
+                : "the other nodes that are up and not draining cannot hold %d replicas with at most %d in each zone"
+                        .formatted(ReplicaPlacement.REPLICA_COUNT, ZoneLimit.MAX_REPLICAS_PER_ZONE);
     }
 
     public WorldStatus.@Nullable Decommission findDecommission() {

@@ -2,16 +2,17 @@ package dev.throng.world.cluster;
 
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.replication.ShardDefinition;
+import dev.throng.replication.ZoneLimit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * Chooses the replicas of a node's shards: the next nodes on a ring. Each failure domain is spaced evenly around the
+ * Chooses the replicas of a node's shards: the next nodes on a ring. Each failure domain and each zone is spaced evenly around the
  * whole ring, so its nodes follow equally many others whatever the sizes of the domains. All shards of a node share one
  * set, so each node replicates with few peers.
  */
@@ -26,35 +27,44 @@ public final class ReplicaPlacement {
         List<NodeDescriptor> sorted = nodes.stream()
                 .sorted(Comparator.comparingInt(NodeDescriptor::nodeId))
                 .toList();
-        List<List<NodeDescriptor>> domains = List.copyOf(sorted.stream()
-                .collect(Collectors.groupingBy(NodeDescriptor::failureDomain, LinkedHashMap::new, Collectors.toList()))
-                .values());
-        List<RingEntry> entries = new ArrayList<>();
-        for (int domainIndex = 0; domainIndex < domains.size(); domainIndex++) {
-            List<NodeDescriptor> domain = domains.get(domainIndex);
-            // Distinct phases keep domains of equal size from sharing their positions.
-            double phase = (domainIndex + 0.5) / domains.size();
-            for (int rank = 0; rank < domain.size(); rank++) {
-                entries.add(new RingEntry((rank + phase) / domain.size(), domain.get(rank)));
-            }
+        ring = spaceGroups(spaceGroups(sorted, NodeDescriptor::failureDomain), NodeDescriptor::zone);
+    }
+
+    /**
+     * Returns {@code nodeId} and further nodes in distinct failure domains; fewer than five if there are no more. They exceed the
+     * {@link ZoneLimit} only if the nodes have too few zones, since a shard cannot be created with an absent replica.
+     */
+    public List<ShardDefinition.Member> chooseMembers(int nodeId) {
+        int startIndex = ring.stream().map(NodeDescriptor::nodeId).toList().indexOf(nodeId);
+        if (startIndex < 0) {
+            return List.of();
         }
-        ring = entries.stream()
-                .sorted(Comparator.comparingDouble(RingEntry::position))
-                .map(RingEntry::node)
+        List<NodeDescriptor> candidates = new ArrayList<>(ring);
+        Collections.rotate(candidates, -startIndex);
+        List<NodeDescriptor> withinLimit = ZoneLimit.selectReplicas(candidates, List.of(), true);
+        return ZoneLimit.selectReplicas(candidates, withinLimit, false).stream()
+                .map(node -> new ShardDefinition.Member(node.nodeId(), node.bootNonce()))
                 .toList();
     }
 
-    /** Returns {@code nodeId} and further nodes in distinct failure domains; fewer than five if there are no more. */
-    public List<ShardDefinition.Member> chooseMembers(int nodeId) {
-        int startIndex = ring.stream().map(NodeDescriptor::nodeId).toList().indexOf(nodeId);
-        Set<String> domains = new HashSet<>();
-        List<ShardDefinition.Member> members = new ArrayList<>();
-        for (int offset = 0; startIndex >= 0 && offset < ring.size() && members.size() < REPLICA_COUNT; offset++) {
-            NodeDescriptor node = ring.get((startIndex + offset) % ring.size());
-            if (domains.add(node.failureDomain())) {
-                members.add(new ShardDefinition.Member(node.nodeId(), node.bootNonce()));
+    /** Spaces the nodes of each group evenly, and keeps their order within the group. */
+    private static List<NodeDescriptor> spaceGroups(
+            List<NodeDescriptor> nodes, Function<NodeDescriptor, String> groupName) {
+        List<List<NodeDescriptor>> groups = List.copyOf(nodes.stream()
+                .collect(Collectors.groupingBy(groupName, LinkedHashMap::new, Collectors.toList()))
+                .values());
+        List<RingEntry> entries = new ArrayList<>();
+        for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
+            List<NodeDescriptor> group = groups.get(groupIndex);
+            // Distinct phases keep groups of equal size from sharing their positions.
+            double phase = (groupIndex + 0.5) / groups.size();
+            for (int rank = 0; rank < group.size(); rank++) {
+                entries.add(new RingEntry((rank + phase) / group.size(), group.get(rank)));
             }
         }
-        return members;
+        return entries.stream()
+                .sorted(Comparator.comparingDouble(RingEntry::position))
+                .map(RingEntry::node)
+                .toList();
     }
 }
