@@ -3,30 +3,34 @@ package dev.throng.protocol.datagram;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 
-/**
- * The state of a receiver, which each of its data packets carries.
- *
- * @param nextSequence the first segment that is missing
- * @param receivedBits bit {@code n} is set if the segment {@code nextSequence + n} has arrived
- * @param delayMs the time since the arrival of the highest segment, up to {@link #MAX_DELAY_MS}
- */
-record Acknowledgement(long nextSequence, long receivedBits, int delayMs, LossLevel lossLevel) {
+/** The state of a receiver, which each of its data packets carries. A thread decodes all into one instance. */
+final class Acknowledgement {
     static final int MAX_DELAY_MS = 255;
 
-    static Acknowledgement readFrom(ByteReader reader) {
-        return new Acknowledgement(
-                DatagramFormat.readSequence(reader),
-                reader.readVarint(),
-                reader.readUnsignedByte(),
-                LossLevel.readLevel(reader));
-    }
+    /** The first segment that is missing. */
+    long nextSequence;
+
+    /** Bit {@code n} is set if the segment {@code nextSequence + n} has arrived. */
+    long receivedBits;
+
+    /** The time since the arrival of the highest segment, up to {@link #MAX_DELAY_MS}. */
+    int delayMs;
+
+    LossLevel lossLevel = LossLevel.NONE;
 
     @SuppressWarnings("EnumOrdinal") // The ordinal is the wire format.
-    void writeTo(ByteWriter writer) {
+    static void writeFields(ByteWriter writer, long nextSequence, long receivedBits, int delayMs, LossLevel lossLevel) {
         writer.writeVarint(nextSequence);
         writer.writeVarint(receivedBits);
         writer.writeByte(delayMs);
         writer.writeByte(lossLevel.ordinal());
+    }
+
+    void readFields(ByteReader reader) {
+        nextSequence = DatagramFormat.readSequence(reader);
+        receivedBits = reader.readVarint();
+        delayMs = reader.readUnsignedByte();
+        lossLevel = LossLevel.readLevel(reader);
     }
 
     boolean coversSequence(long sequence) {

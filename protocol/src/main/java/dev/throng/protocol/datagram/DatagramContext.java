@@ -1,17 +1,24 @@
 package dev.throng.protocol.datagram;
 
+import dev.throng.protocol.codec.ByteReader;
+import org.jspecify.annotations.Nullable;
 import dev.throng.protocol.client.MessageFragments;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.Clock;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The clock, buffers and counters that the endpoints of one thread share. */
+/** The clock, cipher, buffers and counters that the endpoints of one thread share. */
 public final class DatagramContext {
     final Clock clock;
     final ByteWriter outgoingPacket = new ByteWriter(MessageFragments.MAX_FRAGMENT_BYTES);
     final byte[] outgoingDatagram = new byte[DatagramFormat.MAX_DATAGRAM_BYTES];
     final byte[] incomingPacket = new byte[DatagramFormat.MAX_DATAGRAM_BYTES];
+    final ByteReader incomingReader = new ByteReader(incomingPacket);
+    final Acknowledgement incomingAcknowledgement = new Acknowledgement();
+    final Pool<ByteWriter> queueBuffers = new Pool<>(ByteWriter::new);
+    final Pool<Transmission> transmissions = new Pool<>(Transmission::new);
+    final @Nullable OpenSslGcm openSsl = OpenSslGcm.tryCreate();
 
     long sentCount;
     long sentBytes;
@@ -26,6 +33,11 @@ public final class DatagramContext {
 
     public DatagramContext(Clock clock) {
         this.clock = clock;
+    }
+
+    /** Returns false if the JDK encrypts the datagrams, which costs about 2 µs more for each session and tick. */
+    public boolean usesOpenSsl() {
+        return openSsl != null;
     }
 
     public void countRejectedDatagram() {

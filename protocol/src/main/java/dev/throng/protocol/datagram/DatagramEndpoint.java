@@ -1,5 +1,6 @@
 package dev.throng.protocol.datagram;
 
+import org.jspecify.annotations.Nullable;
 import dev.throng.protocol.client.MessageFragments;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
@@ -13,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * One end of an ordered, reliable message stream whose segments travel over UDP or over a WebSocket. Both paths share the
  * sequence numbers, so a change of path causes no gap and no duplicate. It does no I/O and has no timer. The methods that receive
- * throw {@link MalformedMessageException} for authentic input that violates the format.
+ * throw {@link MalformedMessageException} for authentic input that violates the format. On a link without loss, nothing is allocated per packet.
  */
 public final class DatagramEndpoint {
     /** The paths and the consumer of an endpoint. All bytes are valid during the call. */
@@ -62,11 +63,14 @@ public final class DatagramEndpoint {
     private final PacketCipher receiveCipher;
     private final ReplayWindow replayWindow = new ReplayWindow();
     private final LossEstimator lossEstimator = new LossEstimator();
-    private final PathCheck pathCheck = new PathCheck();
-    private final SendQueue sendQueue = new SendQueue();
-    private final SendWindow sendWindow = new SendWindow();
+    private final SendQueue sendQueue;
+    private final SendWindow sendWindow;
     private final ReceiveWindow receiveWindow;
-    private final ParityEncoder parityEncoder = new ParityEncoder();
+
+    // Each is allocated at its first use.
+    private @Nullable PathCheck pathCheck;
+    private @Nullable ParityEncoder parityEncoder;
+
     private LossLevel peerLossLevel = LossLevel.NONE;
     private boolean udpActive;
     private long backlogSinceNs = NEVER;
@@ -87,8 +91,10 @@ public final class DatagramEndpoint {
         this.context = context;
         this.owner = owner;
         writer = new PacketWriter(context, connectionId, sendKey);
-        receiveCipher = new PacketCipher(receiveKey);
-        receiveWindow = new ReceiveWindow(new MessageAssembler(maxMessageBytes, owner::deliverMessage));
+        receiveCipher = new PacketCipher(receiveKey, context.openSsl);
+        sendQueue = new SendQueue(context);
+        sendWindow = new SendWindow(context.transmissions);
+        receiveWindow = new ReceiveWindow(new MessageAssembler(maxMessageBytes, owner));
     }
 
     /** Returns whether a WebSocket message with this tag is for {@link #receiveWebSocketMessage}. */
@@ -98,7 +104,7 @@ public final class DatagramEndpoint {
 
     /** As {@link Prefetchable#prefetchState}, for {@link #flushMessages}. */
     public long prefetchSendState() {
-        return sendQueue.getSizeBytes() + prefetchWindows() + writer.prefetchState() + parityEncoder.prefetchState();
+        return sendQueue.getSizeBytes() + prefetchWindows() + writer.prefetchState();
     }
 
     /** As {@link Prefetchable#prefetchState}, for the start of {@link #receiveDatagram}. */
@@ -146,11 +152,14 @@ public final class DatagramEndpoint {
 
     /** Returns whether a ping of {@link #checkPath} is unanswered. */
     public boolean isPongAwaited() {
-        return pathCheck.isPongAwaited();
+        return pathCheck != null && pathCheck.isPongAwaited();
     }
 
     /** Advances the {@link PathCheck} of an overdue wait, and falls back if the path has failed. Call it while the wait lasts. */
     public void checkPath(long waitStartNs, long graceNs, long nowNs) {
+        if (pathCheck == null) {
+            pathCheck = new PathCheck();
+        }
         switch (pathCheck.selectStep(waitStartNs, graceNs, nowNs)) {
             case SEND_PING -> sendControlMessage(DatagramFormat.PING_TAG);
             case FALL_BACK -> fallBack();
@@ -177,7 +186,7 @@ public final class DatagramEndpoint {
 
     /** Sends an empty segment over the WebSocket, so that no later segment overtakes the messages that preceded the stream. */
     public void sendBarrier() {
-        sendOverWebSocket(sendQueue.removeSegment(MAX_WEBSOCKET_SEGMENT_BYTES), true);
+        sendNextOverWebSocket();
     }
 
     /** Keeps proxies from closing the WebSocket as idle. */
@@ -197,8 +206,7 @@ public final class DatagramEndpoint {
             return;
         }
         while (!sendQueue.isEmpty()) {
-            Segment segment = sendQueue.removeSegment(MAX_WEBSOCKET_SEGMENT_BYTES);
-            sendOverWebSocket(segment, sendQueue.isEmpty());
+sendNextOverWebSocket();
         }
     }
 
@@ -233,7 +241,9 @@ public final class DatagramEndpoint {
                 sendControlMessage(DatagramFormat.PONG_TAG);
             }
             case DatagramFormat.PONG_TAG -> {
-                pathCheck.onPong(context.clock.nanoTime());
+                if (pathCheck != null) {
+pathCheck.onPong(context.clock.nanoTime());
+}
                 owner.onProgress();
             }
             default -> {}
@@ -257,7 +267,8 @@ public final class DatagramEndpoint {
         skippedPacketCount += Math.max(0, packetNumber - replayWindow.getHighestNumber() - 1);
         long previousSequence = receiveWindow.getNextSequence();
         lossEstimator.recordPacket(replayWindow.recordPacket(packetNumber));
-        var reader = new ByteReader(context.incomingPacket, 0, packetBytes);
+        ByteReader reader = context.incomingReader;
+reader.wrap(context.incomingPacket, 0, packetBytes);
         PacketType type = PacketType.readType(reader);
         switch (type) {
             case ACKNOWLEDGEMENT, SEGMENT, PROTECTED_SEGMENT, PARITY, SEGMENT_PAIR ->
@@ -276,8 +287,9 @@ public final class DatagramEndpoint {
     }
 
     private void receiveDataPacket(PacketType type, ByteReader reader, long nowNs) {
-        Acknowledgement acknowledgement = Acknowledgement.readFrom(reader);
-        peerLossLevel = acknowledgement.lossLevel();
+        Acknowledgement acknowledgement = context.incomingAcknowledgement;
+acknowledgement.readFields(reader);
+        peerLossLevel = acknowledgement.lossLevel;
         retransmitSegments(sendWindow.applyAcknowledgement(acknowledgement, nowNs), nowNs);
         if (selectRedundancyLevel() != LossLevel.NONE) {
             retransmitSegments(sendWindow.takeOverdueSegments(nowNs), nowNs);
@@ -340,35 +352,38 @@ public final class DatagramEndpoint {
         }
         boolean singleSegmentWrite = sendQueue.getSizeBytes() <= DatagramFormat.MAX_SEGMENT_BYTES;
         while (!sendQueue.isEmpty() && !sendWindow.isFull()) {
-            Segment segment = sendQueue.removeSegment(DatagramFormat.MAX_SEGMENT_BYTES);
+            Transmission segment = sendQueue.removeSegment(DatagramFormat.MAX_SEGMENT_BYTES);
             if (level == LossLevel.NONE) {
-                parityEncoder.clearGroup();
+                clearParityGroup();
                 sendWithoutParity(segment, nowNs);
                 continue;
             }
             sendWindow.addSegment(segment, nowNs);
             sendOverUdp(PacketType.PROTECTED_SEGMENT, segment, nowNs);
-            if (parityEncoder.addSegment(segment, level, singleSegmentWrite, sendQueue.isEmpty(), nowNs)) {
-                sendParity(nowNs);
+            if (parityEncoder == null) {
+                parityEncoder = new ParityEncoder();
+            }
+            if (parityEncoder.addSegment(segment.copySegment(), level, singleSegmentWrite, sendQueue.isEmpty(), nowNs)) {
+                sendParity(parityEncoder.takeParity(), nowNs);
             }
         }
         backlogSinceNs = sendQueue.isEmpty() ? NEVER : Math.min(backlogSinceNs, nowNs);
     }
 
     /** A copy adds no datagram, so it costs an overloaded peer little. */
-    private void sendWithoutParity(Segment segment, long nowNs) {
-        Segment copy = isCongested()
+    private void sendWithoutParity(Transmission segment, long nowNs) {
+        Transmission copy = isCongested()
                 ? null
-                : sendWindow.takeCopy(DatagramFormat.MAX_SEGMENT_BYTES - Short.BYTES - segment.length(), nowNs);
+                : sendWindow.takeCopy(DatagramFormat.MAX_SEGMENT_BYTES - Short.BYTES - segment.length, nowNs);
         sendWindow.addSegment(segment, nowNs);
         if (copy == null) {
             sendOverUdp(PacketType.SEGMENT, segment, nowNs);
             return;
         }
         ByteWriter packet = startDataPacket(PacketType.SEGMENT_PAIR, nowNs);
-        packet.writeVarint(copy.length());
+        packet.writeVarint(copy.length);
         writeSegment(packet, copy);
-        packet.writeRaw(segment.bytes(), segment.offset(), segment.length());
+        packet.writeRaw(segment.bytes, 0, segment.length);
         sendPacket();
     }
 
@@ -390,20 +405,26 @@ public final class DatagramEndpoint {
         return ownLevel.compareTo(peerLossLevel) > 0 ? ownLevel : peerLossLevel;
     }
 
-    private void sendParity(long nowNs) {
+    private void clearParityGroup() {
+        if (parityEncoder != null) {
+            parityEncoder.clearGroup();
+        }
+    }
+
+    private void sendParity(Parity parity, long nowNs) {
         context.parityCount++;
-        parityEncoder.takeParity().writeTo(startDataPacket(PacketType.PARITY, nowNs));
+        parity.writeTo(startDataPacket(PacketType.PARITY, nowNs));
         sendPacket();
     }
 
-    private void retransmitSegments(List<Segment> segments, long nowNs) {
+    private void retransmitSegments(List<Transmission> segments, long nowNs) {
         for (int index = 0; index < segments.size(); index++) {
             context.retransmissionCount++;
             sendOverUdp(PacketType.SEGMENT, segments.get(index), nowNs);
         }
     }
 
-    private void sendOverUdp(PacketType type, Segment segment, long nowNs) {
+    private void sendOverUdp(PacketType type, Transmission segment, long nowNs) {
         writeSegment(startDataPacket(type, nowNs), segment);
         sendPacket();
     }
@@ -413,7 +434,7 @@ public final class DatagramEndpoint {
         lastAcknowledgementNs = nowNs;
         bytesToAcknowledge = 0;
         ByteWriter packet = writer.startPacket(type);
-        receiveWindow.createAcknowledgement(lossEstimator.getLevel(), nowNs).writeTo(packet);
+        receiveWindow.writeAcknowledgement(packet, lossEstimator.getLevel(), nowNs);
         return packet;
     }
 
@@ -425,20 +446,27 @@ public final class DatagramEndpoint {
         context.fallbackCount += udpActive ? 1 : 0;
         udpActive = false;
         backlogSinceNs = NEVER;
-        parityEncoder.clearGroup();
+        clearParityGroup();
 
-        sendOverWebSocket(sendWindow.removeSegments());
+        repeatOverWebSocket();
+sendWindow.clearSegments();
         flushMessages(context.clock.nanoTime());
         owner.onFallback();
     }
 
-    private void sendOverWebSocket(List<Segment> segments) {
+    private void sendNextOverWebSocket() {
+        Transmission segment = sendQueue.removeSegment(MAX_WEBSOCKET_SEGMENT_BYTES);
+        sendOverWebSocket(segment, sendQueue.isEmpty());
+        context.transmissions.releaseObject(segment);
+    }
+
+    private void sendOverWebSocket(List<Transmission> segments) {
         for (int index = 0; index < segments.size(); index++) {
             sendOverWebSocket(segments.get(index), index == segments.size() - 1);
         }
     }
 
-    private void sendOverWebSocket(Segment segment, boolean flush) {
+    private void sendOverWebSocket(Transmission segment, boolean flush) {
         ByteWriter message = context.outgoingPacket;
         message.clear();
         message.writeByte(DatagramFormat.SEGMENT_TAG);
@@ -450,8 +478,8 @@ public final class DatagramEndpoint {
         owner.sendWebSocketMessage(new byte[] {tag}, 1, true);
     }
 
-    private static void writeSegment(ByteWriter output, Segment segment) {
-        output.writeVarint(segment.sequence());
-        output.writeRaw(segment.bytes(), segment.offset(), segment.length());
+    private static void writeSegment(ByteWriter output, Transmission segment) {
+        output.writeVarint(segment.sequence);
+        output.writeRaw(segment.bytes, 0, segment.length);
     }
 }

@@ -7,18 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits the ordered bytes of the stream into messages. A message within one segment is not copied. */
 final class MessageAssembler implements Prefetchable {
-    /** Receives each message. The bytes are valid during the call. */
-    interface Sink {
-        void deliverMessage(byte[] bytes, int offset, int length);
-    }
-
     private final int maxMessageBytes;
-    private final Sink sink;
+    private final DatagramEndpoint.Owner sink;
     private int prefixByteCount;
     private int messageBytes;
     private @Nullable ByteWriter incompleteMessage;
 
-    MessageAssembler(int maxMessageBytes, Sink sink) {
+    MessageAssembler(int maxMessageBytes, DatagramEndpoint.Owner sink) {
         this.maxMessageBytes = maxMessageBytes;
         this.sink = sink;
     }

@@ -1,35 +1,45 @@
 package dev.throng.protocol.datagram;
 
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Prefetchable;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
-import javax.crypto.AEADBadTagException;
-import javax.crypto.Cipher;
-import javax.crypto.spec.GCMParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
+import java.nio.ByteOrder;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * AES-128-GCM for one direction of one connection. A datagram is a header, the ciphertext and the tag. The header, a big-endian
  * connection identifier and packet number, is the nonce, so the tag covers it too.
  */
 public final class PacketCipher implements Prefetchable {
-    private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
-    private static final int TAG_BYTES = 16;
-
+    static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
+    static final int TAG_BYTES = 16;
     static final int OVERHEAD_BYTES = HEADER_BYTES + TAG_BYTES;
 
-    private final SecretKeySpec key;
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    /** An instance caches the schedule of its latest key, so sharing one between connections would cost more. */
-    private final Cipher cipher;
+    private final long firstKeyHalf;
+    private final long secondKeyHalf;
 
+    // Exactly one of the two is null.
+    private final @Nullable OpenSslGcm openSsl;
+    private final @Nullable JdkGcm jdk;
+
+    /** Uses the JDK's implementation. */
     public PacketCipher(byte[] key) {
-        this.key = new SecretKeySpec(key, "AES");
-        try {
-            cipher = Cipher.getInstance("AES/GCM/NoPadding");
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("the JDK lacks AES-GCM", e);
-        }
+        this(key, null);
+    }
+
+    PacketCipher(byte[] key, @Nullable OpenSslGcm openSsl) {
+        Limits.requireRange("keyBytes", key.length, DatagramOffer.KEY_BYTES, DatagramOffer.KEY_BYTES);
+        ByteBuffer halves = ByteBuffer.wrap(key).order(ByteOrder.nativeOrder());
+        firstKeyHalf = halves.getLong();
+        secondKeyHalf = halves.getLong();
+        this.openSsl = openSsl;
+        jdk = openSsl == null ? new JdkGcm(key) : null;
     }
 
     public static boolean isValidLength(int datagramBytes) {
@@ -37,43 +47,36 @@ public final class PacketCipher implements Prefetchable {
     }
 
     public static int readConnectionId(byte[] datagram) {
-        return ByteBuffer.wrap(datagram).getInt(0);
+        return (int) INTS.get(datagram, 0);
     }
 
     static long readPacketNumber(byte[] datagram) {
-        return ByteBuffer.wrap(datagram).getLong(Integer.BYTES);
+        return (long) LONGS.get(datagram, Integer.BYTES);
     }
 
-    /** The block size comes from the object that holds the key schedule. */
     @Override
     public long prefetchState() {
-        return cipher.getBlockSize() + key.getAlgorithm().length();
+        return openSsl == null ? 0 : 1;
     }
 
     /** Fills {@code datagram} and returns its length. A {@code packetNumber} must never be used twice. */
     public int encryptPacket(int connectionId, long packetNumber, byte[] plaintext, int length, byte[] datagram) {
-        ByteBuffer.wrap(datagram).putInt(connectionId).putLong(packetNumber);
-        try {
-            initializeCipher(Cipher.ENCRYPT_MODE, datagram);
-            return HEADER_BYTES + cipher.doFinal(plaintext, 0, length, datagram, HEADER_BYTES);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("cannot encrypt plaintextBytes=" + length, e);
+        INTS.set(datagram, 0, connectionId);
+        LONGS.set(datagram, Integer.BYTES, packetNumber);
+        if (openSsl == null) {
+            Objects.requireNonNull(jdk).encryptPacket(plaintext, length, datagram);
+        } else {
+            openSsl.encryptPacket(firstKeyHalf, secondKeyHalf, plaintext, length, datagram);
         }
+        return OVERHEAD_BYTES + length;
     }
 
-    /** Fills {@code plaintext} and returns its length, or returns -1 if the datagram is not authentic. */
+    /** Fills {@code plaintext} and returns its length, or returns -1 if the datagram is not authentic. {@code length} must be valid. */
     int decryptPacket(byte[] datagram, int length, byte[] plaintext) {
-        try {
-            initializeCipher(Cipher.DECRYPT_MODE, datagram);
-            return cipher.doFinal(datagram, HEADER_BYTES, length - HEADER_BYTES, plaintext, 0);
-        } catch (AEADBadTagException e) {
-            return -1;
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("cannot decrypt datagramBytes=" + length, e);
-        }
-    }
-
-    private void initializeCipher(int mode, byte[] datagram) throws GeneralSecurityException {
-        cipher.init(mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, datagram, 0, HEADER_BYTES));
+        int plaintextBytes = length - OVERHEAD_BYTES;
+        boolean authentic = openSsl == null
+                ? Objects.requireNonNull(jdk).decryptPacket(datagram, plaintextBytes, plaintext)
+                : openSsl.decryptPacket(firstKeyHalf, secondKeyHalf, datagram, plaintextBytes, plaintext);
+        return authentic ? plaintextBytes : -1;
     }
 }

@@ -16,7 +16,7 @@ final class PacketWriter implements Prefetchable {
     PacketWriter(DatagramContext context, int connectionId, byte[] key) {
         this.context = context;
         this.connectionId = connectionId;
-        cipher = new PacketCipher(key);
+        cipher = new PacketCipher(key, context.openSsl);
     }
 
     @Override

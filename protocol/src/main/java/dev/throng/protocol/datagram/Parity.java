@@ -1,5 +1,6 @@
 package dev.throng.protocol.datagram;
 
+import java.util.Arrays;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.MalformedMessageException;
@@ -44,7 +45,7 @@ record Parity(long firstSequence, int segmentCount, int lengthXor, byte[] bytes)
             length ^= other.length();
         }
         requireCovered(length);
-        return new Segment(sequence, restored, 0, length);
+        return new Segment(sequence, Arrays.copyOf(restored, length));
     }
 
     private void requireCovered(int segmentBytes) {

@@ -1,12 +1,11 @@
 package dev.throng.protocol.datagram;
 
-import dev.throng.protocol.node.Prefetchable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Groups the outgoing segments of one connection, and decides when a group gets its parity. */
-final class ParityEncoder implements Prefetchable {
+final class ParityEncoder {
     /** A segment up to this size does not wait for the next one at {@link LossLevel#LOW}. */
     private static final int SMALL_SEGMENT_BYTES = 400;
 
@@ -41,11 +40,6 @@ final class ParityEncoder implements Prefetchable {
         groupCovered = false;
         group.add(segment);
         return due || group.size() == DatagramFormat.MAX_PARITY_GROUP_SIZE;
-    }
-
-    @Override
-    public long prefetchState() {
-        return group.size();
     }
 
     Parity takeParity() {

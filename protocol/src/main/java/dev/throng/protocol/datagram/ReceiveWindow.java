@@ -1,5 +1,6 @@
 package dev.throng.protocol.datagram;
 
+import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.Prefetchable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,10 +39,10 @@ final class ReceiveWindow implements Prefetchable {
         return receivedBits != 0;
     }
 
-    Acknowledgement createAcknowledgement(LossLevel lossLevel, long nowNs) {
+    void writeAcknowledgement(ByteWriter packet, LossLevel lossLevel, long nowNs) {
         int delayMs =
                 Math.clamp(TimeUnit.NANOSECONDS.toMillis(nowNs - highestArrivalNs), 0, Acknowledgement.MAX_DELAY_MS);
-        return new Acknowledgement(nextSequence, receivedBits, delayMs, lossLevel);
+        Acknowledgement.writeFields(packet, nextSequence, receivedBits, delayMs, lossLevel);
     }
 
     /** Returns whether the segment is within the window and has not arrived. */
@@ -66,12 +67,12 @@ final class ReceiveWindow implements Prefetchable {
                 slots = new Segment[SLOT_COUNT];
             }
             slots[getSlotIndex(sequence)] =
-                    new Segment(sequence, Arrays.copyOfRange(bytes, offset, offset + length), 0, length);
+                    new Segment(sequence, Arrays.copyOfRange(bytes, offset, offset + length));
             receivedBits |= 1L << distance;
         }
         while ((receivedBits & 1) != 0) {
             Segment next = Objects.requireNonNull(findSegment(nextSequence));
-            deliverSegment(next.bytes(), next.offset(), next.length());
+            deliverSegment(next.bytes(), 0, next.length());
         }
     }
 
@@ -91,7 +92,7 @@ final class ReceiveWindow implements Prefetchable {
             return false;
         }
         Segment restored = parity.restoreSegment(missingSequence, others);
-        addSegment(missingSequence, restored.bytes(), restored.offset(), restored.length(), true, nowNs);
+        addSegment(missingSequence, restored.bytes(), 0, restored.length(), true, nowNs);
         return true;
     }
 

@@ -7,12 +7,19 @@ import org.jspecify.annotations.Nullable;
 /** The bytes of the message stream that have not been sent. It cuts them into segments. */
 final class SendQueue {
     private static final int MAX_CONSUMED_BYTES = 64 << 10;
+    private static final int MAX_POOLED_BUFFER_BYTES = 4 << 10;
 
-    /** Null while the queue is empty. It is only appended to, since segments refer to its array. */
+    private final DatagramContext context;
+
+    /** From the thread's pool, and null while the queue is empty. */
     private @Nullable ByteWriter buffer;
 
     private int consumedBytes;
     private long nextSequence;
+
+    SendQueue(DatagramContext context) {
+        this.context = context;
+    }
 
     int getSizeBytes() {
         return buffer == null ? 0 : buffer.size() - consumedBytes;
@@ -24,28 +31,38 @@ final class SendQueue {
 
     void addMessage(byte[] bytes, int offset, int length) {
         Limits.requireRange("messageBytes", length, 0, DatagramFormat.MAX_MESSAGE_BYTES);
-        if (buffer == null || consumedBytes > MAX_CONSUMED_BYTES) {
-            var replacement = new ByteWriter(getSizeBytes() + length + Long.BYTES);
-            if (buffer != null) {
-                replacement.writeRaw(buffer.array(), consumedBytes, getSizeBytes());
-            }
-            buffer = replacement;
+        if (buffer == null) {
+            buffer = context.queueBuffers.acquireObject();
+            buffer.clear();
+            consumedBytes = 0;
+        } else if (consumedBytes > MAX_CONSUMED_BYTES) {
+            int sizeBytes = getSizeBytes();
+            System.arraycopy(buffer.array(), consumedBytes, buffer.array(), 0, sizeBytes);
+            buffer.setSize(sizeBytes);
             consumedBytes = 0;
         }
         buffer.writePacked(length, DatagramFormat.LENGTH_PREFIX_BYTES);
         buffer.writeRaw(bytes, offset, length);
     }
 
-    /** Removes the next segment, which is empty if the queue is. Segments get equal lengths, which minimizes their parity. */
-    Segment removeSegment(int maxBytes) {
+    /**
+     * Removes the next segment, which is empty if the queue is. Segments get equal lengths, which minimizes their parity. The caller
+     * releases the result to {@link DatagramContext#transmissions}.
+     */
+    Transmission removeSegment(int maxBytes) {
+        Transmission segment = context.transmissions.acquireObject();
         if (buffer == null) {
-            return new Segment(nextSequence++, new byte[0], 0, 0);
+            segment.setSegment(nextSequence++, segment.bytes, 0, 0);
+            return segment;
         }
         int sizeBytes = getSizeBytes();
-        int length = Math.ceilDiv(sizeBytes, Math.ceilDiv(sizeBytes, maxBytes));
-        var segment = new Segment(nextSequence++, buffer.array(), consumedBytes, length);
+        int length = sizeBytes <= maxBytes ? sizeBytes : Math.ceilDiv(sizeBytes, Math.ceilDiv(sizeBytes, maxBytes));
+        segment.setSegment(nextSequence++, buffer.array(), consumedBytes, length);
         consumedBytes += length;
         if (length == sizeBytes) {
+            if (buffer.array().length <= MAX_POOLED_BUFFER_BYTES) {
+                context.queueBuffers.releaseObject(buffer);
+            }
             buffer = null;
         }
         return segment;

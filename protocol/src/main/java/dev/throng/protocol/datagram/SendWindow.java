@@ -2,7 +2,6 @@ package dev.throng.protocol.datagram;
 
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Prefetchable;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -11,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The segments that were sent over UDP and await acknowledgement. A segment is lost once one that was sent clearly later has
  * arrived. There is no retransmission timer: if nothing later arrives either, the connection falls back to the WebSocket.
+ * A segment that a method returns is valid until the next acknowledgement or {@link #clearSegments}.
  */
 final class SendWindow implements Prefetchable {
     private static final long INITIAL_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -31,25 +31,14 @@ final class SendWindow implements Prefetchable {
     /** A copy of a segment this small, such as an input, is negligible beside a datagram's headers. */
     private static final int MAX_INPUT_SEGMENT_BYTES = 32;
 
-    private static final class Transmission {
-        final Segment segment;
-        final long firstSentNs;
-        long lastSentNs;
-        long lastRepeatedNs;
-        int remainingRepetitionCount;
-        boolean overdue;
-        boolean retransmitted;
-        boolean acknowledged;
-
-        Transmission(Segment segment, long nowNs) {
-            this.segment = segment;
-            firstSentNs = nowNs;
-            lastSentNs = nowNs;
-        }
-    }
-
-    private final ArrayDeque<Transmission> transmissions = new ArrayDeque<>();
+    private final Pool<Transmission> pool;
     private final CongestionWindow congestion = new CongestionWindow();
+
+    // The ends of a linked list, in order of sequence.
+    private @Nullable Transmission oldest;
+    private @Nullable Transmission newest;
+
+    private int segmentCount;
     private int unacknowledgedBytes;
     private int copyCredits = MAX_COPY_CREDITS;
     private long minRoundTripNs = Long.MAX_VALUE;
@@ -58,14 +47,17 @@ final class SendWindow implements Prefetchable {
     /** The latest time at which an acknowledged segment was first sent. */
     private long acknowledgedSentNs = Long.MIN_VALUE;
 
+    SendWindow(Pool<Transmission> pool) {
+        this.pool = pool;
+    }
+
     @Override
     public long prefetchState() {
-        Transmission oldest = transmissions.peekFirst();
-        return congestion.getLimitBytes() + (oldest == null ? 0 : oldest.segment.sequence());
+        return congestion.getLimitBytes() + (oldest == null ? 0 : oldest.sequence);
     }
 
     boolean isFull() {
-        return transmissions.size() >= DatagramFormat.WINDOW_SEGMENT_COUNT
+        return segmentCount >= DatagramFormat.WINDOW_SEGMENT_COUNT
                 || unacknowledgedBytes >= congestion.getLimitBytes();
     }
 
@@ -76,12 +68,19 @@ final class SendWindow implements Prefetchable {
 
     /** Returns when the oldest segment that the peer has not delivered was first sent, or {@link Long#MAX_VALUE}. */
     long getOldestSentNs() {
-        return transmissions.isEmpty() ? Long.MAX_VALUE : transmissions.getFirst().firstSentNs;
+        return oldest == null ? Long.MAX_VALUE : oldest.firstSentNs;
     }
 
-    void addSegment(Segment segment, long nowNs) {
-        transmissions.add(new Transmission(segment, nowNs));
-        unacknowledgedBytes += segment.length();
+    void addSegment(Transmission segment, long nowNs) {
+        segment.onFirstSend(nowNs);
+        if (newest == null) {
+            oldest = segment;
+        } else {
+            newest.next = segment;
+        }
+        newest = segment;
+        segmentCount++;
+        unacknowledgedBytes += segment.length;
         copyCredits = Math.min(MAX_COPY_CREDITS, copyCredits + 1);
     }
 
@@ -90,32 +89,31 @@ final class SendWindow implements Prefetchable {
      * surged, as at a slow gateway, where the wait for a retransmission would come on top of a delay that is already long.
      */
     @Nullable
-    Segment takeCopy(int maxBytes, long nowNs) {
-        Transmission newest = transmissions.peekLast();
-        if (newest == null || newest.acknowledged || newest.segment.length() > maxBytes) {
+    Transmission takeCopy(int maxBytes, long nowNs) {
+        if (newest == null || newest.acknowledged || newest.length > maxBytes) {
             return null;
         }
         // The first sample of a surge takes a round trip. Until then its only sign is a missing acknowledgement.
-        if (newest.segment.length() <= MAX_INPUT_SEGMENT_BYTES
+        if (newest.length <= MAX_INPUT_SEGMENT_BYTES
                 && nowNs - newest.firstSentNs >= getRoundTripNs() + MAX_REORDERING_NS) {
-            return newest.segment;
+            return newest;
         }
         if (latestRoundTripNs - getRoundTripNs() < DELAY_SURGE_NS || copyCredits < CREDITS_PER_COPY) {
             return null;
         }
         copyCredits -= CREDITS_PER_COPY;
-        return newest.segment;
+        return newest;
     }
 
     /** Returns the segments that the caller must retransmit now. */
-    List<Segment> applyAcknowledgement(Acknowledgement acknowledgement, long nowNs) {
+    List<Transmission> applyAcknowledgement(Acknowledgement acknowledgement, long nowNs) {
         boolean full = isFull();
         int previousBytes = unacknowledgedBytes;
-        while (!transmissions.isEmpty()
-                && transmissions.getFirst().segment.sequence() < acknowledgement.nextSequence()) {
-            markAcknowledged(transmissions.removeFirst(), acknowledgement, nowNs);
+        while (oldest != null && oldest.sequence < acknowledgement.nextSequence) {
+            markAcknowledged(oldest, acknowledgement, nowNs);
+            releaseOldest(oldest);
         }
-        List<Segment> lost = acknowledgement.receivedBits() == 0 ? List.of() : applyGaps(acknowledgement, nowNs);
+        List<Transmission> lost = acknowledgement.receivedBits == 0 ? List.of() : applyGaps(acknowledgement, nowNs);
         if (full && lost.isEmpty()) {
             congestion.increaseLimit(previousBytes - unacknowledgedBytes);
         }
@@ -126,16 +124,16 @@ final class SendWindow implements Prefetchable {
      * Returns, once each, the segments that the acknowledgement just applied should have covered. After consecutive losses, that
      * precedes any report of a gap. A delay looks the same, so the congestion window stays as it is.
      */
-    List<Segment> takeOverdueSegments(long nowNs) {
+    List<Transmission> takeOverdueSegments(long nowNs) {
         long overdueBeforeNs = nowNs - latestRoundTripNs - MAX_REORDERING_NS;
         if (getOldestSentNs() >= overdueBeforeNs) {
             return List.of();
         }
-        List<Segment> segments = new ArrayList<>();
-        for (Transmission sent : transmissions) {
+        List<Transmission> segments = new ArrayList<>();
+        for (Transmission sent = oldest; sent != null; sent = sent.next) {
             if (!sent.acknowledged && !sent.retransmitted && !sent.overdue && sent.firstSentNs < overdueBeforeNs) {
                 sent.overdue = true;
-                segments.add(sent.segment);
+                segments.add(sent);
             }
         }
         return segments;
@@ -145,58 +143,71 @@ final class SendWindow implements Prefetchable {
      * Returns the retransmitted segments that the caller should send once more, with its current write. Otherwise the loss of a
      * retransmission would cost another round trip. The copies are spaced apart, since losses come in bursts.
      */
-    List<Segment> takeRepetitions(long nowNs) {
-        if (transmissions.isEmpty() || !transmissions.getFirst().retransmitted) {
+    List<Transmission> takeRepetitions(long nowNs) {
+        if (oldest == null || !oldest.retransmitted) {
             return List.of();
         }
-        List<Segment> segments = new ArrayList<>();
-        for (Transmission sent : transmissions) {
+        List<Transmission> segments = new ArrayList<>();
+        for (Transmission sent = oldest; sent != null; sent = sent.next) {
             if (!sent.acknowledged
                     && sent.remainingRepetitionCount > 0
                     && nowNs - sent.lastRepeatedNs >= MIN_REPETITION_INTERVAL_NS) {
                 sent.remainingRepetitionCount--;
                 sent.lastRepeatedNs = nowNs;
-                segments.add(sent.segment);
+                segments.add(sent);
             }
         }
         return segments;
     }
 
     /** Returns the segments that the peer may lack, in order. */
-    List<Segment> listUnacknowledgedSegments() {
-        return transmissions.stream()
-                .filter(sent -> !sent.acknowledged)
-                .map(sent -> sent.segment)
-                .toList();
-    }
-
-    /** Empties the window, and returns its unacknowledged segments. */
-    List<Segment> removeSegments() {
-        List<Segment> segments = listUnacknowledgedSegments();
-        transmissions.clear();
-        unacknowledgedBytes = 0;
+    List<Transmission> listUnacknowledgedSegments() {
+        List<Transmission> segments = new ArrayList<>();
+        for (Transmission sent = oldest; sent != null; sent = sent.next) {
+            if (!sent.acknowledged) {
+                segments.add(sent);
+            }
+        }
         return segments;
     }
 
-    private List<Segment> applyGaps(Acknowledgement acknowledgement, long nowNs) {
-        for (Transmission sent : transmissions) {
-            if (acknowledgement.coversSequence(sent.segment.sequence())) {
+    void clearSegments() {
+        while (oldest != null) {
+            releaseOldest(oldest);
+        }
+        unacknowledgedBytes = 0;
+    }
+
+    private void releaseOldest(Transmission removed) {
+        oldest = removed.next;
+        if (oldest == null) {
+            newest = null;
+        } else {
+            removed.next = null;
+        }
+        segmentCount--;
+        pool.releaseObject(removed);
+    }
+
+    private List<Transmission> applyGaps(Acknowledgement acknowledgement, long nowNs) {
+        for (Transmission sent = oldest; sent != null; sent = sent.next) {
+            if (acknowledgement.coversSequence(sent.sequence)) {
                 markAcknowledged(sent, acknowledgement, nowNs);
             }
         }
         long reorderingNs = Math.clamp(getRoundTripNs() / 4, MIN_REORDERING_NS, MAX_REORDERING_NS);
         long overtakenSequence = acknowledgement.getHighestSequence() - REORDERING_SEGMENT_COUNT;
-        List<Segment> lost = new ArrayList<>();
-        for (Transmission sent : transmissions) {
+        List<Transmission> lost = new ArrayList<>();
+        for (Transmission sent = oldest; sent != null; sent = sent.next) {
             boolean overtaken = sent.lastSentNs + reorderingNs < acknowledgedSentNs
-                    || (!sent.retransmitted && sent.segment.sequence() <= overtakenSequence);
+                    || (!sent.retransmitted && sent.sequence <= overtakenSequence);
             if (overtaken && !sent.acknowledged) {
                 congestion.onLoss(sent.lastSentNs, nowNs);
                 sent.lastSentNs = nowNs;
                 sent.lastRepeatedNs = nowNs;
                 sent.remainingRepetitionCount = REPETITION_COUNT;
                 sent.retransmitted = true;
-                lost.add(sent.segment);
+                lost.add(sent);
             }
         }
         return lost;
@@ -207,11 +218,11 @@ final class SendWindow implements Prefetchable {
             return;
         }
         sent.acknowledged = true;
-        unacknowledgedBytes -= sent.segment.length();
+        unacknowledgedBytes -= sent.length;
         acknowledgedSentNs = Math.max(acknowledgedSentNs, sent.firstSentNs);
-        if (sent.segment.sequence() == acknowledgement.getHighestSequence()) {
+        if (sent.sequence == acknowledgement.getHighestSequence()) {
             // A retransmission or a saturated delay only lengthens the sample, which the minimum ignores.
-            long sampleNs = nowNs - sent.firstSentNs - TimeUnit.MILLISECONDS.toNanos(acknowledgement.delayMs());
+            long sampleNs = nowNs - sent.firstSentNs - TimeUnit.MILLISECONDS.toNanos(acknowledgement.delayMs);
             minRoundTripNs = Math.clamp(sampleNs, 0, minRoundTripNs);
             latestRoundTripNs = sampleNs;
         }
