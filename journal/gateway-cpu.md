@@ -50,7 +50,7 @@ In one further run, with a shorter busy loop, WebSocket reads took under 2% of t
 | --- | --- |
 | A flat list of each connection's objects, so that all prefetches are independent | Prefetching fell from 5.7% to 3.4% of the thread, and delivery rose by as much. The list reaches only each object's first cache line |
 | One `Cipher` per thread instead of two per connection | 0.2 µs faster in each direction, against the prototype's result. Rejected: the JDK expands a key with table lookups that depend on it, and any sender could repeat those at will |
-| `sendmmsg` and `recvmmsg` through the FFM API | 0.54 and 0.27 µs. Not worth a second path beside Netty's, which faults and other platforms need; see [experiments/native-datagrams](../experiments/native-datagrams/README.md) |
+| `sendmmsg` and `recvmmsg` through the FFM API | 0.54 and 0.27 µs. Not worth a second path beside Netty's, which faults and other platforms need. [session-path.md](session-path.md) reversed that |
 | 8 or 128 datagrams per `sendmmsg`, instead of 32 | 0.2 µs slower, and no change |
 | 4 ms between reads instead of 2 | 0.15 µs over UDP and 0.6 over TLS, for up to 2 ms of latency |
 

@@ -25,6 +25,11 @@ final class AddressValidator<A> implements Prefetchable {
         return Objects.requireNonNull(verifiedAddress);
     }
 
+    @Nullable
+    A findVerifiedAddress() {
+        return verifiedAddress;
+    }
+
     boolean isVerified(A address) {
         return address.equals(verifiedAddress);
     }

@@ -197,10 +197,20 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
         return Objects.requireNonNull(endpoint);
     }
 
-    void receiveDatagram(A source, byte[] datagram, int length) {
+    @Nullable
+    A findVerifiedAddress() {
+        return addresses.findVerifiedAddress();
+    }
+
+    void receiveDatagram(A source, byte[] datagram, int length, long nowNs) {
+        // An earlier datagram of the batch may have closed the connection.
+        if (closed) {
+            server.context.countRejectedDatagram();
+            return;
+        }
         currentSource = source;
         try {
-            boolean newest = getEndpoint().receiveDatagram(datagram, length, server.clock.nanoTime());
+            boolean newest = getEndpoint().receiveDatagram(datagram, length, nowNs);
             if (newest && !addresses.isVerified(source)) {
                 sendChallenge(DatagramEndpoint.MIN_PATH_DATAGRAM_BYTES, length);
             }

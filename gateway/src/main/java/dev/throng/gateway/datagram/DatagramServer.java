@@ -68,11 +68,14 @@ public final class DatagramServer<A> {
     /** Takes any datagram that has reached the thread's socket. */
     public void receiveDatagram(A source, byte[] datagram, int length) {
         DatagramConnection<A> connection = findConnection(datagram, length);
-        if (connection == null) {
-            context.countRejectedDatagram();
-        } else {
-            connection.receiveDatagram(source, datagram, length);
+        if (connection != null) {
+            connection.receiveDatagram(source, datagram, length, clock.nanoTime());
         }
+    }
+
+    /** See {@link DatagramContext#usesOpenSsl}. */
+    public boolean usesOpenSsl() {
+        return context.usesOpenSsl();
     }
 
     public Map<String, Long> getCounters() {
@@ -107,9 +110,16 @@ public final class DatagramServer<A> {
         connectionsById.remove(connectionId);
     }
 
+    /** Counts the datagram as rejected if it returns null. */
     @Nullable
     DatagramConnection<A> findConnection(byte[] datagram, int length) {
-        return PacketCipher.isValidLength(length) ? connectionsById.get(PacketCipher.readConnectionId(datagram)) : null;
+        DatagramConnection<A> connection = PacketCipher.isValidLength(length)
+                ? connectionsById.get(PacketCipher.readConnectionId(datagram))
+                : null;
+        if (connection == null) {
+            context.countRejectedDatagram();
+        }
+        return connection;
     }
 
     private byte[] generateKey() {

@@ -1,18 +1,31 @@
 package dev.throng.gateway.datagram;
 
 import dev.throng.protocol.datagram.DatagramFormat;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
-/** Collects the datagrams that one session thread has read, and prefetches all their connections before it delivers the first. */
+/** Delivers the datagrams of one read in stages: it finds all their connections, and prefetches them, before it delivers the first. */
 public final class ReceiveBatch<A> {
-    private static final int CAPACITY = 32;
+    /** The datagrams of one read, by index. */
+    public interface Datagrams<A> {
+        /** Fills {@code datagram}, and returns a length of at most {@link DatagramFormat#MAX_DATAGRAM_BYTES}. */
+        int copyDatagram(int index, byte[] datagram);
+
+        /** Returns the source address, which is {@code expected} itself if the two are equal. */
+        A getAddress(int index, @Nullable A expected);
+    }
+
+    /** Keeps a batch's datagrams and connections in the CPU's cache. */
+    public static final int CAPACITY = 32;
 
     private final DatagramServer<A> server;
-    private final List<A> sources = new ArrayList<>();
     private final byte[][] datagrams = new byte[CAPACITY][DatagramFormat.MAX_DATAGRAM_BYTES];
     private final int[] lengths = new int[CAPACITY];
+
+    // The datagrams that name an open connection.
+    private final IntArrayList indexes = new IntArrayList();
     private final List<DatagramConnection<A>> connections = new ArrayList<>();
 
     @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
@@ -22,45 +35,45 @@ public final class ReceiveBatch<A> {
         this.server = server;
     }
 
-    /** Copies {@code content}, of at most {@link DatagramFormat#MAX_DATAGRAM_BYTES}, and delivers the batch if it is full. */
-    public void addDatagram(A source, ByteBuffer content) {
-        int index = sources.size();
-        sources.add(source);
-        lengths[index] = content.remaining();
-        content.get(datagrams[index], 0, lengths[index]);
-        if (sources.size() == CAPACITY) {
-            deliverDatagrams();
+    /** {@code count} is at most {@link #CAPACITY}. */
+    public void deliverDatagrams(Datagrams<A> source, int count) {
+        indexes.clear();
+        connections.clear();
+        for (int index = 0; index < count; index++) {
+            lengths[index] = source.copyDatagram(index, datagrams[index]);
         }
-    }
-
-    public void deliverDatagrams() {
+        for (int index = 0; index < count; index++) {
+            DatagramConnection<A> connection = server.findConnection(datagrams[index], lengths[index]);
+            if (connection != null) {
+                indexes.addInt(index);
+                connections.add(connection);
+            }
+        }
         prefetchConnections();
-        for (int index = 0; index < sources.size(); index++) {
-            server.receiveDatagram(sources.get(index), datagrams[index], lengths[index]);
+        long nowNs = server.clock.nanoTime();
+        for (int position = 0; position < connections.size(); position++) {
+            DatagramConnection<A> connection = connections.get(position);
+            int index = indexes.getInt(position);
+            A address = source.getAddress(index, connection.findVerifiedAddress());
+            connection.receiveDatagram(address, datagrams[index], lengths[index], nowNs);
         }
-        sources.clear();
     }
 
     /** The CPU overlaps the cache misses of several iterations only if a loop's body is short. */
     private void prefetchConnections() {
-        for (int index = 0; index < sources.size(); index++) {
-            DatagramConnection<A> connection = server.findConnection(datagrams[index], lengths[index]);
-            if (connection != null) {
-                connections.add(connection);
-            }
+        long checksum = 0;
+        for (int position = 0; position < connections.size(); position++) {
+            checksum += connections.get(position).getEndpoint().prefetchDecryption();
         }
-        for (DatagramConnection<A> connection : connections) {
-            prefetchChecksum += connection.getEndpoint().prefetchDecryption();
+        for (int position = 0; position < connections.size(); position++) {
+            checksum += connections.get(position).prefetchMessageState();
         }
-        for (DatagramConnection<A> connection : connections) {
-            prefetchChecksum += connection.getEndpoint().prefetchWindows();
+        for (int position = 0; position < connections.size(); position++) {
+            checksum += connections.get(position).getEndpoint().prefetchWindows();
         }
-        for (DatagramConnection<A> connection : connections) {
-            prefetchChecksum += connection.prefetchAddress();
+        for (int position = 0; position < connections.size(); position++) {
+            checksum += connections.get(position).prefetchAddress();
         }
-        for (DatagramConnection<A> connection : connections) {
-            prefetchChecksum += connection.prefetchMessageState();
-        }
-        connections.clear();
+        prefetchChecksum = checksum;
     }
 }

@@ -1,12 +1,12 @@
 package dev.throng.protocol.datagram;
 
-import dev.throng.protocol.codec.ByteReader;
-import org.jspecify.annotations.Nullable;
 import dev.throng.protocol.client.MessageFragments;
+import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.Clock;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The clock, cipher, buffers and counters that the endpoints of one thread share. */
 public final class DatagramContext {

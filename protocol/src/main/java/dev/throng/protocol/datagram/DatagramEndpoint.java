@@ -1,6 +1,5 @@
 package dev.throng.protocol.datagram;
 
-import org.jspecify.annotations.Nullable;
 import dev.throng.protocol.client.MessageFragments;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
@@ -10,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One end of an ordered, reliable message stream whose segments travel over UDP or over a WebSocket. Both paths share the
@@ -206,7 +206,7 @@ public final class DatagramEndpoint {
             return;
         }
         while (!sendQueue.isEmpty()) {
-sendNextOverWebSocket();
+            sendNextOverWebSocket();
         }
     }
 
@@ -242,8 +242,8 @@ sendNextOverWebSocket();
             }
             case DatagramFormat.PONG_TAG -> {
                 if (pathCheck != null) {
-pathCheck.onPong(context.clock.nanoTime());
-}
+                    pathCheck.onPong(context.clock.nanoTime());
+                }
                 owner.onProgress();
             }
             default -> {}
@@ -268,7 +268,7 @@ pathCheck.onPong(context.clock.nanoTime());
         long previousSequence = receiveWindow.getNextSequence();
         lossEstimator.recordPacket(replayWindow.recordPacket(packetNumber));
         ByteReader reader = context.incomingReader;
-reader.wrap(context.incomingPacket, 0, packetBytes);
+        reader.wrap(context.incomingPacket, 0, packetBytes);
         PacketType type = PacketType.readType(reader);
         switch (type) {
             case ACKNOWLEDGEMENT, SEGMENT, PROTECTED_SEGMENT, PARITY, SEGMENT_PAIR ->
@@ -288,7 +288,7 @@ reader.wrap(context.incomingPacket, 0, packetBytes);
 
     private void receiveDataPacket(PacketType type, ByteReader reader, long nowNs) {
         Acknowledgement acknowledgement = context.incomingAcknowledgement;
-acknowledgement.readFields(reader);
+        acknowledgement.readFields(reader);
         peerLossLevel = acknowledgement.lossLevel;
         retransmitSegments(sendWindow.applyAcknowledgement(acknowledgement, nowNs), nowNs);
         if (selectRedundancyLevel() != LossLevel.NONE) {
@@ -363,7 +363,8 @@ acknowledgement.readFields(reader);
             if (parityEncoder == null) {
                 parityEncoder = new ParityEncoder();
             }
-            if (parityEncoder.addSegment(segment.copySegment(), level, singleSegmentWrite, sendQueue.isEmpty(), nowNs)) {
+            if (parityEncoder.addSegment(
+                    segment.copySegment(), level, singleSegmentWrite, sendQueue.isEmpty(), nowNs)) {
                 sendParity(parityEncoder.takeParity(), nowNs);
             }
         }
@@ -449,7 +450,7 @@ acknowledgement.readFields(reader);
         clearParityGroup();
 
         repeatOverWebSocket();
-sendWindow.clearSegments();
+        sendWindow.clearSegments();
         flushMessages(context.clock.nanoTime());
         owner.onFallback();
     }

@@ -45,6 +45,8 @@ final class JdkGcm {
 
     private void initializeCipher(int mode, byte[] datagram) throws GeneralSecurityException {
         cipher.init(
-                mode, key, new GCMParameterSpec(PacketCipher.TAG_BYTES * Byte.SIZE, datagram, 0, PacketCipher.HEADER_BYTES));
+                mode,
+                key,
+                new GCMParameterSpec(PacketCipher.TAG_BYTES * Byte.SIZE, datagram, 0, PacketCipher.HEADER_BYTES));
     }
 }

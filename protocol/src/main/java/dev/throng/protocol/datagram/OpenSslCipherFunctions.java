@@ -64,7 +64,8 @@ final class OpenSslCipherFunctions {
 
     /** Returns null if the library or the cipher is unavailable, or if native access is denied. */
     static @Nullable Table findFunctions(String cipherName) {
-        if (!Boolean.parseBoolean(System.getProperty(PROPERTY, "true")) || ValueLayout.ADDRESS.byteSize() != Long.BYTES) {
+        if (!Boolean.parseBoolean(System.getProperty(PROPERTY, "true"))
+                || ValueLayout.ADDRESS.byteSize() != Long.BYTES) {
             return null;
         }
         try (var arena = Arena.ofConfined()) {
@@ -72,13 +73,21 @@ final class OpenSslCipherFunctions {
             callFunction(library, "OPENSSL_init_crypto", OPENSSL_INIT_NO_ATEXIT, 0L);
             // The cipher is never freed, which keeps its provider loaded.
             long cipher = callFunction(
-                    library, "EVP_CIPHER_fetch", 0L, arena.allocateFrom(cipherName).address(), 0L);
+                    library,
+                    "EVP_CIPHER_fetch",
+                    0L,
+                    arena.allocateFrom(cipherName).address(),
+                    0L);
             if (cipher == 0) {
                 return null;
             }
             long provider = callFunction(library, "EVP_CIPHER_get0_provider", cipher);
             long algorithms = callFunction(
-                    library, "OSSL_PROVIDER_query_operation", provider, OSSL_OP_CIPHER, arena.allocate(JAVA_INT).address());
+                    library,
+                    "OSSL_PROVIDER_query_operation",
+                    provider,
+                    OSSL_OP_CIPHER,
+                    arena.allocate(JAVA_INT).address());
             Map<Integer, Long> addressesById = readFunctions(algorithms, cipherName);
             return addressesById.keySet().containsAll(REQUIRED_IDS)
                     ? new Table(callFunction(library, "OSSL_PROVIDER_get0_provider_ctx", provider), addressesById)
@@ -95,7 +104,8 @@ final class OpenSslCipherFunctions {
         for (long algorithm = algorithms;
                 algorithm != 0 && memory.get(JAVA_LONG, algorithm) != 0 && addressesById.isEmpty();
                 algorithm += ALGORITHM_BYTES) {
-            if (List.of(memory.getString(memory.get(JAVA_LONG, algorithm)).split(":")).contains(cipherName)) {
+            if (List.of(memory.getString(memory.get(JAVA_LONG, algorithm)).split(":"))
+                    .contains(cipherName)) {
                 for (long entry = memory.get(JAVA_LONG, algorithm + IMPLEMENTATION_OFFSET);
                         memory.get(JAVA_INT, entry) != 0;
                         entry += DISPATCH_BYTES) {

@@ -85,7 +85,12 @@ final class OpenSslGcm {
         memory.put(DATAGRAM_OFFSET, datagram, 0, NONCE_BYTES).put(BODY_OFFSET, plaintext, 0, length);
         try {
             requireSuccess((int) Calls.ENCRYPT_INIT.invokeExact(
-                    context, address + KEY_OFFSET, (long) KEY_BYTES, address + DATAGRAM_OFFSET, (long) NONCE_BYTES, 0L));
+                    context,
+                    address + KEY_OFFSET,
+                    (long) KEY_BYTES,
+                    address + DATAGRAM_OFFSET,
+                    (long) NONCE_BYTES,
+                    0L));
             requireSuccess(transformBody(length));
             requireSuccess((int) Calls.GET_PARAMETERS.invokeExact(context, address + PARAMETERS_OFFSET));
         } catch (Throwable e) {

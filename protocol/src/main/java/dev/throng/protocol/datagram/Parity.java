@@ -1,9 +1,9 @@
 package dev.throng.protocol.datagram;
 
-import java.util.Arrays;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.MalformedMessageException;
+import java.util.Arrays;
 import java.util.List;
 
 /** The exclusive or of consecutive segments, padded with zeros, and of their lengths. It restores any one of them. */

@@ -66,8 +66,7 @@ final class ReceiveWindow implements Prefetchable {
             if (slots == null) {
                 slots = new Segment[SLOT_COUNT];
             }
-            slots[getSlotIndex(sequence)] =
-                    new Segment(sequence, Arrays.copyOfRange(bytes, offset, offset + length));
+            slots[getSlotIndex(sequence)] = new Segment(sequence, Arrays.copyOfRange(bytes, offset, offset + length));
             receivedBits |= 1L << distance;
         }
         while ((receivedBits & 1) != 0) {

@@ -57,8 +57,7 @@ final class SendWindow implements Prefetchable {
     }
 
     boolean isFull() {
-        return segmentCount >= DatagramFormat.WINDOW_SEGMENT_COUNT
-                || unacknowledgedBytes >= congestion.getLimitBytes();
+        return segmentCount >= DatagramFormat.WINDOW_SEGMENT_COUNT || unacknowledgedBytes >= congestion.getLimitBytes();
     }
 
     /** Returns the round trip without queueing. */

@@ -31,7 +31,8 @@ class PacketCipherTest {
             var decrypted = new byte[length];
 
             assertThat(datagram).isEqualTo(encryptPacket(new PacketCipher(key), plaintext));
-            assertThat(cipher.decryptPacket(datagram, datagram.length, decrypted)).isEqualTo(length);
+            assertThat(cipher.decryptPacket(datagram, datagram.length, decrypted))
+                    .isEqualTo(length);
             assertThat(decrypted).isEqualTo(plaintext);
         }
     }
@@ -51,7 +52,8 @@ class PacketCipherTest {
         }
         var otherCipher = new PacketCipher(generateBytes(DatagramOffer.KEY_BYTES), openSsl);
 
-        assertThat(otherCipher.decryptPacket(datagram, datagram.length, decrypted)).isEqualTo(-1);
+        assertThat(otherCipher.decryptPacket(datagram, datagram.length, decrypted))
+                .isEqualTo(-1);
         assertThat(decrypted).containsOnly(0);
         assertThat(cipher.decryptPacket(datagram, datagram.length, decrypted)).isEqualTo(40);
     }
@@ -74,6 +76,7 @@ class PacketCipherTest {
 
     private static byte[] encryptPacket(PacketCipher cipher, byte[] plaintext) {
         var datagram = new byte[2 * DatagramFormat.MAX_DATAGRAM_BYTES];
-        return Arrays.copyOf(datagram, cipher.encryptPacket(7, plaintext.length, plaintext, plaintext.length, datagram));
+        return Arrays.copyOf(
+                datagram, cipher.encryptPacket(7, plaintext.length, plaintext, plaintext.length, datagram));
     }
 }

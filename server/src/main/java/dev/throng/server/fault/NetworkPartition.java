@@ -29,6 +29,11 @@ public final class NetworkPartition {
         updateGate(channel);
     }
 
+    /** A caller that bypasses the pipeline must not read while this is true. */
+    public boolean isInboundBlocked() {
+        return inboundBlocked;
+    }
+
     /** A caller that bypasses the pipeline must not write while this is true. */
     public boolean isOutboundBlocked() {
         return outboundBlocked || sendDelayMs > 0;

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,13 @@ final class BatchingIoHandler implements IoHandler {
                 && CURRENT.get().handlesByDescriptor.get(socket.fd()) instanceof SocketHandle handle) {
             handle.pipeline = channel.pipeline();
             handle.receiver = receiver;
+        }
+    }
+
+    /** Lets {@code reader} read a socket whenever it is readable. If it returns false, Netty reads. Call it on the socket's thread. */
+    static void setReader(FileDescriptor descriptor, BooleanSupplier reader) {
+        if (CURRENT.get().handlesByDescriptor.get(descriptor) instanceof SocketHandle handle) {
+            handle.reader = reader;
         }
     }
 
@@ -119,6 +127,9 @@ final class BatchingIoHandler implements IoHandler {
 
         ClientConnection.@Nullable Handler receiver;
 
+        @Nullable
+        BooleanSupplier reader;
+
         SocketHandle(EpollIoHandle channelHandle) {
             this.channelHandle = channelHandle;
             descriptor = channelHandle.fd();
@@ -131,7 +142,11 @@ final class BatchingIoHandler implements IoHandler {
 
         @Override
         public void handle(IoRegistration registration, IoEvent event) {
-            if (pipeline == null || !((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN)) {
+            boolean onlyReadable = ((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN);
+            if (onlyReadable && reader != null && reader.getAsBoolean()) {
+                return;
+            }
+            if (pipeline == null || !onlyReadable) {
                 channelHandle.handle(registration, event);
                 return;
             }

@@ -5,7 +5,6 @@ import dev.throng.gateway.ClientConnection;
 import dev.throng.gateway.datagram.DatagramServer;
 import dev.throng.protocol.client.SessionLimits;
 import io.netty.channel.Channel;
-import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,7 +30,7 @@ public final class SessionThread {
 
     private final IntSupplier sessionCount;
     private final AtomicInteger socketCount = new AtomicInteger();
-    private final DatagramServer<InetSocketAddress> disabledDatagrams =
+    private final DatagramServer<UdpAddress> disabledDatagrams =
             new DatagramServer<>(System::nanoTime, new SecureRandom(), 0, null, (_, _, _) -> {});
     private volatile @Nullable UdpSocket udpSocket;
 
@@ -56,7 +55,7 @@ public final class SessionThread {
     }
 
     /** Use the result only on this thread. */
-    public DatagramServer<InetSocketAddress> getDatagramServer() {
+    public DatagramServer<UdpAddress> getDatagramServer() {
         UdpSocket socket = udpSocket;
         return socket == null ? disabledDatagrams : socket.getServer();
     }
@@ -68,7 +67,7 @@ public final class SessionThread {
 
     void setUdpSocket(UdpSocket socket) {
         udpSocket = socket;
-        loop.execute(() -> loop.setSocketFlusher(socket::flushDatagrams));
+        loop.execute(socket::start);
     }
 
     /** Requests a cycle for a message or a datagram that has been delivered. */

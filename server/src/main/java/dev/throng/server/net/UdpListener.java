@@ -41,9 +41,6 @@ public final class UdpListener {
 
     private static final int DATAGRAMS_PER_READ = 64;
 
-    /** A cycle can read two ticks' inputs of a full thread. */
-    private static final int DATAGRAMS_PER_CYCLE = 4800;
-
     /** The classic BPF instructions {@code BPF_LD | BPF_B | BPF_ABS} and {@code BPF_RET | BPF_A}. */
     private static final short BPF_LOAD_BYTE = 0x30;
 
@@ -80,7 +77,18 @@ public final class UdpListener {
                 publicAddress, new DatagramServer.PublicAddress(bound.getHostString(), bound.getPort()));
         for (int index = 0; index < threads.size(); index++) {
             Channel channel = socketPerThread && index > 0 ? bindChannel(threads, index, sockets, bound, true) : first;
-            threads.get(index).setUdpSocket(new UdpSocket(threads.get(index), index, channel, offered));
+            threads.get(index)
+                    .setUdpSocket(new UdpSocket(
+                            threads.get(index),
+                            index,
+                            channel,
+                            socketPerThread || threads.size() == 1,
+                            sockets.partition(),
+                            offered));
+        }
+        if (!threads.getFirst().getDatagramServer().usesOpenSsl()) {
+            LOG.info(
+                    "The JDK encrypts datagrams. OpenSSL 3 (libcrypto.so.3) would save a tenth of a session's CPU time");
         }
         return bound.getPort();
     }
@@ -103,9 +111,8 @@ public final class UdpListener {
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new FixedRecvByteBufAllocator(datagramsPerRead * DatagramFormat.MAX_DATAGRAM_BYTES)
-                                .maxMessagesPerRead(DATAGRAMS_PER_CYCLE))
-                .handler(sockets.createInitializer(
-                        channel -> channel.pipeline().addLast(new Dispatcher(threads, threads.get(threadIndex)))));
+                                .maxMessagesPerRead(UdpSocket.DATAGRAMS_PER_CYCLE))
+                .handler(sockets.createInitializer(channel -> channel.pipeline().addLast(new Dispatcher(threads))));
         if (Epoll.isAvailable()) {
             // The payload size makes Netty read with recvmmsg.
             bootstrap
@@ -148,12 +155,10 @@ public final class UdpListener {
     /** Passes each datagram to the thread that its first byte names. */
     private static final class Dispatcher extends SimpleChannelInboundHandler<DatagramPacket> {
         private final List<SessionThread> threads;
-        private final SessionThread readingThread;
 
-        Dispatcher(List<SessionThread> threads, SessionThread readingThread) {
+        Dispatcher(List<SessionThread> threads) {
             super(DatagramPacket.class);
             this.threads = threads;
-            this.readingThread = readingThread;
         }
 
         @Override
@@ -164,14 +169,6 @@ public final class UdpListener {
                     threadIndex < threads.size() ? threads.get(threadIndex).findUdpSocket() : null;
             if (socket != null) {
                 socket.receiveDatagram(packet.sender(), content);
-            }
-        }
-
-        @Override
-        public void channelReadComplete(ChannelHandlerContext context) {
-            UdpSocket socket = readingThread.findUdpSocket();
-            if (socket != null) {
-                socket.onReadComplete();
             }
         }
 
