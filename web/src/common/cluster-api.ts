@@ -11,6 +11,8 @@ export interface NodeDescriptor {
   nodeId: number;
   bootNonce: number | string;
   failureDomain: string;
+  /** Empty for a node without a gateway. */
+  clientAddress: string;
   adminAddress: string;
   capacity: number;
 }
@@ -102,7 +104,18 @@ export interface WorldMap {
   regions: MapRegion[];
 }
 
-const REQUEST_TIMEOUT_MS = 5_000;
+/** The fields are in docs/settings.md. */
+export interface Settings extends Record<string, unknown> {
+  version: number;
+}
+
+const READ_TIMEOUT_MS = 5_000;
+/** A node waits 10 s for a commit, and then says so. */
+const WRITE_TIMEOUT_MS = 15_000;
+
+export function getRoleName(server: NodeDescriptor): "node" | "gateway" {
+  return server.capacity > 0 ? "node" : "gateway";
+}
 
 export class UnauthorizedError extends Error {}
 
@@ -118,7 +131,22 @@ export class AdminApi {
 
   /** `avatarId` 0 selects a random avatar. */
   createLoginToken(avatarId: number): Promise<{ token: string; gatewayAddresses: string[] }> {
-    return sendRequest(new URL("api/tokens", this.baseUrl), "admin", this.adminToken, { avatarId });
+    return sendRequest(
+      new URL("api/tokens", this.baseUrl),
+      "admin",
+      this.adminToken,
+      "POST",
+      JSON.stringify({ avatarId }),
+    );
+  }
+
+  fetchSettings(): Promise<Settings> {
+    return sendRequest(new URL("api/settings", this.baseUrl), "admin", this.adminToken);
+  }
+
+  /** `patch` is JSON text, which the server validates. */
+  changeSettings(patch: string): Promise<Settings> {
+    return sendRequest(new URL("api/settings", this.baseUrl), "admin", this.adminToken, "PATCH", patch);
   }
 }
 
@@ -126,18 +154,29 @@ export function fetchWorldMap(baseUrl: string, loginToken: string): Promise<Worl
   return sendRequest(new URL("api/map", baseUrl), "login", loginToken);
 }
 
-async function sendRequest<T>(url: URL, tokenKind: "admin" | "login", token: string, body?: object): Promise<T> {
+/** Every error has a message for a person. */
+async function sendRequest<T>(
+  url: URL,
+  tokenKind: "admin" | "login",
+  token: string,
+  method = "GET",
+  body?: string,
+): Promise<T> {
+  const wrongToken = new UnauthorizedError(`Wrong token: the server rejected the ${tokenKind} token.`);
+  // `fetch` would throw for a header with other characters.
+  if (!/^[!-~]*$/.test(token)) throw wrongToken;
   const response = await fetch(url, {
-    method: body ? "POST" : "GET",
+    method,
     headers: { Authorization: `Bearer ${token}`, ...(body && { "Content-Type": "application/json" }) },
-    body: body && JSON.stringify(body),
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    body,
+    signal: AbortSignal.timeout(method === "GET" ? READ_TIMEOUT_MS : WRITE_TIMEOUT_MS),
+  }).catch((cause: unknown) => {
+    throw new Error(`The server at ${url.host} does not answer.`, { cause });
   });
-  if (response.status === 401 || response.status === 403) {
-    throw new UnauthorizedError(`The server rejected the ${tokenKind} token.`);
-  }
+  if (response.status === 401 || response.status === 403) throw wrongToken;
   if (!response.ok) {
-    throw new Error(`${url.pathname} returned status=${response.status}`);
+    const { error } = (await response.json().catch(() => ({}))) as { error?: string };
+    throw new Error(error ?? `The server at ${url.host} answered with status ${response.status}.`);
   }
   return (await response.json()) as T;
 }

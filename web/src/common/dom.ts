@@ -13,8 +13,13 @@ export function createElement<Tag extends keyof HTMLElementTagNameMap>(
 export function createButton(label: string, onClick: () => void): HTMLButtonElement {
   const button = createElement("button", "", label);
   button.type = "button";
-  button.addEventListener("click", onClick);
+  bindSingleClick(button, onClick);
   return button;
+}
+
+/** Ignores the second click of a double click, which would repeat an action or hit a button that has just moved there. */
+export function bindSingleClick(button: HTMLElement, onClick: () => unknown): void {
+  button.addEventListener("click", (event) => event.detail < 2 && onClick());
 }
 
 export function getElement<T extends HTMLElement = HTMLElement>(id: string): T {

@@ -1,11 +1,15 @@
 import type { ClusterReport, NodeDescriptor, NodeStatus, Rectangle, WorldStatus } from "../common/cluster-api.js";
+import { formatCount } from "../common/dom.js";
 import { listShards, type Shard } from "../common/regions.js";
+import { HealthTracker } from "./health-tracker.js";
 
 export const MAX_SAMPLE_COUNT = 300;
 export const MAX_EVENT_COUNT = 2_000;
 const COMMIT_QUORUM = 3;
 const TICK_MS = 50;
 const BUSY_LOAD_FRACTION = 0.85;
+/** Gossip reports a shard as unavailable about 3 s after its leader has stopped reporting it. */
+const MISSING_SHARD_RETENTION_MS = 10_000;
 
 export type Severity = "healthy" | "warning" | "critical";
 
@@ -15,6 +19,9 @@ export interface NodeRow {
   severity: Severity;
   load: number;
   sessionCount: number;
+  acceptsPlayers: boolean;
+  /** The oldest version among the shards that a running node leads. */
+  settingsVersion: number | undefined;
   tickMs: number;
   skewMs: number;
   shards: Shard[];
@@ -31,14 +38,10 @@ export interface Sample {
 
 export interface TimelineEvent {
   timeMs: number;
-  kind: "split" | "merge" | "refusal";
+  kind: "split" | "merge" | "refusal" | "fault" | "recovery" | "operation";
   summary: string;
   reason: string;
   bounds?: Rectangle;
-}
-
-export function getRoleName(server: NodeDescriptor): "node" | "gateway" {
-  return server.capacity > 0 ? "node" : "gateway";
 }
 
 export function getReplicaSeverity(shard: Shard): Severity {
@@ -56,13 +59,15 @@ export class ClusterModel {
   events: TimelineEvent[] = [];
   /** The latest status of each node, kept while it is unreachable so that its return repeats no event. */
   private readonly statuses = new Map<number, WorldStatus>();
+  private readonly reportTimesByShardId = new Map<number, number>();
+  private readonly health = new HealthTracker();
   private previousTimeMs = 0;
 
   update(report: ClusterReport): void {
     const timeMs = report.generatedAtMs;
     if (timeMs === this.previousTimeMs) return;
     const worlds = report.nodes.map(({ world }) => world);
-    this.shards = listShards(report);
+    this.updateShards(listShards(report), timeMs);
     this.nodes = this.createRows(report.nodes, report.unreachableNodes);
     this.gateways = this.createRows(report.gateways, report.unreachableGateways);
 
@@ -77,7 +82,8 @@ export class ClusterModel {
     });
     if (this.samples.length > MAX_SAMPLE_COUNT) this.samples.shift();
 
-    this.events = [...worlds.flatMap((status) => this.listNewEvents(status, timeMs)), ...this.events]
+    const healthEvents = this.health.listChanges(report, this.shards);
+    this.events = [...healthEvents, ...worlds.flatMap((status) => this.listNewEvents(status, timeMs)), ...this.events]
       .sort((left, right) => right.timeMs - left.timeMs)
       .slice(0, MAX_EVENT_COUNT);
     worlds.forEach((status) => this.statuses.set(status.node.nodeId, status));
@@ -87,6 +93,32 @@ export class ClusterModel {
   /** Sums a counter over the latest status of every node. A node's counters restart with its process. */
   sumCounter(name: string): number {
     return [...this.statuses.values()].reduce((sum, status) => sum + (status.counters[name] ?? 0), 0);
+  }
+
+  /** Lists what stops players from playing. */
+  listOutages(): string[] {
+    const frozen = this.shards.filter((shard) => shard.unavailable);
+    const avatarCount = frozen.reduce((sum, shard) => sum + (shard.home ? 0 : shard.avatarCount), 0);
+    const outages: string[] = [];
+    if (frozen.length > 0) {
+      const suffix = frozen.some((shard) => shard.home) ? ", and logins fail" : "";
+      outages.push(
+        `${frozen.length} shards cannot commit: about ${formatCount(avatarCount)} avatars are frozen${suffix}`,
+      );
+    }
+    if (![...this.nodes, ...this.gateways].some((row) => row.acceptsPlayers))
+      outages.push("No gateway is in service: nobody can connect");
+    return outages;
+  }
+
+  /** A shard whose leader has just failed is in no report, and keeps its last figures without healthy replicas. */
+  private updateShards(reported: Shard[], timeMs: number): void {
+    reported.forEach((shard) => this.reportTimesByShardId.set(shard.shardId, timeMs));
+    const missing = this.shards.filter(({ shardId }) => {
+      const ageMs = timeMs - this.reportTimesByShardId.get(shardId)!;
+      return ageMs > 0 && ageMs < MISSING_SHARD_RETENTION_MS;
+    });
+    this.shards = [...reported, ...missing.map((shard) => ({ ...shard, healthyNodeIds: [] }))];
   }
 
   private findPreviousStatus({ node }: WorldStatus): WorldStatus | undefined {
@@ -150,6 +182,8 @@ export class ClusterModel {
       severity,
       load,
       sessionCount,
+      acceptsPlayers: node.clientAddress !== "" && !status.draining,
+      settingsVersion: status.counters.settingsVersion,
       tickMs,
       skewMs: Math.max(0, status.maxNeighbourSkewMicros) / 1000,
       shards,
@@ -158,7 +192,18 @@ export class ClusterModel {
 }
 
 function createUnreachableRow(node: NodeDescriptor): NodeRow {
-  return { node, state: "down", severity: "critical", load: 0, sessionCount: 0, tickMs: 0, skewMs: 0, shards: [] };
+  return {
+    node,
+    state: "down",
+    severity: "critical",
+    load: 0,
+    sessionCount: 0,
+    acceptsPlayers: false,
+    settingsVersion: undefined,
+    tickMs: 0,
+    skewMs: 0,
+    shards: [],
+  };
 }
 
 function filterUnseen<T extends { index: number }>(items: T[], seenItems: T[] = []): T[] {

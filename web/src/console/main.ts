@@ -8,6 +8,7 @@ import { WORLD_BOUNDS } from "./map-viewport.js";
 import { renderMetricTiles } from "./metric-tiles.js";
 import { createReplicaDots, NodePanel } from "./node-panel.js";
 import { RegionMap } from "./region-map.js";
+import { SettingsDialog } from "./settings-dialog.js";
 import { TimelinePanel } from "./timeline-panel.js";
 
 const POLL_INTERVAL_MS = 1_000;
@@ -23,8 +24,13 @@ const map = new RegionMap(getElement("map"), {
 });
 const timeline = new TimelinePanel((bounds) => map.showBounds(bounds));
 const nodePanel = new NodePanel(({ shards }) => showBusiestShard(shards));
+const settingsDialog = new SettingsDialog(createApi);
 let selectedShardId: number | undefined;
 let otherNodes: NodeDescriptor[] = [];
+
+function createApi(): AdminApi {
+  return new AdminApi(location.href, storedToken.load());
+}
 
 function showBusiestShard(shards: Shard[]): void {
   const busiest = shards.filter((shard) => shard.area.length > 0).sort((a, b) => b.avatarCount - a.avatarCount)[0];
@@ -54,13 +60,8 @@ function createDetails(shard: Shard): HTMLElement[] {
 }
 
 function renderOutage(): void {
-  const shards = model.shards.filter((shard) => shard.unavailable);
-  const avatarCount = shards.reduce((sum, shard) => sum + (shard.home ? 0 : shard.avatarCount), 0);
-  const text = `${shards.length} shards cannot commit: about ${formatCount(avatarCount)} avatars are frozen`;
-  Object.assign(getElement("outage"), {
-    hidden: shards.length === 0,
-    textContent: shards.some((shard) => shard.home) ? `${text}, and logins fail` : text,
-  });
+  const outages = model.listOutages();
+  Object.assign(getElement("outage"), { hidden: outages.length === 0, textContent: outages.join(". ") });
 }
 
 function showConnection(className: string, text: string): void {
@@ -82,7 +83,7 @@ function offerOtherNodes(adminToken: string): void {
 async function pollCluster(): Promise<void> {
   const adminToken = storedToken.load();
   try {
-    const report = await new AdminApi(location.href, adminToken).fetchCluster();
+    const report = await createApi().fetchCluster();
     model.update(report);
     otherNodes = report.nodes.map(({ world }) => world.node).filter((node) => node.adminAddress !== location.origin);
     showConnection("healthy", "● live");
@@ -90,11 +91,13 @@ async function pollCluster(): Promise<void> {
     renderOutage();
     nodePanel.update([...model.nodes, ...model.gateways]);
     timeline.update(model.events);
+    settingsDialog.updateProgress(model.nodes);
     selectShard(selectedShardId);
   } catch (error) {
     if (error instanceof UnauthorizedError) {
       getElement("login").hidden = false;
       getElement("login-error").textContent = adminToken && error.message;
+      getElement<HTMLInputElement>("admin-token").value = "";
       return;
     }
     showConnection("critical", `○ data is out of date: ${getErrorMessage(error)}`);
@@ -105,7 +108,7 @@ async function pollCluster(): Promise<void> {
 
 async function openViewer(): Promise<void> {
   try {
-    const { token } = await new AdminApi(location.href, storedToken.load()).createLoginToken(0);
+    const { token } = await createApi().createLoginToken(0);
     // Without noopener, the new tab would get a copy of this tab's session storage, with the admin token.
     open(`./#login=${token}`, "_blank", "noopener");
   } catch (error) {
@@ -121,7 +124,7 @@ followButton.addEventListener("click", () => map.setFollowing(followButton.ariaP
 getElement("show-world").addEventListener("click", () => map.showBounds(WORLD_BOUNDS));
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
-  storedToken.store(getElement<HTMLInputElement>("admin-token").value.trim());
+  storedToken.store(getElement<HTMLInputElement>("admin-token").value);
   getElement("login").hidden = true;
   void pollCluster();
 });

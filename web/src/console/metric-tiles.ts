@@ -1,5 +1,5 @@
 import { createElement, formatCount, prepareCanvas } from "../common/dom.js";
-import { type ClusterModel, getReplicaSeverity, type Sample } from "./cluster-model.js";
+import { type ClusterModel, getReplicaSeverity, type NodeRow, type Sample } from "./cluster-model.js";
 
 interface Metric {
   key: keyof Sample;
@@ -26,8 +26,9 @@ const METRICS: Metric[] = [
     key: "upNodeCount",
     title: "Nodes up",
     color: "#43d9a3",
-    getDetail: ({ nodes, shards }) =>
-      `${nodes.filter((row) => row.state === "down").length} down, ` +
+    getDetail: ({ nodes, gateways, shards }) =>
+      `${countDown(nodes)} down, ` +
+      (gateways.length > 0 ? `${countDown(gateways)} of ${gateways.length} gateways down, ` : "") +
       `${shards.filter((shard) => getReplicaSeverity(shard) !== "healthy").length} shards degraded`,
   },
   {
@@ -49,6 +50,10 @@ const METRICS: Metric[] = [
     getDetail: (model) => `${formatCount(model.sumCounter("refusals"))} total`,
   },
 ];
+
+function countDown(rows: NodeRow[]): number {
+  return rows.filter((row) => row.state === "down").length;
+}
 
 export function renderMetricTiles(container: HTMLElement, model: ClusterModel): void {
   container.replaceChildren(

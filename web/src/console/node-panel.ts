@@ -1,6 +1,7 @@
+import { getRoleName } from "../common/cluster-api.js";
 import { createElement, formatCount, getElement, updateChildren } from "../common/dom.js";
 import type { Shard } from "../common/regions.js";
-import { getRoleName, type NodeRow } from "./cluster-model.js";
+import type { NodeRow } from "./cluster-model.js";
 
 const MAX_ROW_COUNT = 100;
 const SEVERITY_RANKS = { critical: 2, warning: 1, healthy: 0 };

@@ -5,7 +5,7 @@ import type { TimelineEvent } from "./cluster-model.js";
 const MAX_ROW_COUNT = 200;
 const timeFormat = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
 
-/** The newest splits, merges and refusals, each with its reason. */
+/** The newest events, each with its reason. */
 export class TimelinePanel {
   private readonly list = getElement("timeline");
   private readonly kind = getElement<HTMLSelectElement>("timeline-kind");

@@ -1,9 +1,11 @@
 import "./viewer.css";
 import { login, type Position, type ThrongClient, WORLD_SIZE } from "../client/index.js";
-import { fetchWorldMap, type MapRegion, UnauthorizedError } from "../common/cluster-api.js";
+import { fetchWorldMap, UnauthorizedError } from "../common/cluster-api.js";
 import { getElement, getErrorMessage } from "../common/dom.js";
 import { FragmentToken } from "../common/fragment-token.js";
-import { findCrowdBounds, getCentre } from "../common/regions.js";
+import { findCrowdPosition, MapSource } from "./map-source.js";
+import { CLOSE_TEXTS } from "./player-text.js";
+import { Stage } from "./stage.js";
 import { Viewer } from "./viewer.js";
 
 declare global {
@@ -13,67 +15,88 @@ declare global {
   }
 }
 
+/** Set while the page reloads for another session. A viewer serves only one. */
+const REJOIN_KEY = "throng.rejoin";
+
 const query = new URLSearchParams(location.search);
 const loginToken = new FragmentToken("login");
+const tokenInput = getElement<HTMLInputElement>("login-token");
 const joinButton = getElement<HTMLButtonElement>("join");
+let stage: Stage | undefined;
 
 function showLoginMessage(className: string, text: string): void {
   getElement("login").hidden = false;
   Object.assign(getElement("login-message"), { className, textContent: text });
 }
 
-function findCrowdPosition(regions: MapRegion[]): Position {
-  const bounds = findCrowdBounds(regions);
-  const centre = bounds ? getCentre(bounds) : { x: WORLD_SIZE / 2, y: WORLD_SIZE / 2 };
-  const scatter = (value: number) => Math.max(0, Math.min(WORLD_SIZE, Math.round(value + (Math.random() - 0.5) * 600)));
-  return { x: scatter(centre.x), y: scatter(centre.y), z: 0 };
+function showFailure(text: string, tokenRejected: boolean): void {
+  if (tokenRejected) loginToken.store((tokenInput.value = ""));
+  getElement("token-field").hidden = loginToken.load() !== "";
+  showLoginMessage("critical", text);
+  joinButton.disabled = false;
 }
 
 function findRequestedSpawn(): Position | undefined {
-  const readCentimetres = (name: string) => Math.round(Number(query.get(name)) * 100);
-  return query.has("x") && query.has("y") ? { x: readCentimetres("x"), y: readCentimetres("y"), z: 0 } : undefined;
+  if (!query.has("x") || !query.has("y")) return undefined;
+  const readCentimetres = (name: string) => {
+    const value = Math.round(Number(query.get(name)) * 100);
+    if (value >= 0 && value <= WORLD_SIZE) return value;
+    throw new Error(`The link's ${name} must be a number of metres from 0 to ${WORLD_SIZE / 100}.`);
+  };
+  return { x: readCentimetres("x"), y: readCentimetres("y"), z: 0 };
 }
 
 async function joinWorld(token: string): Promise<void> {
   const { gatewayAddresses, regions } = await fetchWorldMap(location.href, token);
-  const fetchRegions = async () => (await fetchWorldMap(location.href, token)).regions;
+  if (gatewayAddresses.length === 0) throw new Error("No server accepts players now. Try again in a moment.");
   const requestedSpawn = findRequestedSpawn();
   const spawn = requestedSpawn ?? findCrowdPosition(regions);
+  // Without WebGL this throws, before the login can end another session of the avatar.
+  const readyStage = (stage ??= new Stage(getElement("scene")));
   const client = login({ gatewayAddresses, getToken: () => token, spawn, preferSavedPosition: !requestedSpawn });
-  try {
-    new Viewer(client, { fetchRegions, findCrowdPosition: async () => findCrowdPosition(await fetchRegions()) });
-  } catch (error) {
-    client.close();
-    throw error;
-  }
+  let gatewayNodeId = 0;
   window.throngClient = client;
   client.addListener({
+    onGatewayChange: (nodeId) => (gatewayNodeId = nodeId),
     onLoggedIn() {
+      new Viewer(client, readyStage, new MapSource(token, regions), gatewayNodeId);
       getElement("login").hidden = true;
       getElement("panels").hidden = false;
     },
-    onConnectionFailure(address, detail) {
-      if (!client.getState()) showLoginMessage("warning", `Retrying. ${address}: ${detail}`);
+    onConnectionFailure(address) {
+      if (!client.getState()) showLoginMessage("warning", `The server at ${address} does not answer. Still trying…`);
     },
     onClosed(reason, detail) {
-      showLoginMessage("critical", `The session has ended (${reason}). ${detail}`);
-      joinButton.disabled = false;
-      joinButton.textContent = "Reload";
+      console.info(`The session ended with reason=${reason}: ${detail}`);
+      if (client.getState()) joinButton.textContent = "Join again";
+      showFailure(
+        `${client.getState() ? "The session has ended. " : ""}${CLOSE_TEXTS[reason]}`,
+        reason === "UNAUTHORIZED",
+      );
     },
   });
+}
+
+function startJoining(): void {
+  if (loginToken.load() === "") return showFailure("Open your login link, or paste it here.", false);
+  if (window.throngClient?.getState()) {
+    sessionStorage.setItem(REJOIN_KEY, "true");
+    return location.reload();
+  }
+  joinButton.disabled = true;
+  showLoginMessage("muted", "Joining…");
+  joinWorld(loginToken.load()).catch((error: unknown) =>
+    showFailure(getErrorMessage(error), error instanceof UnauthorizedError),
+  );
 }
 
 getElement("token-field").hidden = loginToken.load() !== "";
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
-  if (window.throngClient) return location.reload();
-  const typedToken = getElement<HTMLInputElement>("login-token").value.trim();
-  if (typedToken) loginToken.store(typedToken);
-  joinButton.disabled = true;
-  showLoginMessage("muted", "Joining…");
-  joinWorld(loginToken.load()).catch((error: unknown) => {
-    if (error instanceof UnauthorizedError) getElement("token-field").hidden = false;
-    showLoginMessage("critical", getErrorMessage(error));
-    joinButton.disabled = false;
-  });
+  if (tokenInput.value.trim() !== "") loginToken.store(tokenInput.value);
+  startJoining();
 });
+if (sessionStorage.getItem(REJOIN_KEY)) {
+  sessionStorage.removeItem(REJOIN_KEY);
+  startJoining();
+}

@@ -1,84 +1,53 @@
-import type { Action, ActionStatus, EntityEvent, EntityView, ThrongClient, Trade } from "../client/index.js";
-import { createButton, createElement, getElement, getErrorMessage, updateChildren } from "../common/dom.js";
+import { MAX_AVATAR_ID, MAX_PIN_COUNT, type ThrongClient } from "../client/index.js";
+import { bindSingleClick, createButton, getElement, updateChildren } from "../common/dom.js";
 import { ClickGuard } from "./click-guard.js";
+import { appendLog } from "./message-log.js";
 import type { Player } from "./player.js";
+import { RequestPanel } from "./request-panel.js";
 
-const MAX_LOG_LINE_COUNT = 100;
-const MAX_INVITATION_COUNT = 5;
 const PUSH_DISTANCE = 150;
 
-/** Chat, the group, the inventory, trades, and actions on the selected entity. */
+/** The group, the inventory, and actions on the selected entity. */
 export class SocialPanel {
   private readonly targetInput = getElement<HTMLInputElement>("target");
+  private readonly toggle = getElement("social-toggle");
   private readonly pinnedIds = new Set<number>();
   private readonly clickGuard = new ClickGuard();
-  private invitations: { groupId: number; inviterId: number }[] = [];
+  private readonly requests: RequestPanel;
   private selectedItemId = 0;
 
   constructor(
     private readonly client: ThrongClient,
     private readonly player: Player,
   ) {
-    client.addListener({ onUpdate: (entity, events) => events.forEach((event) => this.onEvent(entity, event)) });
-    const handlers: Record<string, () => unknown> = {
-      invite: () => this.inviteTarget(),
-      offer: () =>
-        this.perform({
-          type: "OfferTrade",
-          targetId: this.getTargetId(),
-          itemId: this.selectedItemId,
-          requestedItemId: 0,
-        }),
-      push: () => this.pushTarget(),
-      pickup: () => this.perform({ type: "Pickup", targetId: this.getTargetId() }),
-      pin: () => this.togglePin(),
-      drop: () => this.perform({ type: "Drop", itemId: this.selectedItemId }),
-      "leave-group": () => this.perform({ type: "LeaveGroup" }),
-    };
-    Object.entries(handlers).forEach(([id, handler]) => getElement(id).addEventListener("click", handler));
-    const chatInput = getElement<HTMLInputElement>("chat-text");
-    getElement("chat").addEventListener("submit", (event) => {
-      event.preventDefault();
-      const groupOnly = getElement<HTMLSelectElement>("chat-audience").value === "group";
-      const text = chatInput.value;
-      chatInput.value = "";
-      chatInput.blur();
-      if (text === "") return;
-      void this.perform({ type: "Chat", groupOnly, text }).then((status) => {
-        if (status !== "OK") chatInput.value ||= text;
-      });
-    });
+    this.requests = new RequestPanel(client, player);
+    this.bindTargetButton("invite", (targetId) => this.inviteAvatar(targetId));
+    this.bindTargetButton("offer", (targetId) =>
+      player.performAction({ type: "OfferTrade", targetId, itemId: this.takeSelectedItemId(), requestedItemId: 0 }),
+    );
+    this.bindTargetButton("push", (targetId) => this.pushAvatar(targetId));
+    this.bindTargetButton("pickup", (targetId) => player.performAction({ type: "Pickup", targetId }));
+    this.bindTargetButton("pin", (targetId) => this.togglePin(targetId));
+    bindSingleClick(getElement("drop"), () =>
+      player.performAction({ type: "Drop", itemId: this.takeSelectedItemId() }),
+    );
+    bindSingleClick(getElement("leave-group"), () => player.performAction({ type: "LeaveGroup" }));
+    this.toggle.addEventListener("click", () => this.setOpen(this.toggle.ariaPressed !== "true"));
   }
 
+  /** Returns the selected entity, or 0. The field accepts an identifier as the page prints it. */
   getTargetId(): number {
-    return Number(this.targetInput.value) || 0;
+    const targetId = Number(/^\s*#?\s*(\d+)\s*$/.exec(this.targetInput.value)?.[1]);
+    return Number.isSafeInteger(targetId) ? targetId : 0;
   }
 
   setTargetId(entityId: number | undefined): void {
     this.targetInput.value = String(entityId ?? "");
-  }
-
-  /** Performs the action, and logs any outcome but success. */
-  async perform(action: Action): Promise<ActionStatus | undefined> {
-    try {
-      const status = await this.player.performAction(action);
-      if (status !== "OK") this.appendLog("warning", `${action.type}: ${formatStatus(status)}`);
-      return status;
-    } catch (error) {
-      this.appendLog("critical", `${action.type}: ${getErrorMessage(error)}`);
-      return undefined;
-    }
-  }
-
-  appendLog(className: string, ...content: (string | Node)[]): void {
-    const log = getElement("log");
-    log.prepend(createElement("li", className, ...content));
-    if (log.childElementCount > MAX_LOG_LINE_COUNT) log.lastElementChild?.remove();
+    this.setOpen(entityId !== undefined);
   }
 
   render(): void {
-    const state = this.client.getState();
-    if (!state) return;
+    const state = this.client.getState()!;
     if (!state.itemIds.includes(this.selectedItemId)) this.selectedItemId = 0;
     const items = state.itemIds.map((itemId) => {
       const button = createButton(String(itemId), () => (this.selectedItemId = itemId));
@@ -90,103 +59,53 @@ export class SocialPanel {
     updateChildren(getElement("members"), members);
     getElement("leave-group").hidden = state.roster.groupId === 0;
     getElement("pin").ariaPressed = String(this.pinnedIds.has(this.getTargetId()));
-    const listGuardedButtons = () => [...getElement("requests").querySelectorAll<HTMLButtonElement>(".guarded")];
-    // A row is kept only if it equals the new one.
-    listGuardedButtons().forEach((button) => (button.disabled = false));
-    updateChildren(getElement("requests"), [
-      ...this.invitations.map(({ groupId, inviterId }) => this.createInvitationRow(groupId, inviterId)),
-      ...state.openTrades.map((trade) => this.createTradeRow(trade, state.avatarId)),
-    ]);
     const itemButtons = [getElement<HTMLButtonElement>("offer"), getElement<HTMLButtonElement>("drop")];
-    this.clickGuard.updateButtons([...itemButtons, ...listGuardedButtons()]);
+    this.clickGuard.updateButtons([...itemButtons, ...this.requests.render(this.selectedItemId)]);
     if (this.selectedItemId === 0) itemButtons.forEach((button) => (button.disabled = true));
   }
 
-  private onEvent(entity: EntityView, event: EntityEvent): void {
-    if (event.type === "Chatted") {
-      this.appendLog(event.groupId === 0 ? "" : "healthy", createElement("b", "", `#${entity.id} `), event.text);
-    } else if (event.type === "Invited") {
-      this.removeInvitation(event.groupId);
-      this.invitations = [...this.invitations, event].slice(-MAX_INVITATION_COUNT);
-    } else if (event.type === "TradeClosed" && event.status === "OK") {
-      this.appendLog("muted", "Trade completed");
-    }
+  /** The panel is always open on a wide screen. */
+  private setOpen(open: boolean): void {
+    this.toggle.ariaPressed = String(open);
   }
 
-  private removeInvitation(groupId: number): void {
-    this.invitations = this.invitations.filter((invitation) => invitation.groupId !== groupId);
+  private takeSelectedItemId(): number {
+    const itemId = this.selectedItemId;
+    this.selectedItemId = 0;
+    this.render();
+    return itemId;
   }
 
-  private createInvitationRow(groupId: number, inviterId: number): HTMLElement {
-    const join = () => {
-      this.removeInvitation(groupId);
-      void this.perform({ type: "JoinGroup", groupId });
-    };
-    const buttons = [
-      createGuardedButton("Join group", join),
-      createButton("Dismiss", () => this.removeInvitation(groupId)),
-    ];
-    return createRequestRow(`${groupId}`, `#${inviterId} invites you`, buttons);
+  private bindTargetButton(id: string, onClick: (targetId: number) => unknown): void {
+    const button = getElement(id);
+    bindSingleClick(button, () => {
+      if (this.getTargetId() !== 0) onClick(this.getTargetId());
+      else appendLog("warning", `${button.textContent}: select ${id === "pickup" ? "an object" : "an avatar"} first`);
+    });
   }
 
-  private createTradeRow(
-    { offererId, offerSequence, receiverId, itemId, requestedItemId }: Trade,
-    ownId: number,
-  ): HTMLElement {
-    const key = `${offererId}:${offerSequence}`;
-    if (offererId === ownId) {
-      const cancel = () => this.perform({ type: "CancelTrade", targetId: receiverId, offerSequence });
-      return createRequestRow(key, `You offer ${itemId} to #${receiverId}`, [createButton("Cancel", cancel)]);
-    }
-    const accept = (givenItemId: number) =>
-      this.perform({ type: "AcceptTrade", offererId, offerSequence, itemId: givenItemId });
-    const decline = () => this.perform({ type: "DeclineTrade", offererId, offerSequence });
-    const buttons = [createGuardedButton("Accept", () => accept(requestedItemId)), createButton("Decline", decline)];
-    const { selectedItemId } = this;
-    if (requestedItemId === 0 && selectedItemId !== 0)
-      buttons.push(createGuardedButton(`Swap for ${selectedItemId}`, () => accept(selectedItemId)));
-    return createRequestRow(key, `#${offererId} offers ${itemId} for ${requestedItemId || "nothing"}`, buttons);
+  private async inviteAvatar(targetId: number): Promise<void> {
+    const { client, player } = this;
+    if (client.getState()?.roster.groupId === 0 && !(await player.performAction({ type: "CreateGroup" }))) return;
+    if (await player.performAction({ type: "InviteToGroup", targetId })) appendLog("muted", `Invited #${targetId}`);
   }
 
-  private async inviteTarget(): Promise<void> {
-    const targetId = this.getTargetId();
-    if (targetId === 0) return this.appendLog("warning", "Invite: no avatar is selected");
-    if (this.client.getState()?.roster.groupId === 0 && (await this.perform({ type: "CreateGroup" })) !== "OK") return;
-    if ((await this.perform({ type: "InviteToGroup", targetId })) === "OK")
-      this.appendLog("muted", `Invited #${targetId}`);
-  }
-
-  private pushTarget(): void {
+  private pushAvatar(targetId: number): void {
     const own = this.client.getState()?.position;
-    const target = this.client.findEntity(this.getTargetId());
+    const target = this.client.findEntity(targetId);
     const angle = own && target ? Math.atan2(target.y - own.y, target.x - own.x) : 0;
     const dx = Math.round(PUSH_DISTANCE * Math.cos(angle));
     const dy = Math.round(PUSH_DISTANCE * Math.sin(angle));
-    void this.perform({ type: "Push", targetId: this.getTargetId(), dx, dy });
+    void this.player.performAction({ type: "Push", targetId, dx, dy });
   }
 
-  private togglePin(): void {
-    const avatarId = this.getTargetId();
-    try {
-      this.client.setPinned(avatarId, !this.pinnedIds.has(avatarId));
-      if (!this.pinnedIds.delete(avatarId)) this.pinnedIds.add(avatarId);
-    } catch (error) {
-      this.appendLog("critical", `Pin: ${getErrorMessage(error)}`);
-    }
+  private togglePin(avatarId: number): void {
+    const pinned = !this.pinnedIds.has(avatarId);
+    if (avatarId > MAX_AVATAR_ID) return appendLog("warning", "Pin: select an avatar first");
+    if (pinned && this.pinnedIds.size === MAX_PIN_COUNT)
+      return appendLog("warning", `Pin: you can pin at most ${MAX_PIN_COUNT} avatars`);
+    this.client.setPinned(avatarId, pinned);
+    if (pinned) this.pinnedIds.add(avatarId);
+    else this.pinnedIds.delete(avatarId);
   }
-}
-
-function createGuardedButton(label: string, onClick: () => void): HTMLButtonElement {
-  return Object.assign(createButton(label, onClick), { className: "guarded" });
-}
-
-/** `key` makes the markup of distinct requests differ, so that a row never keeps another request's handlers. */
-function createRequestRow(key: string, text: string, buttons: HTMLElement[]): HTMLElement {
-  const row = createElement("li", "card row", createElement("span", "", text), ...buttons);
-  row.dataset.key = key;
-  return row;
-}
-
-function formatStatus(status: ActionStatus): string {
-  return status.toLowerCase().replaceAll("_", " ");
 }

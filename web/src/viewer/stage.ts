@@ -20,6 +20,8 @@ export class Stage {
   private readonly camera = new THREE.PerspectiveCamera(55, 1, 0.5, 2 * VIEW_DISTANCE_METRES);
   private readonly renderer: THREE.WebGLRenderer;
   private readonly ground = createGround();
+  /** The latest event of each pressed pointer. */
+  private readonly pointers = new Map<number, PointerEvent>();
 
   constructor(private readonly canvas: HTMLCanvasElement) {
     this.renderer = new THREE.WebGLRenderer({ canvas, antialias: true });
@@ -29,18 +31,21 @@ export class Stage {
     keyLight.position.set(-2, 3, 2);
     this.scene.add(keyLight, new THREE.HemisphereLight("#b9c4ff", "#4a2a6a", 1.5), this.ground, createSky());
     new ResizeObserver(() => {
-      this.renderer.setSize(canvas.clientWidth, canvas.clientHeight, false);
-      this.camera.aspect = canvas.clientWidth / canvas.clientHeight;
-      this.camera.updateProjectionMatrix();
+      const { clientWidth: width, clientHeight: height } = canvas;
+      this.renderer.setSize(width, height, false);
+      // On an upright screen, the panels cover the lower half.
+      this.camera.setViewOffset(width, height, 0, width < height ? height / 6 : 0, width, height);
     }).observe(canvas);
-    canvas.addEventListener("pointermove", (event) => {
-      if (event.buttons === 0) return;
-      this.yaw -= event.movementX / 200;
-      this.pitch = THREE.MathUtils.clamp(this.pitch + event.movementY / 250, 0.03, 1.5);
+    canvas.addEventListener("pointerdown", (event) => {
+      canvas.setPointerCapture(event.pointerId);
+      this.pointers.set(event.pointerId, event);
     });
+    canvas.addEventListener("pointermove", (event) => this.onPointerMove(event));
+    for (const type of ["pointerup", "pointercancel"] as const)
+      canvas.addEventListener(type, (event) => this.pointers.delete(event.pointerId));
     canvas.addEventListener("wheel", (event) => {
       event.preventDefault();
-      this.distanceMetres = THREE.MathUtils.clamp(this.distanceMetres * Math.exp(event.deltaY / 600), 3, 400);
+      this.scaleDistance(Math.exp(event.deltaY / 600));
     });
   }
 
@@ -71,6 +76,26 @@ export class Stage {
 
   render(): void {
     this.renderer.render(this.scene, this.camera);
+  }
+
+  /** One pointer turns the camera, and two zoom. */
+  private onPointerMove(event: PointerEvent): void {
+    const previous = this.pointers.get(event.pointerId);
+    if (!previous) return;
+    this.pointers.set(event.pointerId, event);
+    const other = [...this.pointers.values()].find((pointer) => pointer !== event);
+    if (other) {
+      const measureSpan = ({ clientX, clientY }: PointerEvent) =>
+        Math.max(1, Math.hypot(clientX - other.clientX, clientY - other.clientY));
+      this.scaleDistance(measureSpan(previous) / measureSpan(event));
+    } else {
+      this.yaw -= (event.clientX - previous.clientX) / 200;
+      this.pitch = THREE.MathUtils.clamp(this.pitch + (event.clientY - previous.clientY) / 250, 0.03, 1.5);
+    }
+  }
+
+  private scaleDistance(factor: number): void {
+    this.distanceMetres = THREE.MathUtils.clamp(this.distanceMetres * factor, 3, 400);
   }
 }
 

@@ -1,49 +1,55 @@
-import type { EntityView, Position, ThrongClient } from "../client/index.js";
+import type { EntityView, ThrongClient } from "../client/index.js";
 import type { MapRegion } from "../common/cluster-api.js";
-import { createElement, formatCount, getElement, getErrorMessage, updateChildren } from "../common/dom.js";
+import { createElement, formatCount, getElement, updateChildren } from "../common/dom.js";
+import { ChatPanel } from "./chat-panel.js";
 import { CrowdLayer } from "./crowd-layer.js";
 import { EntityLayer } from "./entity-layer.js";
 import { bindKeyboardFocus } from "./keyboard-focus.js";
 import { LabelLayer } from "./label-layer.js";
+import { findCrowdPosition, type MapSource } from "./map-source.js";
+import { appendLog } from "./message-log.js";
 import { Player } from "./player.js";
+import { ACTION_NAMES } from "./player-text.js";
 import { RegionLayer } from "./region-layer.js";
 import { SocialPanel } from "./social-panel.js";
-import { Stage } from "./stage.js";
+import type { Stage } from "./stage.js";
+import { reportSeparatedMembers } from "./teleport-notices.js";
 
 const PANEL_INTERVAL_MS = 200;
 const OVERLAY_INTERVAL_MS = 1_000;
 const PICK_RADIUS_PIXELS = 36;
+const MAX_TAP_TRAVEL_PIXELS = 8;
 const CHEER_EMOTE_ID = 1;
 
-/** What the viewer knows of the world beyond its own view. */
-export interface MapSource {
-  fetchRegions(): Promise<MapRegion[]>;
-  findCrowdPosition(): Promise<Position>;
-}
-
-/** Connects one session to the scene and the panels. */
+/** Connects one session, which has logged in, to the scene and the panels. */
 export class Viewer {
   private readonly canvas = getElement<HTMLCanvasElement>("scene");
-  private readonly stage = new Stage(this.canvas);
-  private readonly entityLayer = new EntityLayer(this.stage);
-  private readonly crowdLayer = new CrowdLayer(this.stage);
-  private readonly regionLayer = new RegionLayer(this.stage);
-  private readonly labelLayer = new LabelLayer(this.stage, getElement("labels"));
+  private readonly entityLayer: EntityLayer;
+  private readonly crowdLayer: CrowdLayer;
+  private readonly regionLayer: RegionLayer;
+  private readonly labelLayer: LabelLayer;
   private readonly player: Player;
   private readonly panel: SocialPanel;
   private overlayVisible = false;
   private regions: MapRegion[] = [];
-  private gatewayNodeId = 0;
 
   constructor(
     private readonly client: ThrongClient,
+    private readonly stage: Stage,
     private readonly mapSource: MapSource,
+    private gatewayNodeId: number,
   ) {
+    this.entityLayer = new EntityLayer(stage);
+    this.crowdLayer = new CrowdLayer(stage);
+    this.regionLayer = new RegionLayer(stage);
+    this.labelLayer = new LabelLayer(stage, getElement("labels"));
     this.player = new Player(client, () => this.stage.yaw);
     this.panel = new SocialPanel(client, this.player);
+    new ChatPanel(client, this.player);
+    reportSeparatedMembers(client, this.player);
     client.addListener({
       onGatewayChange: (nodeId) => (this.gatewayNodeId = nodeId),
-      onViewReset: () => this.panel.appendLog("warning", "The view was reset: some updates were missed."),
+      onViewReset: () => appendLog("warning", "The view was reset: some updates were missed."),
       onCrowdSummary: (summary) => {
         const state = client.getState();
         if (state) this.crowdLayer.setSummary(summary, client.getEntities(), state.position);
@@ -80,34 +86,29 @@ export class Viewer {
       "KeyO",
       (button) => (button.ariaPressed = String((this.overlayVisible = !this.overlayVisible))),
     );
-    bindButton("cheer", "KeyE", () => this.panel.perform({ type: "Emote", emoteId: CHEER_EMOTE_ID }));
+    bindButton("cheer", "KeyE", () => this.player.performAction({ type: "Emote", emoteId: CHEER_EMOTE_ID }));
     bindButton("teleport", "KeyT", () => this.teleportToCrowd());
     bindKeyboardFocus(getElement("chat-text"));
     let pressX = 0;
     let pressY = 0;
     this.canvas.addEventListener("pointerdown", (event) => ([pressX, pressY] = [event.offsetX, event.offsetY]));
     this.canvas.addEventListener("click", ({ offsetX, offsetY }) => {
-      if (Math.hypot(offsetX - pressX, offsetY - pressY) < 4)
+      if (Math.hypot(offsetX - pressX, offsetY - pressY) < MAX_TAP_TRAVEL_PIXELS)
         this.panel.setTargetId(this.pickEntity(offsetX, offsetY)?.id);
     });
   }
 
   private async teleportToCrowd(): Promise<void> {
-    try {
-      const destination = await this.mapSource.findCrowdPosition();
-      await this.panel.perform({
-        type: "Teleport",
-        destination,
-        withGroup: this.client.getState()?.roster.groupId !== 0,
-      });
-    } catch (error) {
-      this.panel.appendLog("critical", `Teleport: ${getErrorMessage(error)}`);
-    }
+    const destination = findCrowdPosition(await this.mapSource.refreshRegions());
+    await this.player.performAction({
+      type: "Teleport",
+      destination,
+      withGroup: this.client.getState()?.roster.groupId !== 0,
+    });
   }
 
   private async pollOverlay(): Promise<void> {
-    // An unavailable map draws no borders; avatars keep their owner colours, which come from the view.
-    if (this.overlayVisible) this.regions = await this.mapSource.fetchRegions().catch(() => []);
+    if (this.overlayVisible) this.regions = await this.mapSource.refreshRegions();
     setTimeout(() => this.pollOverlay(), OVERLAY_INTERVAL_MS);
   }
 
@@ -142,7 +143,17 @@ export class Viewer {
     this.stage.render();
   }
 
+  private renderConnection(): void {
+    const names = this.player.listWaitingActions().map(({ type }) => ACTION_NAMES[type]);
+    const text = `Connection lost. Reconnecting…${names.length > 0 ? ` Waiting to be sent: ${names.join(", ")}` : ""}`;
+    const banner = getElement("connection");
+    banner.hidden = !this.player.isOffline();
+    // A screen reader announces each assignment.
+    if (banner.textContent !== text) banner.textContent = text;
+  }
+
   private renderPanels(): void {
+    this.renderConnection();
     this.panel.render();
     const own = this.findOwnAvatar();
     if (!own) return;

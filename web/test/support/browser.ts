@@ -40,9 +40,21 @@ function findChromium(): string {
 }
 
 /** Opens a page in its own context, and appends its uncaught exceptions to `errors`. */
-export async function openPage(browser: Browser, errors: Error[], width: number, height: number): Promise<Page> {
-  const page = await browser.newPage({ viewport: { width, height } });
+export async function openPage(
+  browser: Browser,
+  errors: Error[],
+  width: number,
+  height: number,
+  phone = false,
+): Promise<Page> {
+  const page = await browser.newPage({ viewport: { width, height }, hasTouch: phone, isMobile: phone });
   page.setDefaultTimeout(HANG_TIMEOUT_MS);
   page.on("pageerror", (error) => errors.push(error));
   return page;
+}
+
+/** Writes `name`.png if SCREENSHOT_DIRECTORY is set. */
+export async function saveScreenshot(page: Page, name: string): Promise<void> {
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  if (directory) await page.screenshot({ path: join(directory, `${name}.png`) });
 }

@@ -2,7 +2,14 @@ import type { ClusterReport, Rectangle, WorldStatus } from "../../src/common/clu
 
 export function createWorldStatus(nodeId: number, overrides: Partial<WorldStatus> = {}): WorldStatus {
   return {
-    node: { nodeId, bootNonce: 1, failureDomain: `rack-${nodeId % 40}`, adminAddress: "", capacity: 2_000 },
+    node: {
+      nodeId,
+      bootNonce: 1,
+      failureDomain: `rack-${nodeId % 40}`,
+      clientAddress: "ws://gateway",
+      adminAddress: "",
+      capacity: 2_000,
+    },
     ready: true,
     draining: false,
     health: { serving: true },
