@@ -93,14 +93,7 @@ final class Server {
         role = roleFactory.createRole(context);
         guard = new DuplicateProcessGuard(this::getIdentity, credentials, failureHandler);
         network = new PeerNetwork(
-                descriptor,
-                getBindAddress(options.peerPort),
-                sockets,
-                addresses,
-                counters,
-                guard,
-                descriptor.hasWorld() ? context.createLoop("world") : null,
-                descriptor.hasGateway() ? context.createLoop("gateway") : null);
+                descriptor, getBindAddress(options.peerPort), sockets, addresses, counters, guard, context::createLoop);
         coordination = role.createCoordination();
         addresses.setChangeListener(guard::checkPeer);
         coordination.registry().setConflictListener(guard::checkRegistryHolder);

@@ -28,7 +28,7 @@ public final class TelemetryProbe {
 
     private static final long THREAD_SCAN_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
     private static final Pattern MAIN_THREAD_NAME =
-            Pattern.compile("(?:throng-)?(world|gateway|session|wal|checkpoint|client)");
+            Pattern.compile("(?:throng-)?(world|gateway|node-io|stream-io|session|wal|checkpoint|client)");
     private static final Pattern CPU_LINE = Pattern.compile("^cpu\\d", Pattern.MULTILINE);
     private static final Pattern MACHINE_TIMES = Pattern.compile("^cpu +(\\d+(?: \\d+){7})");
     private static final Pattern PRESSURE_TOTAL = Pattern.compile("^some .*total=(\\d+)");

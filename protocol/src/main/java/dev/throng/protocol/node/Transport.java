@@ -12,4 +12,7 @@ public interface Transport {
 
     /** Queues {@code message}, which nobody mutates afterwards, so one array may go to many nodes. */
     void send(int nodeId, Service service, byte[] message);
+
+    /** Lets the queued messages leave now, and not only after the current poll. It does not wait for them. */
+    default void flush() {}
 }

@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -21,7 +22,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread that drives one {@link Component}. A cycle reads the ready sockets, delivers local messages, polls the
+ * One thread that drives one {@link Component}. A cycle reads the ready sockets, delivers the queued messages, polls the
  * component, and flushes once. An exception from the component goes to the failure handler, and ends all calls to it.
  */
 public final class ComponentLoop implements Executor, AutoCloseable {
@@ -30,6 +31,7 @@ public final class ComponentLoop implements Executor, AutoCloseable {
 
     private static final long CYCLE_WINDOW_NS = TimeUnit.SECONDS.toNanos(10);
     private static final long MAX_LOCAL_QUEUE_BYTES = 256L << 20;
+    private static final long MAX_REMOTE_QUEUE_BYTES = 64L << 20;
 
     private enum State {
         IDLE,
@@ -40,14 +42,20 @@ public final class ComponentLoop implements Executor, AutoCloseable {
         RUNNING_AND_REQUESTED
     }
 
-    private record LocalMessage(int senderNodeId, Service service, byte[] message) {}
+    private record QueuedMessage(int senderNodeId, Service service, byte[] message) {
+        private static final int OVERHEAD_BYTES = 64;
+
+        long countBytes() {
+            return OVERHEAD_BYTES + message.length;
+        }
+    }
 
     private final String threadName;
     private final EventLoop eventLoop;
     private final Clock clock;
     private final Consumer<Throwable> failureHandler;
-    private final Queue<LocalMessage> localMessages = new ConcurrentLinkedQueue<>();
-    private final AtomicLong localQueueBytes = new AtomicLong();
+    private final Queue<QueuedMessage> messages = new ConcurrentLinkedQueue<>();
+    private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicReference<State> state = new AtomicReference<>(State.IDLE);
     private final Runnable cycleTask = this::onCycleTask;
     private final Runnable timerTask = this::onTimer;
@@ -149,30 +157,27 @@ public final class ComponentLoop implements Executor, AutoCloseable {
         this.isolated = isolated;
     }
 
-    /** Delivers a message that this thread has read from a socket. */
-    void deliver(int senderNodeId, Service service, byte[] message) {
-        if (component != null && !isolated) {
-            try {
-                component.onMessage(senderNodeId, service, message);
-            } catch (Throwable e) {
-                fail(e);
-            }
-            requestCycle();
+    /** Queues a message from another server for the next cycle, unless the queue is full. Any thread may call it. */
+    boolean tryQueueRemoteMessage(int senderNodeId, Service service, byte[] message) {
+        if (queuedBytes.get() > MAX_REMOTE_QUEUE_BYTES) {
+            return false;
         }
+        if (!isolated) {
+            queueMessage(new QueuedMessage(senderNodeId, service, message));
+        }
+        return true;
     }
 
     /**
-     * Queues a message from the own node, on any thread. Some local messages must not be lost, so a full queue is a
+     * Queues a message from the own node for the next cycle, on any thread. Some local messages must not be lost, so a full queue is a
      * failure of the node.
      */
-    void enqueue(int senderNodeId, Service service, byte[] message) {
-        long queuedBytes = localQueueBytes.addAndGet(message.length);
-        if (queuedBytes > MAX_LOCAL_QUEUE_BYTES) {
+    void queueLocalMessage(int senderNodeId, Service service, byte[] message) {
+        if (queuedBytes.get() > MAX_LOCAL_QUEUE_BYTES) {
             throw new IllegalStateException("queuedBytes=%d for service=%s exceeds max=%d: its thread has stalled"
-                    .formatted(queuedBytes, service, MAX_LOCAL_QUEUE_BYTES));
+                    .formatted(queuedBytes.get(), service, MAX_LOCAL_QUEUE_BYTES));
         }
-        localMessages.add(new LocalMessage(senderNodeId, service, message));
-        wakeUp();
+        queueMessage(new QueuedMessage(senderNodeId, service, message));
     }
 
     /** As {@link #requestCycle}, but it also ends a sleep between reads. */
@@ -194,7 +199,11 @@ public final class ComponentLoop implements Executor, AutoCloseable {
             case RUNNING, RUNNING_AND_REQUESTED -> State.RUNNING_AND_REQUESTED;
         });
         if (previous == State.IDLE) {
-            eventLoop.execute(cycleTask);
+            try {
+                eventLoop.execute(cycleTask);
+            } catch (RejectedExecutionException _) {
+                // A server's threads are closed one by one, and the others wake this one until then.
+            }
         }
     }
 
@@ -235,14 +244,14 @@ public final class ComponentLoop implements Executor, AutoCloseable {
         inCycle = true;
         try {
             long startNs = System.nanoTime();
-            deliverLocalMessages(current);
+            deliverMessages(current);
             long deadlineNs = current.poll();
             deadlineNs = Math.min(deadlineNs, flusher.getAsLong());
             socketFlusher.run();
             long cycleNs = System.nanoTime() - startNs;
             recordCycle(startNs, cycleNs);
             long nowNs = clock.nanoTime();
-            deadlineNs = localMessages.isEmpty() ? Math.clamp(deadlineNs, nowNs, nowNs + MAX_WAIT_NS) : nowNs;
+            deadlineNs = messages.isEmpty() ? Math.clamp(deadlineNs, nowNs, nowNs + MAX_WAIT_NS) : nowNs;
             scheduleTimer(deadlineNs, nowNs);
             sleep(Math.min(readDelayNs - cycleNs, deadlineNs - nowNs));
             readDelayNs = 0;
@@ -256,7 +265,7 @@ public final class ComponentLoop implements Executor, AutoCloseable {
         }
     }
 
-    /** A local message ends the sleep, or at worst waits for its end. */
+    /** A message ends the sleep, or at worst waits for its end. */
     private void sleep(long durationNs) {
         if (durationNs > 0) {
             sleepingThread = Thread.currentThread();
@@ -275,13 +284,18 @@ public final class ComponentLoop implements Executor, AutoCloseable {
         }
     }
 
-    /** Stops after the bytes that were queued on entry, so that a chain of messages cannot starve the poll. */
-    private void deliverLocalMessages(Component current) {
-        long remainingBytes = localQueueBytes.get();
-        LocalMessage next;
-        while (remainingBytes >= 0 && (next = localMessages.poll()) != null) {
-            localQueueBytes.addAndGet(-next.message.length);
-            remainingBytes -= Math.max(1, next.message.length);
+    private void queueMessage(QueuedMessage message) {
+        queuedBytes.addAndGet(message.countBytes());
+        messages.add(message);
+    }
+
+    /** Stops after the bytes that were queued on entry, so that a flow of messages cannot starve the poll. */
+    private void deliverMessages(Component current) {
+        long remainingBytes = queuedBytes.get();
+        QueuedMessage next;
+        while (remainingBytes > 0 && (next = messages.poll()) != null) {
+            queuedBytes.addAndGet(-next.countBytes());
+            remainingBytes -= next.countBytes();
             current.onMessage(next.senderNodeId, next.service, next.message);
         }
     }

@@ -6,6 +6,8 @@ import java.util.concurrent.atomic.LongAdder;
 /** The network totals of a node. Any thread may use it. */
 public final class NetworkCounters {
     final LongAdder peerBytesSent = new LongAdder();
+    final LongAdder peerBytesSentAcrossZones = new LongAdder();
+    final LongAdder peerWrites = new LongAdder();
     final LongAdder peerMessagesDropped = new LongAdder();
     final LongAdder peerConnects = new LongAdder();
     final LongAdder peerConnectionsRefused = new LongAdder();
@@ -18,6 +20,10 @@ public final class NetworkCounters {
         return Map.of(
                 "peerBytesSent",
                 peerBytesSent.sum(),
+                "peerBytesSentAcrossZones",
+                peerBytesSentAcrossZones.sum(),
+                "peerWrites",
+                peerWrites.sum(),
                 "peerMessagesDropped",
                 peerMessagesDropped.sum(),
                 "peerConnects",

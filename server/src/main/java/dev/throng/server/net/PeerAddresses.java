@@ -81,14 +81,22 @@ public final class PeerAddresses {
         return List.copyOf(new TreeMap<>(nodes).values());
     }
 
-    /** Returns the socket address of a node's world or gateway thread, or null while it is unknown. */
+    /** Returns the socket address of one of a server's two peer ports, or null while it is unknown. */
     @Nullable
-    InetSocketAddress find(@Nullable String peerAddress, boolean gateway) {
+    InetSocketAddress find(@Nullable String peerAddress, boolean forGateways) {
+        Address address = findAddress(peerAddress);
+        InetAddress host = findHost(peerAddress);
+        return address == null || host == null
+                ? null
+                : new InetSocketAddress(host, PeerNetwork.getPort(address.uri.getPort(), forGateways));
+    }
+
+    /** Returns the host to which connections go, or null while it is unknown. */
+    @Nullable
+    InetAddress findHost(@Nullable String peerAddress) {
         Address address = findAddress(peerAddress);
         List<InetAddress> resolved = address == null ? List.of() : address.resolved;
-        return address == null || resolved.isEmpty()
-                ? null
-                : new InetSocketAddress(resolved.getFirst(), PeerNetwork.getPort(address.uri.getPort(), gateway));
+        return resolved.isEmpty() ? null : resolved.getFirst();
     }
 
     /** Returns whether the latest successful lookup of {@code peerAddress} included {@code candidate}. */

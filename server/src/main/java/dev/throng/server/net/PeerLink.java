@@ -1,23 +1,23 @@
 package dev.throng.server.net;
 
+import dev.throng.protocol.codec.MalformedMessageException;
+import dev.throng.protocol.link.ComponentIds;
 import dev.throng.protocol.link.Packet;
 import dev.throng.protocol.node.Transport;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.EventLoop;
-import io.netty.handler.codec.ByteToMessageDecoder;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connection from one component to a component of another node. It connects on demand, and drops messages while
- * the peer is unreachable or its queue is full.
+ * The one connection between a component of this server and a component of another, which carries both directions. Either side opens
+ * it on demand. Packets wait for the handshakes, and are dropped while the peer is unreachable or the queue is full.
+ *
+ * <p>An inbound connection replaces whatever the link has, with one exception: if both sides have sent a handshake on a connection
+ * of their own, that of the lower component identifier stays. Neither has carried a packet by then, so none is lost or reordered.
  */
 final class PeerLink {
     private static final int MAX_QUEUED_BYTES = 2 * Transport.MAX_MESSAGE_BYTES;
@@ -25,18 +25,35 @@ final class PeerLink {
     private static final long MIN_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long MAX_RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** The peer has this long to answer the own handshake before its connection is taken instead. */
+    private static final long TIE_BREAK_TIMEOUT_SECONDS = 1;
+
+    private enum State {
+        CLOSED,
+        CONNECTING,
+        HANDSHAKE_SENT,
+        OPEN
+    }
+
     private final PeerNetwork.Context context;
-    private final Bootstrap bootstrap;
-    private final boolean fromGateway;
-    private final int nodeId;
-    private final boolean toGateway;
-    private @Nullable Channel channel;
+    private final PeerThread thread;
+    private final PeerTransport transport;
+    private final int peerId;
+    private final RunAlternation alternation = new RunAlternation();
+    private State state = State.CLOSED;
+    private @Nullable PeerConnection connection;
+    /** An inbound connection that has lost the tie-break. The peer closes it once it has accepted the other. */
+    private @Nullable PeerConnection deferredConnection;
+
+    private @Nullable PeerHandshake latestHandshake;
     private @Nullable ByteBuf batch;
     private @Nullable String connectedAddress;
+    /** What {@link #connectedAddress} first resolved to. An inbound connection's own address may be that of a proxy. */
+    private @Nullable InetAddress connectedHost;
     /** The address for the next attempt, from the peer's own handshake. Gossip may be older. */
     private @Nullable String announcedAddress;
 
-    private boolean connected;
+    private boolean acrossZones;
     private boolean flushRequested;
     private boolean used;
     private long queuedBytes;
@@ -45,36 +62,35 @@ final class PeerLink {
     private long retryTimeNs = System.nanoTime();
     private long retryDelayNs = MIN_RETRY_DELAY_NS;
 
-    PeerLink(PeerNetwork.Context context, EventLoop loop, boolean fromGateway, int nodeId, boolean toGateway) {
+    PeerLink(PeerNetwork.Context context, PeerThread thread, PeerTransport transport, int peerId) {
         this.context = context;
-        this.fromGateway = fromGateway;
-        this.nodeId = nodeId;
-        this.toGateway = toGateway;
-        bootstrap = context.sockets()
-                .createPeerClient(
-                        loop,
-                        created -> created.pipeline()
-                                .addLast(new DuplicateNoticeReader(context.duplicates()), new CloseOnError()));
+        this.thread = thread;
+        this.transport = transport;
+        this.peerId = peerId;
+    }
+
+    int getNodeId() {
+        return ComponentIds.getNodeId(peerId);
     }
 
     /** Queues or drops a packet. Returns true if the link now needs a {@link #flush} that it did not need before. */
     boolean append(Packet packet) {
         used = true;
-        if (channel == null) {
+        if (state == State.CLOSED) {
             connect();
         }
         int frameBytes = PacketFrames.HEADER_BYTES + packet.payload().length;
-        if (channel == null || queuedBytes + frameBytes > MAX_QUEUED_BYTES) {
+        if (state == State.CLOSED || queuedBytes + frameBytes > MAX_QUEUED_BYTES) {
             context.counters().peerMessagesDropped.increment();
             return false;
         }
         if (batch == null) {
-            batch = channel.alloc().directBuffer(frameBytes);
+            batch = ByteBufAllocator.DEFAULT.directBuffer(frameBytes);
         }
         PacketFrames.writePacket(batch, packet);
         queuedBytes += frameBytes;
-        if (connected && batch.readableBytes() >= BATCH_BYTES) {
-            writeBatch(channel);
+        if (state == State.OPEN && connection != null && batch.readableBytes() >= BATCH_BYTES) {
+            writeBatch(connection.getChannel());
         }
         boolean firstSinceFlush = !flushRequested;
         flushRequested = true;
@@ -83,17 +99,27 @@ final class PeerLink {
 
     void flush() {
         flushRequested = false;
-        Channel current = channel;
-        if (current != null && connected) {
-            writeBatch(current);
-            current.flush();
+        if (state == State.OPEN && connection != null) {
+            Channel channel = connection.getChannel();
+            context.counters().peerWrites.increment();
+            writeBatch(channel);
+            channel.flush();
         }
     }
 
-    /** Closes the connection if no message was appended since the previous call. */
+    void receivePacket(PeerConnection source, Packet packet) {
+        if (source != connection) {
+            throw new MalformedMessageException("peerId=%d sent a packet before the handshake".formatted(peerId));
+        }
+        used = true;
+        transport.receivePacket(peerId, packet);
+        thread.getLoop().requestCycle();
+    }
+
+    /** Closes the connection if no packet was sent or received since the previous call. */
     void closeIfUnused() {
-        if (!used && channel != null) {
-            var _ = channel.close();
+        if (!used) {
+            closeConnection();
         }
         used = false;
     }
@@ -102,20 +128,109 @@ final class PeerLink {
     void followAddress(String peerAddress) {
         if (!peerAddress.equals(announcedAddress == null ? connectedAddress : announcedAddress)) {
             announcedAddress = peerAddress;
-            if (channel != null) {
-                var _ = channel.close();
-            }
+            closeConnection();
         }
     }
 
     /** Closes a connection to a machine that the peer's host name has left. Call it periodically. */
     void followHostName() {
-        if (channel != null && channel.remoteAddress() instanceof InetSocketAddress remote) {
-            if (!context.addresses().isResolvedTo(connectedAddress, remote.getAddress())) {
-                var _ = channel.close();
-            }
-            context.addresses().refresh(nodeId);
+        if (state == State.CLOSED) {
+            return;
         }
+        if (connectedHost == null) {
+            connectedHost = context.addresses().findHost(connectedAddress);
+        } else if (!context.addresses().isResolvedTo(connectedAddress, connectedHost)) {
+            closeConnection();
+        }
+        context.addresses().refresh(getNodeId());
+    }
+
+    void onHandshake(PeerConnection source) {
+        PeerHandshake handshake = source.getHandshake();
+        PeerConnection own = connection;
+        if (source == own) {
+            var _ = recordHandshake(handshake);
+            state = State.OPEN;
+            flush();
+        } else if (latestHandshake != null && handshake.isOlderThan(latestHandshake)) {
+            source.close();
+        } else if (own != null && state == State.HANDSHAKE_SENT && transport.getComponentId() < peerId) {
+            deferConnection(source, own);
+        } else {
+            acceptConnection(source);
+        }
+    }
+
+    void onClosed(PeerConnection closed) {
+        if (closed == deferredConnection) {
+            deferredConnection = null;
+        } else if (closed == connection) {
+            PeerConnection deferred = deferredConnection;
+            if (deferred == null) {
+                transitionToClosed();
+            } else {
+                acceptConnection(deferred);
+            }
+        }
+    }
+
+    private void deferConnection(PeerConnection inbound, PeerConnection own) {
+        closeDeferredConnection();
+        deferredConnection = inbound;
+        Runnable closeIfUnanswered = () -> {
+            if (connection == own && deferredConnection == inbound) {
+                own.close();
+            }
+        };
+        var _ = thread.getLoop()
+                .getEventLoop()
+                .schedule(closeIfUnanswered, TIE_BREAK_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private void acceptConnection(PeerConnection inbound) {
+        PeerConnection previous = connection;
+        if (deferredConnection == inbound) {
+            deferredConnection = null;
+        }
+        connection = inbound;
+        state = State.OPEN;
+        used = true;
+        connectTimeNs = System.nanoTime();
+        connectedAddress = inbound.getHandshake().sender().peerAddress();
+        connectedHost = context.addresses().findHost(connectedAddress);
+        if (previous != null) {
+            previous.close();
+        }
+        // Two processes may share a host name, so only this connection is sure to reach the sender.
+        writeHandshake(inbound.getChannel(), recordHandshake(inbound.getHandshake()));
+        flush();
+    }
+
+    /** Returns the handshake of another live process with the sender's identifier, if there is one. */
+    private @Nullable PeerHandshake recordHandshake(PeerHandshake handshake) {
+        closeDeferredConnection();
+        latestHandshake = handshake;
+        acrossZones = !handshake.sender().zone().equals(context.node().zone());
+        announcedAddress = null;
+        context.addresses().update(handshake.sender());
+        thread.announceAddress(handshake.sender(), this);
+        if (handshake.duplicateBootNonce() != 0) {
+            context.duplicates().onDuplicate(handshake.duplicateBootNonce(), handshake.duplicateConnectedSinceMs());
+        }
+        return alternation.recordHandshake(handshake, System.nanoTime());
+    }
+
+    private void writeHandshake(Channel channel, @Nullable PeerHandshake duplicate) {
+        var handshake = new PeerHandshake(
+                context.identity().get(),
+                peerId,
+                context.node(),
+                ComponentIds.isGateway(transport.getComponentId()),
+                ++connectionNumber,
+                context.duplicates().getConnectedSinceMs(),
+                duplicate == null ? 0 : duplicate.sender().bootNonce(),
+                duplicate == null ? 0 : duplicate.connectedSinceMs());
+        var _ = channel.write(handshake.writeFrame(channel.alloc().directBuffer()));
     }
 
     private void writeBatch(Channel target) {
@@ -124,6 +239,9 @@ final class PeerLink {
             batch = null;
             int byteCount = buffer.readableBytes();
             context.counters().peerBytesSent.add(byteCount);
+            if (acrossZones) {
+                context.counters().peerBytesSentAcrossZones.add(byteCount);
+            }
             target.write(buffer).addListener(_ -> queuedBytes -= byteCount);
         }
     }
@@ -133,77 +251,60 @@ final class PeerLink {
         if (nowNs - retryTimeNs < 0) {
             return;
         }
-        connectedAddress = announcedAddress == null ? context.addresses().findPeerAddress(nodeId) : announcedAddress;
+        PeerAddresses addresses = context.addresses();
+        connectedAddress = announcedAddress == null ? addresses.findPeerAddress(getNodeId()) : announcedAddress;
         announcedAddress = null;
-        InetSocketAddress address = context.addresses().find(connectedAddress, toGateway);
+        InetSocketAddress address = addresses.find(connectedAddress, thread.servesGateways());
         connectTimeNs = nowNs;
         if (address == null) {
-            onClosed();
+            transitionToClosed();
             return;
         }
-        ChannelFuture connecting = bootstrap.connect(address);
-        Channel created = connecting.channel();
-        channel = created;
-        connecting.addListener(result -> {
-            if (result.isSuccess()) {
-                onConnected(created);
-                created.closeFuture().addListener(_ -> onClosed());
-            } else {
-                onClosed();
-            }
-        });
+        var outbound = new PeerConnection(context, thread, this);
+        connection = outbound;
+        connectedHost = address.getAddress();
+        state = State.CONNECTING;
+        context.sockets()
+                .createPeerClient(
+                        thread.getLoop().getEventLoop(),
+                        channel -> channel.pipeline().addLast(outbound))
+                .connect(address)
+                .addListener(result -> {
+                    if (result.isSuccess() && connection == outbound) {
+                        context.counters().peerConnects.increment();
+                        state = State.HANDSHAKE_SENT;
+                        writeHandshake(outbound.getChannel(), null);
+                        outbound.getChannel().flush();
+                    } else {
+                        outbound.close();
+                    }
+                });
     }
 
-    private void onConnected(Channel created) {
-        connected = true;
-        context.counters().peerConnects.increment();
-        var handshake = new PeerHandshake(
-                context.identity().get(),
-                nodeId,
-                context.node(),
-                fromGateway,
-                ++connectionNumber,
-                context.duplicates().getConnectedSinceMs());
-        var _ = created.write(handshake.writeFrame(created.alloc().directBuffer()));
-        writeBatch(created);
-        created.flush();
+    private void closeConnection() {
+        if (connection != null) {
+            connection.close();
+        }
     }
 
-    private void onClosed() {
-        channel = null;
-        connected = false;
+    private void closeDeferredConnection() {
+        if (deferredConnection != null) {
+            deferredConnection.close();
+        }
+    }
+
+    private void transitionToClosed() {
+        connection = null;
+        state = State.CLOSED;
         if (batch != null) {
             queuedBytes -= batch.readableBytes();
             batch.release();
             batch = null;
         }
         // The delay counts from the attempt, so a connection that lasted is replaced at once.
-        long nowNs = System.nanoTime();
-        boolean lasted = nowNs - connectTimeNs > MAX_RETRY_DELAY_NS;
+        boolean lasted = System.nanoTime() - connectTimeNs > MAX_RETRY_DELAY_NS;
         retryDelayNs = lasted ? MIN_RETRY_DELAY_NS : Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS);
         retryTimeNs = connectTimeNs + retryDelayNs;
-        context.addresses().refresh(nodeId);
-    }
-
-    private static final class DuplicateNoticeReader extends ByteToMessageDecoder {
-        private final DuplicateListener listener;
-
-        DuplicateNoticeReader(DuplicateListener listener) {
-            this.listener = listener;
-        }
-
-        @Override
-        protected void decode(ChannelHandlerContext handlerContext, ByteBuf input, List<Object> output) {
-            while (input.readableBytes() >= PeerHandshake.DUPLICATE_NOTICE_BYTES) {
-                listener.onDuplicate(input.readLong(), input.readLong());
-            }
-        }
-    }
-
-    private static final class CloseOnError extends ChannelInboundHandlerAdapter {
-        @Override
-        public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
-            var _ = handlerContext.close();
-        }
+        context.addresses().refresh(getNodeId());
     }
 }

@@ -1,27 +1,24 @@
 package dev.throng.server.net;
 
+import dev.throng.protocol.link.ComponentIds;
 import dev.throng.protocol.node.NodeDescriptor;
-import dev.throng.server.security.TlsContexts;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelOption;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections between a node's two components and those of other nodes.
+ * The threads of a server's components, and their connections with those of other servers.
  *
- * <p>Each thread listens on its own port and opens its own one-way connections, so a message goes from the sender's
- * thread to the recipient's with no other thread in between.
+ * <p>A node has two {@link PeerThread}s, each with a port: one for the connections between worlds, and one for those with a gateway at
+ * either end. So no commit waits behind the encryption of a frame. A dedicated gateway has only the second.
  */
 public final class PeerNetwork {
-    /** What the connections of one node share. */
+    /** What the connections of one server share. */
     record Context(
             NodeDescriptor node,
             Supplier<ClusterIdentity> identity,
@@ -30,12 +27,17 @@ public final class PeerNetwork {
             NetworkCounters counters,
             DuplicateListener duplicates) {}
 
-    private @Nullable PeerTransport worldTransport;
-    private @Nullable PeerTransport gatewayTransport;
-    private final List<Channel> listeners = new ArrayList<>();
+    private final @Nullable PeerTransport worldTransport;
+    private final @Nullable PeerTransport gatewayTransport;
+    private final List<PeerThread> threads = new ArrayList<>();
+    private final List<Channel> listeners;
     private volatile ClusterIdentity identity = new ClusterIdentity(0, 0, 0);
 
-    /** Binds {@code bindAddress} for the world and the next port for the gateway; a null loop omits its component. Connections wait in the backlog until {@link #startAccepting}. */
+    /**
+     * Binds {@code bindAddress} and the next port. Connections wait in the backlog until {@link #startAccepting}.
+     *
+     * @param loopFactory creates a thread with the given name
+     */
     public PeerNetwork(
             NodeDescriptor node,
             InetSocketAddress bindAddress,
@@ -43,31 +45,17 @@ public final class PeerNetwork {
             PeerAddresses addresses,
             NetworkCounters counters,
             DuplicateListener duplicates,
-            @Nullable ComponentLoop worldLoop,
-            @Nullable ComponentLoop gatewayLoop) {
+            Function<String, ComponentLoop> loopFactory) {
         var context = new Context(node, () -> identity, sockets, addresses, counters, duplicates);
-        for (boolean gateway : new boolean[] {false, true}) {
-            ComponentLoop loop = gateway ? gatewayLoop : worldLoop;
-            if (loop == null) {
-                continue;
-            }
-            var transport = new PeerTransport(context, gateway, loop, gateway ? worldLoop : gatewayLoop);
-            if (gateway) {
-                gatewayTransport = transport;
-            } else {
-                worldTransport = transport;
-            }
-            Map<Integer, PeerReceiver> newestReceivers = new HashMap<>();
-            ServerBootstrap bootstrap = Sockets.createServer(
-                            loop.getEventLoop(),
-                            sockets.createPeerInitializer(
-                                    TlsContexts::peerServer,
-                                    channel -> channel.pipeline()
-                                            .addLast(new PeerReceiver(context, transport, newestReceivers))))
-                    .option(ChannelOption.AUTO_READ, false);
-            var address = new InetSocketAddress(bindAddress.getAddress(), getPort(bindAddress.getPort(), gateway));
-            listeners.add(Sockets.bind(bootstrap, address, "--peer-port"));
+        worldTransport = node.hasWorld() ? new PeerTransport(context, this, false, loopFactory.apply("world")) : null;
+        gatewayTransport =
+                node.hasGateway() ? new PeerTransport(context, this, true, loopFactory.apply("gateway")) : null;
+        if (node.hasWorld()) {
+            threads.add(new PeerThread(context, this, false, loopFactory.apply("node-io")));
         }
+        threads.add(new PeerThread(context, this, true, loopFactory.apply("stream-io")));
+        listeners =
+                threads.stream().map(thread -> thread.bindListener(bindAddress)).toList();
     }
 
     /** Call it before either transport is used. */
@@ -88,7 +76,22 @@ public final class PeerNetwork {
         return Objects.requireNonNull(gatewayTransport);
     }
 
-    static int getPort(int peerPort, boolean gateway) {
-        return gateway ? peerPort + 1 : peerPort;
+    /** Returns the transport of one of this server's components, if the server runs it. */
+    @Nullable
+    PeerTransport findTransport(int ownId) {
+        return ComponentIds.isGateway(ownId) ? gatewayTransport : worldTransport;
+    }
+
+    /** Returns the thread of the connection between two components. */
+    PeerThread getThread(int ownId, int peerId) {
+        return ComponentIds.isGateway(ownId) || ComponentIds.isGateway(peerId) ? threads.getLast() : threads.getFirst();
+    }
+
+    List<PeerThread> listThreads() {
+        return threads;
+    }
+
+    static int getPort(int peerPort, boolean forGateways) {
+        return forGateways ? peerPort + 1 : peerPort;
     }
 }

@@ -5,7 +5,6 @@ import dev.throng.protocol.link.LinkRouter;
 import dev.throng.protocol.link.Packet;
 import dev.throng.protocol.link.Topology;
 import dev.throng.protocol.node.Component;
-import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.Transport;
 import dev.throng.server.fault.NetworkPartition;
@@ -15,125 +14,130 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Connects one component's {@link LinkRouter} to sockets. Only that component's thread may use it. */
+/**
+ * Connects one component to the {@link PeerThread}s. Any thread may use it. They share the component's {@link LinkRouter} under this
+ * object's lock, which is held only to number a packet and queue a reference to it: never for a copy or a system call.
+ */
 public final class PeerTransport implements Transport {
-    private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(60);
-    private static final long HOST_NAME_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
-
     private final PeerNetwork.Context context;
-    private final boolean fromGateway;
+    private final PeerNetwork network;
+    private final int componentId;
     private final ComponentLoop loop;
-    /** The thread of the server's other component, if it has one. */
-    private final @Nullable ComponentLoop otherLoop;
-
     private final LinkRouter router;
-    private final Int2ObjectHashMap<PeerLink> links = new Int2ObjectHashMap<>();
-    private final List<PeerLink> unflushedLinks = new ArrayList<>();
-    private long idleCheckNs = System.nanoTime();
-    private long hostNameCheckNs = System.nanoTime();
 
-    PeerTransport(
-            PeerNetwork.Context context, boolean fromGateway, ComponentLoop loop, @Nullable ComponentLoop otherLoop) {
+    /** The threads for which a message or a packet was queued since the last {@link #flush}. */
+    private final List<ComponentLoop> loopsToWake = new ArrayList<>();
+
+    private @Nullable Topology topology;
+
+    PeerTransport(PeerNetwork.Context context, PeerNetwork network, boolean forGateway, ComponentLoop loop) {
         this.context = context;
-        this.fromGateway = fromGateway;
+        this.network = network;
         this.loop = loop;
-        this.otherLoop = otherLoop;
+        componentId = ComponentIds.of(context.node().nodeId(), forGateway);
         router = new LinkRouter(
-                ComponentIds.of(context.node().nodeId(), fromGateway),
-                loop.getClock(),
-                new SplittableRandom(new SecureRandom().nextLong()),
-                this::sendPacket);
+                componentId, loop.getClock(), new SplittableRandom(new SecureRandom().nextLong()), this::sendPacket);
     }
 
     /** Creates the component on its thread and starts polling it. {@code topologyFactory} names its possible relays. */
     public <T extends Component> T startComponent(Supplier<T> factory, Function<T, Topology> topologyFactory) {
         Supplier<T> routedFactory = () -> {
             T component = factory.get();
-            router.setTopology(topologyFactory.apply(component));
+            startRouting(topologyFactory.apply(component));
             return component;
         };
-        return loop.start(routedFactory, this::flush);
+        return loop.start(routedFactory, this::finishCycle);
     }
 
     @Override
-    public void send(int nodeId, Service service, byte[] message) {
+    public synchronized void send(int nodeId, Service service, byte[] message) {
         router.send(nodeId, service, message);
+    }
+
+    @Override
+    public void flush() {
+        for (ComponentLoop target = takeLoopToWake(); target != null; target = takeLoopToWake()) {
+            target.wakeUp();
+        }
     }
 
     public ComponentLoop getLoop() {
         return loop;
     }
 
-    public Map<String, Long> getCounters() {
+    public synchronized Map<String, Long> getCounters() {
         return router.getCounters();
     }
 
-    void receivePacket(int hopId, Packet packet) {
+    int getComponentId() {
+        return componentId;
+    }
+
+    /** The calling I/O thread's next cycle wakes the recipient. */
+    synchronized void receivePacket(int hopId, Packet packet) {
         if (router.receivePacket(hopId, packet)) {
-            loop.deliver(
-                    ComponentIds.getNodeId(packet.sourceId()),
-                    Objects.requireNonNull(packet.service()),
-                    packet.payload());
-        } else {
-            loop.requestCycle();
+            int senderNodeId = ComponentIds.getNodeId(packet.sourceId());
+            if (!loop.tryQueueRemoteMessage(senderNodeId, Objects.requireNonNull(packet.service()), packet.payload())) {
+                context.counters().peerMessagesDropped.increment();
+            }
+            requestWakeUp(loop);
         }
     }
 
-    void followAddress(NodeDescriptor peer) {
-        for (boolean gateway : new boolean[] {false, true}) {
-            PeerLink link = links.get(ComponentIds.of(peer.nodeId(), gateway));
-            if (link != null) {
-                link.followAddress(peer.peerAddress());
-            }
+    private synchronized void startRouting(Topology created) {
+        topology = created;
+        router.setTopology(created);
+        network.listThreads().stream()
+                .filter(thread -> thread.servesGateways() || !ComponentIds.isGateway(componentId))
+                .forEach(thread -> thread.addDutyCycle(this::pollRouter));
+    }
+
+    /** It runs on the component's thread. */
+    private long finishCycle() {
+        flush();
+        Objects.requireNonNull(topology).refresh();
+        return Long.MAX_VALUE;
+    }
+
+    /** It runs on each I/O thread that has connections of this component. */
+    private long pollRouter() {
+        long deadlineNs;
+        synchronized (this) {
+            deadlineNs = router.poll();
         }
+        flush();
+        return deadlineNs;
     }
 
     private void sendPacket(int nextHopId, Packet packet) {
         int nodeId = ComponentIds.getNodeId(nextHopId);
-        boolean toGateway = ComponentIds.isGateway(nextHopId);
         if (nodeId == context.node().nodeId()) {
-            ComponentLoop target = toGateway == fromGateway ? loop : otherLoop;
+            PeerTransport target = network.findTransport(nextHopId);
             if (target != null) {
-                target.enqueue(nodeId, Objects.requireNonNull(packet.service()), packet.payload());
+                target.loop.queueLocalMessage(nodeId, Objects.requireNonNull(packet.service()), packet.payload());
+                requestWakeUp(target.loop);
             }
             return;
         }
         NetworkPartition partition = context.sockets().partition();
-        if (partition != null && partition.isUnreachable(nodeId)) {
-            return;
-        }
-        PeerLink link = links.get(nextHopId);
-        if (link == null) {
-            link = new PeerLink(context, loop.getEventLoop(), fromGateway, nodeId, toGateway);
-            links.put(nextHopId, link);
-        }
-        if (link.append(packet)) {
-            unflushedLinks.add(link);
+        if (partition == null || !partition.isUnreachable(nodeId)) {
+            PeerThread thread = network.getThread(componentId, nextHopId);
+            thread.queuePacket(componentId, nextHopId, packet);
+            requestWakeUp(thread.getLoop());
         }
     }
 
-    /** Polls the router, writes each link's packets with one system call, and returns the router's deadline. */
-    private long flush() {
-        long deadlineNs = router.poll();
-        for (int index = 0; index < unflushedLinks.size(); index++) {
-            unflushedLinks.get(index).flush();
+    private void requestWakeUp(ComponentLoop target) {
+        if (!loopsToWake.contains(target)) {
+            loopsToWake.add(target);
         }
-        unflushedLinks.clear();
-        long nowNs = System.nanoTime();
-        if (nowNs - idleCheckNs > IDLE_TIMEOUT_NS) {
-            idleCheckNs = nowNs;
-            links.values().forEach(PeerLink::closeIfUnused);
-        }
-        if (nowNs - hostNameCheckNs > HOST_NAME_CHECK_INTERVAL_NS) {
-            hostNameCheckNs = nowNs;
-            links.values().forEach(PeerLink::followHostName);
-        }
-        return deadlineNs;
+    }
+
+    private synchronized @Nullable ComponentLoop takeLoopToWake() {
+        return loopsToWake.isEmpty() ? null : loopsToWake.removeFirst();
     }
 }

@@ -45,7 +45,7 @@ public record Sockets(@Nullable TlsContexts tls, @Nullable NetworkPartition part
     /** Replaces TCP's exponential backoff, which would keep a link down for seconds after a partition has healed. */
     private static final int PEER_ACKNOWLEDGEMENT_TIMEOUT_MS = 2_000;
 
-    /** Runs the delegated tasks of peers' TLS handshakes, such as certificate validation, which would delay a tick. */
+    /** Runs the delegated tasks of peers' TLS handshakes, such as certificate validation, which would delay other links. */
     private static final Executor PEER_HANDSHAKE_EXECUTOR =
             Executors.newFixedThreadPool(2, new DefaultThreadFactory("peer-handshake", true));
 
@@ -72,6 +72,13 @@ public record Sockets(@Nullable TlsContexts tls, @Nullable NetworkPartition part
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(initializer);
+    }
+
+    static ServerBootstrap createPeerServer(EventLoop loop, ChannelHandler initializer) {
+        ServerBootstrap bootstrap = createServer(loop, initializer);
+        return Epoll.isAvailable()
+                ? bootstrap.childOption(EpollChannelOption.TCP_USER_TIMEOUT, PEER_ACKNOWLEDGEMENT_TIMEOUT_MS)
+                : bootstrap;
     }
 
     Bootstrap createPeerClient(EventLoop loop, Consumer<Channel> initializer) {

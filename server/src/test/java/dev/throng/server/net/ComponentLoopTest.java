@@ -82,7 +82,7 @@ class ComponentLoopTest {
                 }),
                 () -> Long.MAX_VALUE);
         await().until(() -> !failures.isEmpty());
-        loop.enqueue(1, Service.WORLD, new byte[1]);
+        loop.queueLocalMessage(1, Service.WORLD, new byte[1]);
         loop.call(() -> true).join();
         assertThat(failures).containsExactly(violation);
         assertThat(pollCount).hasValue(1);

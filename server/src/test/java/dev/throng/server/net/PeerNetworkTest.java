@@ -35,6 +35,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -66,25 +67,21 @@ class PeerNetworkTest {
         final PeerAddresses addresses = new PeerAddresses(_ -> new InetAddress[] {resolvedAddress});
         final NetworkPartition partition = new NetworkPartition();
         final BlockingQueue<Received> received = new LinkedBlockingQueue<>();
-        final ComponentLoop worldLoop = new ComponentLoop("world", System::nanoTime, failures::add);
-        final ComponentLoop gatewayLoop = new ComponentLoop("gateway", System::nanoTime, failures::add);
+        final List<ComponentLoop> loops = new ArrayList<>();
         final NodeDescriptor descriptor;
         final PeerNetwork network;
         final int port;
 
         TestNode(int nodeId, ClusterIdentity identity, @Nullable TlsContexts tls, int port) {
             this.port = port;
-            descriptor = new NodeDescriptor(nodeId, nodes.size() + 1, "domain", "127.0.0.1:" + port, "", "", 100);
+            descriptor =
+                    new NodeDescriptor(nodeId, nodes.size() + 1, "domain", "127.0.0.1:" + port, "ws://unused", "", 100);
             var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
             network = new PeerNetwork(
-                    descriptor,
-                    address,
-                    new Sockets(tls, partition),
-                    addresses,
-                    counters,
-                    this,
-                    worldLoop,
-                    gatewayLoop);
+                    descriptor, address, new Sockets(tls, partition), addresses, counters, this, threadName -> {
+                        loops.add(new ComponentLoop(threadName, System::nanoTime, failures::add));
+                        return loops.getLast();
+                    });
             network.setIdentity(identity);
             network.getWorldTransport().startComponent(() -> this, _ -> this);
             network.getGatewayTransport().startComponent(() -> this, _ -> this);
@@ -126,16 +123,18 @@ class PeerNetworkTest {
         }
 
         void send(int nodeId, Service service, byte[] message) {
-            worldLoop
-                    .call(() -> {
-                        network.getWorldTransport().send(nodeId, service, message);
-                        return true;
-                    })
-                    .join();
+            network.getWorldTransport().send(nodeId, service, message);
+            network.getWorldTransport().flush();
+        }
+
+        /** Returns once the connection to the world of {@code peer} is open. */
+        void connectTo(TestNode peer) throws InterruptedException {
+            send(peer.descriptor.nodeId(), Service.WORLD, new byte[0]);
+            peer.take();
         }
 
         Map<String, Long> getLinkCounters() {
-            return worldLoop.call(network.getWorldTransport()::getCounters).join();
+            return network.getWorldTransport().getCounters();
         }
 
         Received take() throws InterruptedException {
@@ -143,8 +142,7 @@ class PeerNetworkTest {
         }
 
         void stop() {
-            worldLoop.close();
-            gatewayLoop.close();
+            loops.forEach(ComponentLoop::close);
         }
     }
 
@@ -189,6 +187,69 @@ class PeerNetworkTest {
     }
 
     @Test
+    void repliesOnTheSendersConnection() throws Exception {
+        TestNode first = startNode(1, null);
+        TestNode second = startNode(2, null);
+        second.connectTo(first);
+        first.connectTo(second);
+        assertThat(first.counters.peerConnects.sum()).isZero();
+        assertThat(second.counters.peerConnects.sum()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void losesNoMessageWhenBothSidesConnectAtOnce(boolean useTls) throws Exception {
+        TlsContexts tls = useTls ? createTls("cluster") : null;
+        List<TestNode> pair = List.of(startNode(1, tls), startNode(2, tls));
+        pair.forEach(node -> node.partition.setBlocked(false, true));
+        for (int index = 0; index < 200; index++) {
+            pair.getFirst().send(2, Service.WORLD, new byte[] {(byte) index});
+            pair.getLast().send(1, Service.WORLD, new byte[] {(byte) index});
+            if (index == 100) {
+                await().until(() -> pair.stream().allMatch(node -> node.counters.peerConnects.sum() == 1));
+                pair.forEach(node -> node.partition.setBlocked(false, false));
+            }
+        }
+        for (TestNode node : pair) {
+            for (int index = 0; index < 200; index++) {
+                assertThat(node.take().message()).containsExactly(index);
+            }
+            assertThat(node.counters.peerConnects.sum()).isOne();
+        }
+    }
+
+    @Test
+    void acceptsInboundConnectionWhileTheOwnHandshakeIsUnanswered() throws Exception {
+        TestNode first = startNode(1, null);
+        TestNode second = startNode(2, null);
+        try (var silent = ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+            int silentPort = silent.socket().getLocalPort();
+            first.addresses.update(new NodeDescriptor(2, 1, "domain", "127.0.0.1:" + silentPort, "", "", 100));
+            first.send(2, Service.WORLD, new byte[] {1});
+            await().until(() -> first.counters.peerConnects.sum() == 1);
+            second.send(1, Service.WORLD, new byte[] {2});
+            assertThat(first.take().message()).containsExactly(2);
+            assertThat(second.take().message()).containsExactly(1);
+        }
+    }
+
+    @Test
+    void acknowledgesWhileTheComponentsThreadIsBlocked() throws Exception {
+        TestNode sender = startNode(1, null);
+        TestNode receiver = startNode(2, null);
+        var release = new CompletableFuture<Boolean>();
+        receiver.network.getWorldTransport().getLoop().execute(release::join);
+        try {
+            sender.send(2, Service.WORLD, new byte[] {1});
+            await().until(() -> receiver.getLinkCounters().getOrDefault("linkControlPackets", 0L) > 0);
+            assertThat(receiver.received).isEmpty();
+        } finally {
+            release.complete(true);
+        }
+        assertThat(receiver.take().message()).containsExactly(1);
+    }
+
+    @Test
     void reconnectsAfterPeerRestarts() throws Exception {
         TestNode sender = startNode(1, null);
         TestNode first = startNode(2, null);
@@ -207,9 +268,8 @@ class PeerNetworkTest {
     void followsPeerToNewAddressWhileTheOldConnectionIsOpen() throws Exception {
         TestNode sender = startNode(1, null);
         TestNode original = startNode(2, null);
+        sender.connectTo(original);
         original.partition.setBlocked(false, true);
-        sender.send(2, Service.WORLD, new byte[] {1});
-        original.take();
 
         TestNode replacement = startNode(2, null);
         replacement.send(1, Service.WORLD, new byte[0]);
@@ -227,12 +287,15 @@ class PeerNetworkTest {
     void followsHostNameWhileTheOldConnectionIsOpen() throws Exception {
         TestNode sender = startNode(1, null);
         TestNode original = startNode(2, null);
-        sender.addresses.update(new NodeDescriptor(2, 1, "domain", "node-2.test:" + original.port, "", "", 100));
-        original.partition.setBlocked(false, true);
+        var named = new NodeDescriptor(2, 1, "domain", "node-2.test:" + original.port, "", "", 100);
+        sender.addresses.update(named);
         await().until(() -> {
             sender.send(2, Service.WORLD, new byte[] {1});
             return !original.received.isEmpty();
         });
+
+        original.partition.setBlocked(false, true);
+        sender.addresses.update(named);
 
         resolvedAddress = InetAddress.ofLiteral("127.0.0.2");
         try (var replacement = ServerSocketChannel.open().bind(new InetSocketAddress(resolvedAddress, original.port))) {
@@ -256,7 +319,7 @@ class PeerNetworkTest {
             message[0] = (byte) index;
             sender.send(2, Service.WORLD, message);
         }
-        assertThat(sender.counters.peerMessagesDropped.sum()).isEqualTo(9);
+        await().until(() -> sender.counters.peerMessagesDropped.sum() == 9);
         assertThat(receiver.received).isEmpty();
         sender.partition.setBlocked(false, false);
         for (int index = 0; index < 31; index++) {
@@ -268,6 +331,7 @@ class PeerNetworkTest {
     void inboundPartitionDelaysOnlyReceivedMessages() throws Exception {
         TestNode partitioned = startNode(1, null);
         TestNode other = startNode(2, null);
+        partitioned.connectTo(other);
         partitioned.partition.setBlocked(true, false);
         other.send(1, Service.WORLD, new byte[] {1});
         partitioned.send(2, Service.WORLD, new byte[] {2});
@@ -443,8 +507,8 @@ class PeerNetworkTest {
 
     private static void writeHandshakeAndMessage(Socket socket, int connectionNumber) throws IOException {
         var sender = new NodeDescriptor(1, 1, "domain", "127.0.0.1:" + socket.getLocalPort(), "", "", 100);
-        ByteBuf bytes =
-                new PeerHandshake(IDENTITY, 2, sender, false, connectionNumber, 0).writeFrame(Unpooled.buffer());
+        ByteBuf bytes = new PeerHandshake(IDENTITY, ComponentIds.of(2, false), sender, false, connectionNumber, 0, 0, 0)
+                .writeFrame(Unpooled.buffer());
         byte[] message = {(byte) connectionNumber};
         PacketFrames.writePacket(
                 bytes,

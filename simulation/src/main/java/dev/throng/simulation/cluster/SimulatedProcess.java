@@ -242,8 +242,12 @@ public final class SimulatedProcess {
     }
 
     private void startComponent(boolean forGateway, Component component, Directory directory, LinkRouter router) {
-        router.setTopology(new DirectoryTopology(directory, clock));
-        SimulatedThread thread = startThread(forGateway ? "gateway" : "world", component, router::poll);
+        var topology = new DirectoryTopology(directory, clock);
+        router.setTopology(topology);
+        SimulatedThread thread = startThread(forGateway ? "gateway" : "world", component, () -> {
+            topology.refresh();
+            return router.poll();
+        });
         componentsById.put(
                 ComponentIds.of(descriptor.nodeId(), forGateway), new RoutedComponent(component, router, thread));
     }

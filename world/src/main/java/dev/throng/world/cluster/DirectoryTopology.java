@@ -9,14 +9,19 @@ import dev.throng.replication.ShardDefinition;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** The live nodes of a {@link Directory} and their {@link ReplicaPlacement}, computed on demand and cached for a second. */
+/** The live nodes of a {@link Directory} and their {@link ReplicaPlacement}, copied once a second for the I/O threads. */
 public final class DirectoryTopology implements Topology {
-    private static final long CACHE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long REFRESH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private record Snapshot(List<NodeDescriptor> nodes, List<Integer> nodeIds, ReplicaPlacement placement) {
+        Snapshot(List<NodeDescriptor> nodes) {
+            this(nodes, nodes.stream().map(NodeDescriptor::nodeId).toList(), new ReplicaPlacement(nodes));
+        }
+    }
 
     private final Directory directory;
     private final Clock clock;
-    private List<Integer> liveNodeIds = List.of();
-    private ReplicaPlacement placement = new ReplicaPlacement(List.of());
+    private volatile Snapshot snapshot = new Snapshot(List.of());
     private long expiryNs;
 
     public DirectoryTopology(Directory directory, Clock clock) {
@@ -27,28 +32,28 @@ public final class DirectoryTopology implements Topology {
 
     @Override
     public List<Integer> listLiveNodeIds() {
-        refreshIfExpired();
-        return liveNodeIds;
+        return snapshot.nodeIds;
     }
 
     @Override
     public List<Integer> listReplicaNodeIds(int nodeId) {
-        refreshIfExpired();
-        return placement.chooseMembers(nodeId).stream()
+        return snapshot.placement.chooseMembers(nodeId).stream()
                 .map(ShardDefinition.Member::nodeId)
                 .toList();
     }
 
-    private void refreshIfExpired() {
+    @Override
+    public void refresh() {
         if (clock.nanoTime() - expiryNs >= 0) {
-            expiryNs = clock.nanoTime() + CACHE_LIFETIME_NS;
+            expiryNs = clock.nanoTime() + REFRESH_INTERVAL_NS;
             List<NodeDescriptor> nodes = directory.listNodes().stream()
                     .filter(node -> !node.state().isLeaving())
                     .map(Advertisement.Node::descriptor)
                     .filter(node -> directory.isLive(node.nodeId()))
                     .toList();
-            liveNodeIds = nodes.stream().map(NodeDescriptor::nodeId).toList();
-            placement = new ReplicaPlacement(nodes);
+            if (!nodes.equals(snapshot.nodes)) {
+                snapshot = new Snapshot(nodes);
+            }
         }
     }
 }

@@ -5,36 +5,33 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.link.ComponentIds;
 import dev.throng.protocol.link.Packet;
 import dev.throng.protocol.node.Service;
-import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads one inbound peer connection. A payload is copied once, straight into its message, so a large one costs no more
- * per cycle than the socket delivers.
+ * One socket between two components, opened by either. It reads the peer's handshake and packets for its {@link PeerLink}. A payload
+ * is copied once, straight into its message, so a large one costs no more per cycle than the socket delivers.
  */
-final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
-    private static final Logger LOG = LoggerFactory.getLogger(PeerReceiver.class);
+final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
 
     private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
 
     private final PeerNetwork.Context network;
-    private final PeerTransport transport;
-    private final Map<Integer, PeerReceiver> newestReceivers;
+    private final PeerThread thread;
     private final ByteBuffer header =
             ByteBuffer.allocate(PacketFrames.HEADER_BYTES).limit(PeerHandshake.HEADER_BYTES);
-    private RunAlternation alternation = new RunAlternation();
+    private @Nullable PeerLink link;
     private @Nullable Channel channel;
     private @Nullable Future<?> handshakeTimeout;
     private @Nullable PeerHandshake handshake;
@@ -42,17 +39,46 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
     private int payloadOffset;
     private boolean closed;
 
-    /** {@code newestReceivers} is shared by the connections of one thread, and keyed by sending component. */
-    PeerReceiver(PeerNetwork.Context network, PeerTransport transport, Map<Integer, PeerReceiver> newestReceivers) {
+    /** {@code link} is null for an accepted socket, whose handshake names it. */
+    PeerConnection(PeerNetwork.Context network, PeerThread thread, @Nullable PeerLink link) {
         this.network = network;
-        this.transport = transport;
-        this.newestReceivers = newestReceivers;
+        this.thread = thread;
+        this.link = link;
+    }
+
+    Channel getChannel() {
+        return Objects.requireNonNull(channel);
+    }
+
+    PeerHandshake getHandshake() {
+        return Objects.requireNonNull(handshake);
+    }
+
+    /** Stops reading and tells the link at once, since an injected fault can delay the socket's close. */
+    void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        payload = null;
+        if (channel != null) {
+            Objects.requireNonNull(handshakeTimeout).cancel(false);
+            var _ = channel.close();
+        }
+        if (link != null) {
+            link.onClosed(this);
+        }
     }
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         channel = context.channel();
         handshakeTimeout = Sockets.closeAfter(context.channel(), HANDSHAKE_TIMEOUT_SECONDS);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        close();
     }
 
     @Override
@@ -76,7 +102,7 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
                 if (handshake == null) {
                     acceptHandshake(PeerHandshake.CODEC.decode(message));
                 } else {
-                    receivePacket(handshake, PacketFrames.readPacket(header, message));
+                    receivePacket(PacketFrames.readPacket(header, message));
                 }
                 header.clear();
             }
@@ -112,67 +138,25 @@ final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
         return new byte[length];
     }
 
-    private void receivePacket(PeerHandshake hop, Packet packet) {
+    private void receivePacket(Packet packet) {
         Service service = packet.service();
         if (service != null && service.isGatewayService() != ComponentIds.isGateway(packet.targetId())) {
             throw new MalformedMessageException(
                     "service=%s is not received by targetId=%d".formatted(service, packet.targetId()));
         }
-        transport.receivePacket(ComponentIds.of(hop.sender().nodeId(), hop.fromGateway()), packet);
+        Objects.requireNonNull(link).receivePacket(this, packet);
     }
 
     private void acceptHandshake(PeerHandshake received) {
-        ClusterIdentity own = network.identity().get();
-        ClusterIdentity other = received.identity();
-        int nodeId = network.node().nodeId();
-        if (other.clusterId() != own.clusterId() || received.targetNodeId() != nodeId) {
+        received.verifyReceiver(network.node(), network.identity().get());
+        PeerLink named = thread.getLink(received.targetId(), received.getSenderId());
+        if (link != null && link != named) {
             throw new MalformedMessageException(
-                    "it addressed clusterId=%d nodeId=%d, but this is clusterId=%d nodeId=%d"
-                            .formatted(other.clusterId(), received.targetNodeId(), own.clusterId(), nodeId));
+                    "senderId=%d answered a connection to another component".formatted(received.getSenderId()));
         }
-        if (other.definitionHash() != own.definitionHash()) {
-            throw new MalformedMessageException(
-                    "nodeId=%d has definitionHash=%016x, but this node has definitionHash=%016x; one definition.json is damaged"
-                            .formatted(received.sender().nodeId(), other.definitionHash(), own.definitionHash()));
-        }
-        if (other.rulesId() != own.rulesId()
-                && network.node().hasWorld()
-                && received.sender().hasWorld()) {
-            throw new MalformedMessageException(
-                    "nodeId=%d has rulesId=%016x, but this node has rulesId=%016x; --rules must be the same jar"
-                            .formatted(received.sender().nodeId(), other.rulesId(), own.rulesId()));
-        }
-        Limits.requireRange("sender nodeId", received.sender().nodeId(), 1, ShardIds.MAX_NODE_ID);
-        // Only the sender's newest connection delivers; bytes left in an older one would arrive out of order.
-        int key = ComponentIds.of(received.sender().nodeId(), received.fromGateway());
-        PeerReceiver previous = newestReceivers.get(key);
-        if (previous != null) {
-            PeerHandshake known = Objects.requireNonNull(previous.handshake);
-            if (known.sender().bootNonce() == received.sender().bootNonce()
-                    && known.connectionNumber() > received.connectionNumber()) {
-                close();
-                return;
-            }
-            previous.close();
-            alternation = previous.alternation;
-        }
-        PeerHandshake duplicate = alternation.recordHandshake(received, System.nanoTime());
-        if (duplicate != null) {
-            // The two may share a host name, so only this connection is sure to reach the sender.
-            Channel current = Objects.requireNonNull(channel);
-            var _ = current.writeAndFlush(
-                    duplicate.writeDuplicateNotice(current.alloc().directBuffer()));
-        }
-        network.addresses().update(received.sender());
-        transport.followAddress(received.sender());
+        link = named;
         handshake = received;
         Objects.requireNonNull(handshakeTimeout).cancel(false);
-        newestReceivers.put(key, this);
-    }
-
-    private void close() {
-        closed = true;
-        payload = null;
-        var _ = Objects.requireNonNull(channel).close();
+        named.onHandshake(this);
     }
 }
