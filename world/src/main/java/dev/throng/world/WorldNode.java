@@ -1,5 +1,6 @@
 package dev.throng.world;
 
+import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Component;
@@ -353,17 +354,18 @@ public final class WorldNode implements Component {
         var outbox = new Outbox(replica.getShardId(), context.getCluster());
         var listener = new LeadershipListener();
         if (ShardIds.isHome(replica.getShardId())) {
-            var home = new HomeState(context.getCluster(), outbox, rules, context.getMetrics(), avatarStore);
+            var home = new HomeState(context.getCluster(), outbox, context.getMetrics(), avatarStore);
             return new ShardReplica(
-                    context, replica, outbox, home, rules, () -> new HomeLeader(context, home), listener);
+                    context, replica, outbox, home, rules, avatarStore, () -> new HomeLeader(context, home), listener);
         }
-        var region = new RegionState(layout, outbox, streams, rules);
+        var region = new RegionState(layout, outbox, streams);
         return new ShardReplica(
                 context,
                 replica,
                 outbox,
                 region,
                 rules,
+                avatarStore,
                 // A known time without a leader includes this node's own pauses, so the gaps between entries count
                 // instead.
                 () -> new RegionLeader(

@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -74,6 +76,17 @@ public final class Channels {
         return withdrawn;
     }
 
+    /** Replaces each unacknowledged message by the result of {@code replacer}. An empty result keeps only its sequence number. */
+    public void replaceMessages(Function<byte[], Optional<byte[]>> replacer) {
+        for (Channel channel : nonEmptyChannels.values()) {
+            for (int remaining = channel.outbox.size(); remaining > 0; remaining--) {
+                byte[] payload = channel.outbox.remove();
+                channel.outbox.add(
+                        payload.length == 0 ? payload : replacer.apply(payload).orElse(TOMBSTONE));
+            }
+        }
+    }
+
     /** Returns the acknowledgements that would empty the outboxes. */
     public List<Acknowledgement> listPendingAcknowledgements() {
         List<Acknowledgement> pending = new ArrayList<>();
@@ -89,6 +102,7 @@ public final class Channels {
                 ? List.of()
                 : channel.outbox.stream()
                         .limit(Math.max(0, acknowledgement.sequence - channel.acknowledgedSequence))
+                        .filter(payload -> payload.length > 0)
                         .toList();
     }
 

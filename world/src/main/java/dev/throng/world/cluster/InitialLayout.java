@@ -7,7 +7,6 @@ import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.world.partition.Cut;
 import dev.throng.world.partition.TreeLeaf;
-import dev.throng.world.region.Format2Area;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,20 +20,15 @@ public final class InitialLayout {
     private final ClusterDefinition cluster;
     private final List<Integer> regionIds;
     private final Map<Integer, List<TreeLeaf>> leavesByRegionId = new HashMap<>();
-    private final Map<Integer, Format2Area.Stored> format2AreaByRegionId = new HashMap<>();
 
     public InitialLayout(ClusterDefinition cluster) {
         this.cluster = cluster;
         this.regionIds = cluster.listInitialRegionIds();
-        assignLeaves(0, Math.max(1, regionIds.size() / 2), 0, TreeLeaf.ROOT);
+        assignLeaves(0, Math.max(1, regionIds.size() / 2), TreeLeaf.ROOT);
     }
 
     public List<TreeLeaf> listLeaves(int regionId) {
         return leavesByRegionId.getOrDefault(regionId, List.of());
-    }
-
-    public Format2Area.Stored getFormat2Area(int regionId) {
-        return format2AreaByRegionId.getOrDefault(regionId, new Format2Area.Stored(regionId, 0, List.of(), 0));
     }
 
     /** Returns the initial shards of which {@code nodeId} is a member. */
@@ -60,9 +54,8 @@ public final class InitialLayout {
     }
 
     /** Divides {@code subtree} equally among the founders from {@code firstIndex} up to {@code endIndex}. */
-    private void assignLeaves(int firstIndex, int endIndex, int parentId, TreeLeaf subtree) {
+    private void assignLeaves(int firstIndex, int endIndex, TreeLeaf subtree) {
         int regionId = regionIds.get(firstIndex);
-        List<Format2Area.Part> parts = new ArrayList<>();
         TreeLeaf leaf = subtree;
         for (int count = endIndex - firstIndex; count > 1; count /= 2) {
             Rectangle kept = leaf.getBounds();
@@ -70,12 +63,9 @@ public final class InitialLayout {
             boolean alongX = kept.maxX() - kept.minX() >= kept.maxY() - kept.minY();
             long length = alongX ? kept.maxX() - kept.minX() : kept.maxY() - kept.minY();
             var cut = new Cut(alongX, (alongX ? kept.minX() : kept.minY()) + (int) (length * keptCount / count));
-            parts.add(new Format2Area.Part(cut.getUpper(kept), regionIds.get(firstIndex + keptCount)));
-            assignLeaves(firstIndex + keptCount, firstIndex + count, regionId, leaf.getChild(cut.getUpper(kept)));
+            assignLeaves(firstIndex + keptCount, firstIndex + count, leaf.getChild(cut.getUpper(kept)));
             leaf = leaf.getChild(cut.getLower(kept));
         }
-        parts.add(new Format2Area.Part(leaf.getBounds(), regionId));
         leavesByRegionId.put(regionId, List.of(leaf));
-        format2AreaByRegionId.put(regionId, new Format2Area.Stored(regionId, parentId, parts, 0));
     }
 }

@@ -5,12 +5,9 @@ import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.node.InputRecords;
 import dev.throng.rules.GameRules;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Applies the action of an avatar's latest input. */
 public final class Actions {
-    private static final Logger LOG = LoggerFactory.getLogger(Actions.class);
 
     /** What actions need from the region. */
     public interface Host {
@@ -26,7 +23,7 @@ public final class Actions {
         /** Returns PENDING if the logout waits for the results of earlier actions, and otherwise OK. */
         ActionStatus logOut(Avatar avatar);
 
-        /** Leaves {@code call} to the leader, unless the current entry runs the rules itself. Returns whether it did. */
+        /** Leaves {@code call} to the leader, unless it has no game rules. Returns whether it did. */
         boolean tryDeferCall(Avatar actor, RulesCall.ApplyAction call);
     }
 
@@ -34,48 +31,27 @@ public final class Actions {
     private final MessageSender sender;
     private final Trades trades;
     private final Memberships memberships;
-    private final GameRules rules;
-    private boolean rulesFailureLogged;
 
-    public Actions(Host host, Interactions interactions, GameRules rules) {
+    public Actions(Host host, Interactions interactions) {
         this.host = host;
         this.sender = interactions.getSender();
         this.trades = interactions.getTrades();
         this.memberships = interactions.getMemberships();
-        this.rules = rules;
     }
 
-    /** Returns the state of a new avatar. Failing rules give an empty one, since an exception would stop every replica. */
-    public static byte[] createCustomState(GameRules rules, long avatarId) {
-        try {
-            return new RulesCall.CreateState(avatarId).invokeRules(rules).state();
-        } catch (Throwable e) {
-            rethrowJvmFailure(e);
-            LOG.error("Game rules failed to create the state of avatarId={}", avatarId, e);
-            return new byte[0];
-        }
-    }
-
-    /** A failure of the JVM strikes only some replicas, so it must halt the node instead of deciding a result. */
-    private static void rethrowJvmFailure(Throwable failure) {
-        if (failure instanceof VirtualMachineError error) {
-            throw error;
-        }
-    }
-
-    /** Applies {@code action} by the rules of the entry's {@code formatVersion}; {@code hint} is described in {@link InputRecords}. */
-    public void apply(Avatar actor, Action action, int hint, int formatVersion) {
+    /** Applies {@code action} ; {@code hint} is described in {@link InputRecords}. */
+    public void apply(Avatar actor, Action action, int hint) {
         actor.setActionRate(actor.getActionRate() + 0.2f);
-        ActionStatus status = execute(actor, action, hint, formatVersion);
+        ActionStatus status = execute(actor, action, hint);
         if (status != ActionStatus.PENDING) {
             actor.complete(actor.lastInputSequence(), status);
-        } else if (formatVersion >= 4 && !(action instanceof Action.Logout)) {
+        } else if (!(action instanceof Action.Logout)) {
             actor.pendingActions.addAction(actor.lastInputSequence(), action instanceof Action.Pickup);
         }
     }
 
     /** Returns the final status, or PENDING if a message or a command completes the action. */
-    private ActionStatus execute(Avatar actor, Action action, int hint, int formatVersion) {
+    private ActionStatus execute(Avatar actor, Action action, int hint) {
         if (action instanceof Action.Targeted targeted
                 && (targeted.targetId() == actor.id || targeted.targetId() <= 0)) {
             return ActionStatus.NOT_FOUND;
@@ -95,11 +71,10 @@ public final class Actions {
                 yield ActionStatus.PENDING;
             }
             case Action.Pickup pickup ->
-                actor.isInventoryFull(formatVersion) ? ActionStatus.INVENTORY_FULL : sendPickup(actor, pickup, hint);
+                actor.isInventoryFull() ? ActionStatus.INVENTORY_FULL : sendPickup(actor, pickup, hint);
             case Action.Drop drop -> drop(actor, drop.itemId());
             case Action.OfferTrade offer ->
-                trades.offer(
-                        actor, offer, formatVersion, message -> host.deliverMessage(offer.targetId(), hint, message));
+                trades.offer(actor, offer, message -> host.deliverMessage(offer.targetId(), hint, message));
             case Action.AcceptTrade accept -> trades.accept(actor, accept);
             case Action.DeclineTrade decline -> trades.decline(actor, decline);
             case Action.CancelTrade cancel -> trades.cancel(actor, cancel, hint);
@@ -147,23 +122,6 @@ public final class Actions {
                 actor.listItemIds(),
                 new byte[0]);
         var call = new RulesCall.ApplyAction(view, payload);
-        if (host.tryDeferCall(actor, call)) {
-            return ActionStatus.PENDING;
-        }
-        try {
-            RulesOutcome outcome = call.withState(actor.customState()).invokeRules(rules);
-            if (outcome.kind() == RulesOutcome.Kind.ACCEPTED) {
-                actor.setCustomState(outcome.state());
-                return ActionStatus.OK;
-            }
-        } catch (Throwable e) {
-            rethrowJvmFailure(e);
-            // The input is committed: an uncaught failure would halt all replicas, and again at every replay.
-            if (!rulesFailureLogged) {
-                rulesFailureLogged = true;
-                LOG.error("Game rules failed for avatarId={}; such actions are rejected", actor.id, e);
-            }
-        }
-        return ActionStatus.REJECTED_BY_RULES;
+        return host.tryDeferCall(actor, call) ? ActionStatus.PENDING : ActionStatus.REJECTED_BY_RULES;
     }
 }

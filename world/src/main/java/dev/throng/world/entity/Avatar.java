@@ -56,10 +56,8 @@ public final class Avatar extends Entity {
     private static final int MAX_ENDED_SESSIONS = 8;
     private static final int IS_PERFORMER_FLAG = 1;
 
-    /** Format 2 never sets it, so its avatars, which can still be in a channel after an upgrade, need no conversion. */
     private static final int HAS_CLAIMS_FLAG = 2;
 
-    /** Formats 2 and 3 never set this flag or the later ones. */
     private static final int HAS_EXPIRY_FLAG = 4;
 
     private static final int HAS_INVITATIONS_FLAG = 8;
@@ -68,18 +66,18 @@ public final class Avatar extends Entity {
     private static final int HAS_RULES_CALLS_FLAG = 64;
     private static final long NO_EXPIRY_MS = -1;
 
-    /** Encodes an unannounced offer in the field {@code remainingMs}, which is positive in format 2 and unused at an offerer. */
+    /** Encodes an unannounced offer in the field {@code remainingMs}, which is unused at an offerer. */
     private static final int UNANNOUNCED_MS = 0;
 
     private long sessionId;
 
-    /** The session that the logout timeout has ended, until the avatar is next online. Formats 2 and 3 leave it 0. */
+    /** The session that the logout timeout has ended, until the avatar is next online.  */
     private long expiredSessionId;
 
     /** A token that was issued before this time is superseded. */
     private long minIssuedAtMs;
 
-    /** A token without an issue time that expires before this may be a replay. It is set by the first login of format 4. */
+    /** A token without an issue time that expires before this may be a replay.  */
     private long minExpiresAtMs = NO_EXPIRY_MS;
 
     private byte[] customState = new byte[0];
@@ -93,9 +91,6 @@ public final class Avatar extends Entity {
 
     private PendingRulesCalls pendingRulesCalls = PendingRulesCalls.NONE;
     private List<OpenTrade> trades = List.of();
-
-    /** The invitations of formats 2 and 3. */
-    final LongArrayList invitedGroupIds = new LongArrayList(0, -1);
 
     Invitations invitations = Invitations.NONE;
     private Roster roster = Roster.NONE;
@@ -213,13 +208,9 @@ public final class Avatar extends Entity {
         return pendingActions.logoutSequence != 0;
     }
 
-    /** Returns whether an action of the current session, other than a logout, lacks its final result. */
+    /** Returns whether an action of the current session, other than a logout, or a change of group lacks its final result. */
     public boolean hasPendingActions() {
-        if (pendingActions.hasAction()) {
-            return pendingActions.hasActionOfCurrentSession();
-        }
-        // Formats 2 and 3 record no action, but their offers and group changes show in the avatar's state.
-        return pendingRoster.groupId() != 0 || trades.stream().anyMatch(open -> open.trade.offererId() == id);
+        return pendingActions.hasActionOfCurrentSession() || pendingRoster.groupId() != 0;
     }
 
     /** Makes the latest input a logout that is completed when the session ends. */
@@ -281,7 +272,7 @@ public final class Avatar extends Entity {
     }
 
     /** Returns whether {@code token} has an issue time, and an earlier login's token has a later one. */
-    boolean isSuperseded(Identity token) {
+    private boolean isSuperseded(Identity token) {
         return token.issuedAtMs() != 0 && token.issuedAtMs() < minIssuedAtMs;
     }
 
@@ -316,7 +307,7 @@ public final class Avatar extends Entity {
         setPerformer(token.performer());
     }
 
-    void setPerformer(boolean performer) {
+    private void setPerformer(boolean performer) {
         setFlags(PERFORMER_FLAG, performer);
     }
 
@@ -331,15 +322,14 @@ public final class Avatar extends Entity {
         expireSession();
     }
 
-    /** Ends the session by its logout. From format 5 on, its membership changes and notices stay until {@link #takeSessionEnd}. */
-    public void logOut(int formatVersion) {
+    /** Ends the session by its logout. Its membership changes and notices stay until {@link #takeSessionEnd}. */
+    public void logOut() {
         List<MembershipChange> changes = membershipChanges;
         TrackedChatNotices notices = trackedChatNotices;
         endSession();
-        if (formatVersion >= 5) {
-            membershipChanges = changes;
-            trackedChatNotices = notices;
-        }
+
+        membershipChanges = changes;
+        trackedChatNotices = notices;
     }
 
     /** Call it in the home shard, for an avatar that has returned from {@code regionId}. */
@@ -426,14 +416,10 @@ public final class Avatar extends Entity {
         return List.copyOf(itemIds);
     }
 
-    /** From format 4 on, each unanswered pickup and each own offer reserves room for the item that its result can bring. */
-    boolean isInventoryFull(int formatVersion) {
-        long reservedCount = formatVersion <= 3
-                ? 0
-                : pendingActions.countPickups()
-                        + trades.stream()
-                                .filter(open -> open.trade.offererId() == id)
-                                .count();
+    /** Each unanswered pickup and each own offer reserves room for the item that its result can bring. */
+    boolean isInventoryFull() {
+        long reservedCount = pendingActions.countPickups()
+                + trades.stream().filter(open -> open.trade.offererId() == id).count();
         return itemIds.size() + reservedCount >= Limits.MAX_INVENTORY_SIZE;
     }
 
@@ -485,7 +471,7 @@ public final class Avatar extends Entity {
         writer.writeVarint(sessionId);
         writer.writeVarint(getSessionEpoch());
         boolean hasClaims = minIssuedAtMs != 0;
-        writer.writeByte((performer() ? IS_PERFORMER_FLAG : 0)
+        writer.writeVarint((performer() ? IS_PERFORMER_FLAG : 0)
                 | (hasClaims ? HAS_CLAIMS_FLAG : 0)
                 | (minExpiresAtMs != NO_EXPIRY_MS ? HAS_EXPIRY_FLAG : 0)
                 | (pendingRulesCalls.calls().isEmpty() ? 0 : HAS_RULES_CALLS_FLAG)
@@ -515,7 +501,6 @@ public final class Avatar extends Entity {
         writer.writeBytes(customState);
         LongLists.write(writer, itemIds);
         LongLists.write(writer, endedSessionIds);
-        LongLists.write(writer, invitedGroupIds);
         results.write(writer);
         ROSTER_CODEC.write(writer, roster);
         ROSTER_CODEC.write(writer, pendingRoster);
@@ -525,7 +510,7 @@ public final class Avatar extends Entity {
             writer.writeSigned(open.announced ? open.remainingMs : UNANNOUNCED_MS);
             writer.writeVarint(open.cancelSequence);
         }
-        writer.writeByte((pendingTeleport == null ? 0 : HAS_TELEPORT_FLAG)
+        writer.writeVarint((pendingTeleport == null ? 0 : HAS_TELEPORT_FLAG)
                 | (memberSearch == null ? 0 : HAS_SEARCH_FLAG)
                 | (trackedChatNotices.isEmpty() ? 0 : HAS_CHAT_NOTICES_FLAG)
                 | (expiredSessionId == 0 ? 0 : HAS_EXPIRED_SESSION_FLAG));
@@ -548,7 +533,7 @@ public final class Avatar extends Entity {
     void readDetails(ByteReader reader) {
         sessionId = reader.readVarint();
         setInt(SESSION_EPOCH, (int) reader.readVarint());
-        int flags = reader.readUnsignedByte();
+        long flags = reader.readVarint();
         setPerformer((flags & IS_PERFORMER_FLAG) != 0);
         if ((flags & HAS_CLAIMS_FLAG) != 0) {
             minIssuedAtMs = reader.readVarint();
@@ -574,7 +559,6 @@ public final class Avatar extends Entity {
         customState = reader.readBytes();
         LongLists.read(reader, itemIds);
         LongLists.read(reader, endedSessionIds);
-        LongLists.read(reader, invitedGroupIds);
         results.read(reader);
         setRoster(readRoster(reader));
         pendingRoster = readRoster(reader);
@@ -588,7 +572,7 @@ public final class Avatar extends Entity {
             open.cancelSequence = reader.readVarint();
             addTrade(open);
         }
-        int teleportFlags = reader.readUnsignedByte();
+        long teleportFlags = reader.readVarint();
         if ((teleportFlags & HAS_CHAT_NOTICES_FLAG) != 0) {
             trackedChatNotices = TrackedChatNotices.CODEC.read(reader);
         }

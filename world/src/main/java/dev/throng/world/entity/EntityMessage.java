@@ -26,17 +26,9 @@ public sealed interface EntityMessage {
     @Tag(2)
     record Pickup(Origin origin) implements Request {}
 
-    /** An {@link Invite} of formats 2 and 3. */
-    @Tag(3)
-    record Format3Invite(Origin origin, long groupId) implements Request {}
-
     /** The final result of a request, with the item that it gained, or 0. */
     @Tag(4)
     record Result(long sequence, ActionStatus status, long itemId) implements EntityMessage {}
-
-    /** An {@link Offer} of format 2, which is open at the offerer already and gets no {@link OfferEscrowed}. */
-    @Tag(5)
-    record Format2Offer(Offer offer) implements EntityMessage {}
 
     @Tag(6)
     record CancelOffer(long offererId, long offerSequence) implements EntityMessage {}
@@ -49,14 +41,14 @@ public sealed interface EntityMessage {
     @Tag(8)
     record TradeOutcome(long offerSequence, ActionStatus status, long itemId) implements EntityMessage {}
 
-    /** The answer to a {@link GroupMessage.Join} or {@link GroupMessage.Leave}. */
+    /** The answer to a {@link GroupMessage.Join} or {@link GroupMessage.OrderedLeave}. */
     @Tag(9)
     record GroupReply(long sequence, ActionStatus status, Roster roster) implements EntityMessage {}
 
     @Tag(10)
     record RosterChanged(Roster roster) implements EntityMessage {}
 
-    /** A grant of formats 2 to 4. It has been acknowledged, so it always fits. */
+    /** An item that the avatar owns already, so it always fits. */
     @Tag(11)
     record ItemGrant(long itemId) implements EntityMessage {}
 

@@ -159,18 +159,6 @@ public final class EntityTable {
         return hash;
     }
 
-    /** Returns the partial hash that entries of format 2 carry. */
-    public long computeFormat2Hash() {
-        long hash = 0;
-        for (Entity entity : entities) {
-            hash = hash * 31 + entity.id;
-            hash = hash * 31 + entity.version();
-            hash = hash * 31 + (((long) entity.x() << 32) | entity.y());
-            hash = hash * 31 + Arrays.hashCode(entity.customState());
-        }
-        return hash;
-    }
-
     public void write(ByteWriter writer) {
         writer.writeVarint(entities.size());
         entities.forEach(entity -> entity.write(writer));

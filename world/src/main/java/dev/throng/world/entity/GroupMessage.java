@@ -9,13 +9,9 @@ public sealed interface GroupMessage {
 
     long avatarId();
 
-    /** Creates a group, or uses an invitation of an earlier format than 4, which has no roster version. */
+    /** Creates a group, or joins it by an invitation without a roster version. */
     @Tag(1)
     record Join(long groupId, long avatarId, long sequence, boolean create) implements GroupMessage {}
-
-    /** {@code sequence} 0 expects no reply. */
-    @Tag(2)
-    record Leave(long groupId, long avatarId, long sequence) implements GroupMessage {}
 
     /** A member's login or logout, with the roster version that the member knows. */
     @Tag(3)
@@ -71,7 +67,7 @@ public sealed interface GroupMessage {
         }
     }
 
-    /** A presence since format 4. {@code ownershipEpoch} orders those that come from different shards. */
+    /**  {@code ownershipEpoch} orders those that come from different shards. */
     @Tag(9)
     record OrderedPresence(Presence presence, long ownershipEpoch) implements GroupMessage {
         @Override
@@ -85,7 +81,7 @@ public sealed interface GroupMessage {
         }
     }
 
-    /** A leave since format 4. {@code ownershipEpoch} voids the avatar's earlier claims that are still in a channel. */
+    /** {@code sequence} 0 expects no reply. {@code ownershipEpoch} voids the avatar's earlier claims that are still in a channel. */
     @Tag(10)
     record OrderedLeave(long groupId, long avatarId, long sequence, long ownershipEpoch) implements GroupMessage {}
 }

@@ -53,7 +53,6 @@ public final class Interactions {
                         new EntityMessage.Result(request.origin().sequence(), status, itemId));
             }
             case EntityMessage.Offer offer -> trades.onOffer(onlineAvatar, offer, replyHint);
-            case EntityMessage.Format2Offer legacy -> trades.tryEscrowOffer(onlineAvatar, legacy.offer(), replyHint);
             case EntityMessage.OfferEscrowed escrowed ->
                 trades.onOfferEscrowed(requireAvatar(entity, message), escrowed.offerSequence());
             case EntityMessage.CancelOffer cancel -> {
@@ -114,7 +113,6 @@ public final class Interactions {
                 }
                 target.markDeparted(new FrameReference(0, 0));
             }
-            case EntityMessage.Format3Invite invite -> memberships.onFormat3Invite((Avatar) target, invite);
             case EntityMessage.Invite invite -> {
                 return memberships.onInvite((Avatar) target, invite);
             }

@@ -5,10 +5,10 @@ import dev.throng.protocol.codec.ByteWriter;
 import org.agrona.collections.LongArrayList;
 
 /** The encoding of a list of identifiers: a count, then each value's difference from the previous one. */
-final class LongLists {
+public final class LongLists {
     private LongLists() {}
 
-    static void write(ByteWriter writer, LongArrayList values) {
+    public static void write(ByteWriter writer, LongArrayList values) {
         writer.writeVarint(values.size());
         long previous = 0;
         for (int index = 0; index < values.size(); index++) {
@@ -17,7 +17,7 @@ final class LongLists {
         }
     }
 
-    static void read(ByteReader reader, LongArrayList values) {
+    public static void read(ByteReader reader, LongArrayList values) {
         long value = 0;
         for (int remaining = reader.readLength(); remaining > 0; remaining--) {
             value += reader.readSigned();

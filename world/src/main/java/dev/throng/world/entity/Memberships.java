@@ -9,7 +9,6 @@ import java.util.OptionalLong;
 
 /** An avatar's side of friend groups. The group's home shard decides every change, one at a time per avatar. */
 public final class Memberships {
-    private static final int MAX_FORMAT_3_INVITATIONS = 16;
 
     /** The version of a claim that a leave has ended. No roster is newer, so none brings the avatar back. */
     private static final long ENDED_CLAIM_VERSION = Long.MAX_VALUE;
@@ -26,21 +25,19 @@ public final class Memberships {
      * @param admittedRoster the group that admitted the login, or {@link Roster#NONE}
      */
     public void applyToken(Avatar avatar, Identity token, Roster admittedRoster) {
-        boolean format3 = isFormat3Entry();
-        Identity claims = format3 ? (avatar.isSuperseded(token) ? null : token) : avatar.findEffectiveClaims(token);
+        Identity claims = avatar.findEffectiveClaims(token);
         if (claims == null) {
             onRosterChanged(avatar, admittedRoster);
             return;
         }
         long partyId = claims.party().groupId();
-        long formerPartyId = format3 ? avatar.claimedParty.groupId() : avatar.getClaimedPartyId();
-        if (!format3) {
-            if (avatar.mayHaveUnrecordedClaim() && avatar.groupId() != partyId) {
-                sender.sendToGroup(new GroupMessage.WithdrawIfListed(
-                        new GroupMessage.Withdraw(avatar.groupId(), avatar.id, avatar.ownershipEpoch)));
-            }
-            avatar.recordExpiry(claims);
+        long formerPartyId = avatar.getClaimedPartyId();
+
+        if (avatar.mayHaveUnrecordedClaim() && avatar.groupId() != partyId) {
+            sender.sendToGroup(new GroupMessage.WithdrawIfListed(
+                    new GroupMessage.Withdraw(avatar.groupId(), avatar.id, avatar.ownershipEpoch)));
         }
+        avatar.recordExpiry(claims);
         avatar.acceptToken(claims);
         if (partyId != formerPartyId) {
             withdraw(avatar, formerPartyId);
@@ -54,29 +51,11 @@ public final class Memberships {
         }
     }
 
-    /** Replays a login of format 2, which joins the group that admitted it if {@code roster} lists the avatar. */
-    public void applyFormat2Token(Avatar avatar, boolean performer, Roster roster) {
-        avatar.setPerformer(performer);
-        if (roster.groupId() == avatar.groupId()) {
-            if (roster.memberIds().contains(avatar.id)) {
-                onRosterChanged(avatar, roster);
-            } else if (isNewer(roster, avatar.pendingRoster)) {
-                avatar.pendingRoster = roster;
-            }
-        } else if (avatar.pendingRoster.groupId() == 0 && roster.memberIds().contains(avatar.id)) {
-            if (avatar.groupId() != 0) {
-                sender.sendToGroup(new GroupMessage.Leave(avatar.groupId(), avatar.id, 0));
-            }
-            avatar.setRoster(roster);
-        }
-    }
-
     public void reportPresence(Avatar avatar, boolean online) {
         if (avatar.groupId() != 0) {
             var presence = new GroupMessage.Presence(
                     avatar.groupId(), avatar.id, online, avatar.getRoster().version());
-            sender.sendToGroup(
-                    isFormat3Entry() ? presence : new GroupMessage.OrderedPresence(presence, avatar.ownershipEpoch));
+            sender.sendToGroup(new GroupMessage.OrderedPresence(presence, avatar.ownershipEpoch));
         }
     }
 
@@ -89,9 +68,7 @@ public final class Memberships {
         if (rosterVersion.isPresent()) {
             return requestChange(avatar, new GroupMessage.AcceptInvitation(join, rosterVersion.getAsLong()));
         }
-        return create || avatar.invitedGroupIds.containsLong(groupId)
-                ? requestChange(avatar, join)
-                : ActionStatus.NOT_INVITED;
+        return create ? requestChange(avatar, join) : ActionStatus.NOT_INVITED;
     }
 
     ActionStatus leave(Avatar avatar) {
@@ -101,11 +78,8 @@ public final class Memberships {
         }
         ActionStatus status = requestChange(
                 avatar,
-                isFormat3Entry()
-                        ? new GroupMessage.Leave(groupId, avatar.id, avatar.lastInputSequence())
-                        : new GroupMessage.OrderedLeave(
-                                groupId, avatar.id, avatar.lastInputSequence(), avatar.ownershipEpoch));
-        if (status == ActionStatus.PENDING && sender.getEntryFormatVersion() >= 5 && hasOpenClaim(avatar, groupId)) {
+                new GroupMessage.OrderedLeave(groupId, avatar.id, avatar.lastInputSequence(), avatar.ownershipEpoch));
+        if (status == ActionStatus.PENDING && hasOpenClaim(avatar, groupId)) {
             avatar.claimedParty = new Roster(groupId, ENDED_CLAIM_VERSION, List.of());
         }
         return status;
@@ -113,7 +87,7 @@ public final class Memberships {
 
     /** The other members can learn of a leave, and drop the avatar from their views, before it has the answer. */
     boolean canChatToGroup(Avatar avatar) {
-        return avatar.groupId() != 0 && (isFormat3Entry() || avatar.pendingRoster.groupId() != avatar.groupId());
+        return avatar.groupId() != 0 && avatar.pendingRoster.groupId() != avatar.groupId();
     }
 
     ActionStatus invite(Avatar inviter, long targetId, int regionHint) {
@@ -124,10 +98,8 @@ public final class Memberships {
         sender.sendToEntity(
                 targetId,
                 regionHint,
-                isFormat3Entry()
-                        ? new EntityMessage.Format3Invite(origin, inviter.groupId())
-                        : new EntityMessage.Invite(
-                                origin, inviter.groupId(), inviter.getRoster().version()));
+                new EntityMessage.Invite(
+                        origin, inviter.groupId(), inviter.getRoster().version()));
         return ActionStatus.PENDING;
     }
 
@@ -141,15 +113,6 @@ public final class Memberships {
         avatar.invitations = avatar.invitations.withInvitation(invitation);
         avatar.emit(new EntityEvent.Invited(invite.groupId(), inviterId));
         return ActionStatus.OK;
-    }
-
-    void onFormat3Invite(Avatar avatar, EntityMessage.Format3Invite invite) {
-        avatar.invitedGroupIds.removeLong(invite.groupId());
-        if (avatar.invitedGroupIds.size() == MAX_FORMAT_3_INVITATIONS) {
-            avatar.invitedGroupIds.removeAt(0);
-        }
-        avatar.invitedGroupIds.addLong(invite.groupId());
-        avatar.emit(new EntityEvent.Invited(invite.groupId(), invite.origin().actorId()));
     }
 
     void onReply(Avatar avatar, EntityMessage.GroupReply reply) {
@@ -175,8 +138,7 @@ public final class Memberships {
     void onRosterPublished(Avatar avatar, Roster roster) {
         onRosterChanged(avatar, roster);
         long groupId = roster.groupId();
-        if (!isFormat3Entry()
-                && groupId != avatar.groupId()
+        if (groupId != avatar.groupId()
                 && !hasOpenClaim(avatar, groupId)
                 && groupId != avatar.pendingRoster.groupId()
                 && roster.memberIds().contains(avatar.id)) {
@@ -241,16 +203,11 @@ public final class Memberships {
         return ActionStatus.PENDING;
     }
 
-    private boolean isFormat3Entry() {
-        return sender.getEntryFormatVersion() <= 3;
-    }
-
     private static boolean hasOpenClaim(Avatar avatar, long partyId) {
         return avatar.claimedParty.groupId() == partyId && avatar.claimedParty.version() != ENDED_CLAIM_VERSION;
     }
 
     private static void removeInvitations(Avatar avatar, long groupId) {
-        avatar.invitedGroupIds.removeLong(groupId);
         avatar.invitations = avatar.invitations.withoutGroup(groupId);
     }
 
@@ -259,9 +216,9 @@ public final class Memberships {
     }
 
     private void setRoster(Avatar avatar, Roster roster) {
-        if (!isFormat3Entry()) {
-            avatar.recordMembershipChanges(roster);
-        }
+
+        avatar.recordMembershipChanges(roster);
+
         avatar.setRoster(roster);
         avatar.emit(new EntityEvent.GroupChanged(roster));
     }

@@ -2,8 +2,6 @@ package dev.throng.world.entity;
 
 /** Puts messages into the channels of the shard that is applying an entry. */
 public interface MessageSender {
-    /** Returns the world format of the entry that is being applied. It selects the rules for its messages too. */
-    int getEntryFormatVersion();
 
     /** Sends by way of {@code regionHint}, a region that may own the entity, or of its home shard if that is 0. */
     void sendToEntity(long entityId, int regionHint, EntityMessage message);

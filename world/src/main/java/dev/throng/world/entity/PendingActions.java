@@ -4,28 +4,28 @@ import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import org.agrona.collections.LongArrayList;
 
-/** An avatar's applied actions that have no final result yet. Entries of formats 2 and 3 record none. */
-final class PendingActions {
+/** An avatar's applied actions that have no final result yet.  */
+public final class PendingActions {
     private static final int PICKUP_FLAG = 1;
     private static final int ENDED_SESSION_FLAG = 2;
     private static final int FLAG_BITS = 2;
 
     /** The sequence number of the logout that waits for the session's other actions, or 0. */
-    long logoutSequence;
+    public long logoutSequence;
 
     /** Each action is its sequence number, shifted left by {@link #FLAG_BITS}, plus its flags. */
     private final LongArrayList actions = new LongArrayList(0, -1);
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return actions.isEmpty() && logoutSequence == 0;
     }
 
-    void addAction(long sequence, boolean pickup) {
+    public void addAction(long sequence, boolean pickup) {
         actions.addLong(sequence << FLAG_BITS | (pickup ? PICKUP_FLAG : 0));
     }
 
     /** Removes the action, if it is present, and returns whether its session has ended. */
-    boolean removeAction(long sequence) {
+    public boolean removeAction(long sequence) {
         for (int index = 0; index < actions.size(); index++) {
             if (actions.getLong(index) >> FLAG_BITS == sequence) {
                 return (actions.removeAt(index) & ENDED_SESSION_FLAG) != 0;
@@ -34,28 +34,28 @@ final class PendingActions {
         return false;
     }
 
-    void markSessionEnded() {
+    public void markSessionEnded() {
         actions.replaceAll(action -> action | ENDED_SESSION_FLAG);
     }
 
-    boolean hasAction() {
+    public boolean hasAction() {
         return !actions.isEmpty();
     }
 
-    boolean hasActionOfCurrentSession() {
+    public boolean hasActionOfCurrentSession() {
         return countActions(ENDED_SESSION_FLAG) < actions.size();
     }
 
-    int countPickups() {
+    public int countPickups() {
         return countActions(PICKUP_FLAG);
     }
 
-    void write(ByteWriter writer) {
+    public void write(ByteWriter writer) {
         writer.writeVarint(logoutSequence);
         LongLists.write(writer, actions);
     }
 
-    void read(ByteReader reader) {
+    public void read(ByteReader reader) {
         logoutSequence = reader.readVarint();
         LongLists.read(reader, actions);
     }

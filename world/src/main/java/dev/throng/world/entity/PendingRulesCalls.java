@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 
 /** An avatar's applied custom actions whose outcomes are not committed yet, oldest first. */
 public record PendingRulesCalls(List<Run> runs) {
-    static final PendingRulesCalls NONE = new PendingRulesCalls(List.of());
-    static final RecordCodec<PendingRulesCalls> CODEC = RecordCodec.of(PendingRulesCalls.class);
+    public static final PendingRulesCalls NONE = new PendingRulesCalls(List.of());
+    public static final RecordCodec<PendingRulesCalls> CODEC = RecordCodec.of(PendingRulesCalls.class);
 
     /** Bounds the size of a handoff. It covers every action that a session may have unresolved, and those of the session that it replaced. */
     private static final int MAX_CALL_COUNT = 2 * Limits.MAX_UNRESOLVED_ACTIONS;
@@ -33,7 +33,7 @@ public record PendingRulesCalls(List<Run> runs) {
                 || runs.stream().skip(1).mapToInt(run -> run.itemIds.size()).sum() >= MAX_ITEM_ID_COUNT;
     }
 
-    PendingRulesCalls withCall(RulesCall.ApplyAction call) {
+    public PendingRulesCalls withCall(RulesCall.ApplyAction call) {
         List<Long> itemIds = call.actor().itemIds();
         List<Run> newRuns = new ArrayList<>(runs);
         Run run = !runs.isEmpty() && runs.getLast().itemIds.equals(itemIds)
@@ -46,7 +46,7 @@ public record PendingRulesCalls(List<Run> runs) {
         return new PendingRulesCalls(List.copyOf(newRuns));
     }
 
-    PendingRulesCalls withoutFirstCall() {
+    public PendingRulesCalls withoutFirstCall() {
         List<Run> newRuns = new ArrayList<>(runs);
         Run run = newRuns.removeFirst();
         if (run.calls.size() > 1) {

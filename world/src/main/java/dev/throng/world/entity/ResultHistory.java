@@ -12,11 +12,10 @@ import org.agrona.collections.LongArrayList;
  * An avatar's newest final action results, which a client that was reset reads to learn what it missed. A session can miss as many as it
  * may have unresolved, so results that arrive after their own session has ended count separately.
  */
-final class ResultHistory {
+public final class ResultHistory {
     private static final ActionStatus[] STATUSES = ActionStatus.values();
     private static final int STATUS_MASK = 0x7F;
 
-    /** Formats 2 and 3 never set it. */
     private static final int LATE_FLAG = 0x80;
 
     /** Each result is its sequence number, shifted left by 8, plus its flag and its status. Oldest first. */
@@ -24,7 +23,7 @@ final class ResultHistory {
 
     /** {@code late} is set if the action's session has ended. */
     @SuppressWarnings("EnumOrdinal") // The ordinal is the stored value.
-    void add(long sequence, ActionStatus status, boolean late) {
+    public void add(long sequence, ActionStatus status, boolean late) {
         int flag = late ? LATE_FLAG : 0;
         results.addLong((sequence << 8) | flag | status.ordinal());
         int sameKindCount = 0;
@@ -38,17 +37,17 @@ final class ResultHistory {
         }
     }
 
-    List<EntityEvent.ActionResult> list() {
+    public List<EntityEvent.ActionResult> list() {
         return results.stream()
                 .map(result -> new EntityEvent.ActionResult(result >> 8, STATUSES[(int) (result & STATUS_MASK)]))
                 .toList();
     }
 
-    void write(ByteWriter writer) {
+    public void write(ByteWriter writer) {
         LongLists.write(writer, results);
     }
 
-    void read(ByteReader reader) {
+    public void read(ByteReader reader) {
         LongLists.read(reader, results);
     }
 }

@@ -49,7 +49,7 @@ public final class Trades {
     }
 
     /** {@code delivery} takes a message to the receiver. */
-    ActionStatus offer(Avatar offerer, Action.OfferTrade action, int formatVersion, Consumer<EntityMessage> delivery) {
+    ActionStatus offer(Avatar offerer, Action.OfferTrade action, Consumer<EntityMessage> delivery) {
         if (offerer.getTrades().size() >= Limits.MAX_OPEN_OFFERS + Limits.MAX_UNRESOLVED_ACTIONS) {
             return ActionStatus.BUSY;
         }
@@ -59,13 +59,10 @@ public final class Trades {
         var trade = new Trade(
                 offerer.id, offerer.lastInputSequence(), action.targetId(), action.itemId(), action.requestedItemId());
         var offer = new EntityMessage.Offer(trade, offerer.x(), offerer.y());
-        if (formatVersion == 2) {
-            open(offerer, trade);
-            delivery.accept(new EntityMessage.Format2Offer(offer));
-        } else {
-            offerer.addTrade(new Avatar.OpenTrade(trade, false));
-            delivery.accept(offer);
-        }
+
+        offerer.addTrade(new Avatar.OpenTrade(trade, false));
+        delivery.accept(offer);
+
         return ActionStatus.PENDING;
     }
 
@@ -77,7 +74,7 @@ public final class Trades {
         if (open.trade.requestedItemId() != 0 && open.trade.requestedItemId() != action.itemId()) {
             return ActionStatus.WRONG_ITEM;
         }
-        if (action.itemId() == 0 && receiver.isInventoryFull(sender.getEntryFormatVersion())) {
+        if (action.itemId() == 0 && receiver.isInventoryFull()) {
             return ActionStatus.INVENTORY_FULL;
         }
         if (action.itemId() != 0 && !receiver.removeItem(action.itemId())) {
@@ -116,7 +113,7 @@ public final class Trades {
     }
 
     /** Opens the trade at the receiver, or returns the item and false. */
-    boolean tryEscrowOffer(@Nullable Avatar receiver, EntityMessage.Offer offer, int replyHint) {
+    private boolean tryEscrowOffer(@Nullable Avatar receiver, EntityMessage.Offer offer, int replyHint) {
         Trade trade = offer.trade();
         ActionStatus rejection;
         if (receiver == null) {

@@ -5,7 +5,6 @@ import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.RosterVersions;
-import dev.throng.replication.storage.BlobStore;
 import dev.throng.world.entity.EntityMessage;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.entity.MessageSender;
@@ -29,8 +28,7 @@ final class Groups {
 
     private final MessageSender sender;
     private final HashedTable<Group> groups = HashedTable.of(Group.class, group -> group.roster.groupId());
-    private final HashedTable<Party> parties =
-            new HashedTable<>(BlobStore.HEAP, Party::groupId, (writer, party) -> party.write(writer), Party::read);
+    private final HashedTable<Party> parties = HashedTable.of(Party.class, Party::groupId);
 
     /** The groups whose members get the roster once, after the entry's messages. It is empty between entries. */
     private final Set<Long> unpublishedGroupIds = new TreeSet<>();
@@ -70,8 +68,8 @@ final class Groups {
 
     /** Call it when a group enters the world: earlier admissions hold no capacity any more. */
     void revokeAdmissions(long groupId) {
-        Party party = isParty(groupId) || isFormat3Entry() ? parties.get(groupId) : Party.createForWorldGroup(groupId);
-        if (party != null && party.isUpgraded()) {
+        Party party = isParty(groupId) ? parties.get(groupId) : Party.createForWorldGroup(groupId);
+        if (party != null) {
             storeUnadmittedIds(party, listOfflineIds(getGroup(groupId)));
         }
     }
@@ -87,25 +85,12 @@ final class Groups {
         }
     }
 
-    int size() {
-        return groups.size();
-    }
-
     HashedTable<?> getGroupTable() {
         return groups;
     }
 
     HashedTable<?> getPartyTable() {
         return parties;
-    }
-
-    /** Creates the group of an admission before format 4. Since then only a claim creates a party. */
-    void createFormat3Party(Roster party) {
-        if (isFormat3Entry() && groups.get(party.groupId()) == null) {
-            List<Long> memberIds =
-                    party.memberIds().stream().distinct().sorted().toList();
-            groups.put(new Group(new Roster(party.groupId(), 1, memberIds), List.of()));
-        }
     }
 
     /** Returns whether applying {@code claim} would change who is in an existing party. */
@@ -115,42 +100,18 @@ final class Groups {
                 && !evaluateClaim(roster, getParty(roster), claim).memberIds.equals(roster.memberIds());
     }
 
-    /** Returns whether the group is a party of an earlier format, which does not tell who has joined. */
-    boolean needsUpgrade(long groupId) {
-        Roster roster = isParty(groupId) ? findRoster(groupId) : null;
-        return roster != null && !getParty(roster).isUpgraded();
-    }
-
-    /** Makes the offline members of such a party pending until they confirm, and voids its invitations, which have no version. */
-    void upgradeParty(long groupId) {
-        if (isFormat3Entry() || !needsUpgrade(groupId)) {
-            return;
-        }
-        Group group = getGroup(groupId);
-        List<Long> offlineIds = listOfflineIds(group);
-        parties.put(getParty(group.roster).withMinInvitationVersion(1).withPendingIds(offlineIds));
-        if (!offlineIds.isEmpty()) {
-            Roster roster = storeNextVersion(group, group.roster.memberIds(), group.onlineMemberIds, false).roster;
-            sendRoster(group.onlineMemberIds, roster);
-            offlineIds.forEach(id -> sendQuery(id, roster));
-        }
-    }
-
     /** Applies the member list of a login that can still fail, so the claimant does not join. */
     void updateParty(GroupMessage.Claim claim) {
-        upgradeParty(claim.groupId());
         applyClaim(getGroup(claim.groupId()), claim, false);
     }
 
     void apply(GroupMessage message) {
-        upgradeParty(message.groupId());
         Group group = getGroup(message.groupId());
         long avatarId = message.avatarId();
         boolean member = group.roster.memberIds().contains(avatarId);
         switch (message) {
             case GroupMessage.Join join -> applyJoin(group, join, 0);
             case GroupMessage.AcceptInvitation accept -> applyJoin(group, accept.join(), accept.rosterVersion());
-            case GroupMessage.Leave leave -> applyLeave(group, avatarId, leave.sequence());
             case GroupMessage.OrderedLeave leave -> {
                 // The avatar awaits the reply, so the leave applies even if a later message has overtaken it.
                 tryAdvanceEpoch(leave.groupId(), avatarId, leave.ownershipEpoch());
@@ -188,10 +149,6 @@ final class Groups {
             sendRoster(filterRoster(roster, 0).memberIds(), roster);
         }
         unpublishedGroupIds.clear();
-    }
-
-    private boolean isFormat3Entry() {
-        return sender.getEntryFormatVersion() <= 3;
     }
 
     private Group getGroup(long groupId) {
@@ -260,19 +217,18 @@ final class Groups {
         // An avatar that has left is removed from the list alone.
         boolean removes =
                 !memberIds.containsAll(formerIds) || !party.listMemberIds().containsAll(known.listMemberIds());
-        if (!isFormat3Entry()) {
-            changed |= removes;
-            party = party.withPendingIds(memberIds.stream()
-                            .filter(id -> !formerIds.contains(id)
-                                    || known.pendingIds().contains(id))
-                            .toList())
-                    .withUnadmittedIds(memberIds.stream()
-                            .filter(id -> !formerIds.contains(id)
-                                    || known.unadmittedIds().contains(id))
-                            .toList())
-                    .withMinInvitationVersion(
-                            removes ? getNextVersion(group.roster, true) : Math.max(1, known.minInvitationVersion()));
-        }
+
+        changed |= removes;
+        party = party.withPendingIds(memberIds.stream()
+                        .filter(id ->
+                                !formerIds.contains(id) || known.pendingIds().contains(id))
+                        .toList())
+                .withUnadmittedIds(memberIds.stream()
+                        .filter(id ->
+                                !formerIds.contains(id) || known.unadmittedIds().contains(id))
+                        .toList())
+                .withMinInvitationVersion(
+                        removes ? getNextVersion(group.roster, true) : Math.max(1, known.minInvitationVersion()));
         parties.put(party);
         Set<Long> recipientIds = new TreeSet<>();
         if (changed) {
@@ -404,7 +360,7 @@ final class Groups {
     }
 
     private long getNextVersion(Roster roster, boolean removesMember) {
-        return isFormat3Entry() || !isParty(roster.groupId())
+        return !isParty(roster.groupId())
                 ? roster.version() + 1
                 : RosterVersions.getNextPartyVersion(roster.version(), removesMember);
     }

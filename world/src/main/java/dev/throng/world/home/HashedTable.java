@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * {@link Bucket}s, so a snapshot is taken and restored without encoding or decoding, and each lookup returns a new copy. It grows by linear hashing, one
  * bucket at a time.
  */
-final class HashedTable<V> {
+public final class HashedTable<V> {
     /** One of {@code count} disjoint parts of all keys, where {@code count} is a power of two. */
-    record Slice(int index, int count) {
+    public record Slice(int index, int count) {
         boolean contains(long key) {
             return Hashing.hash(key, count - 1) == index;
         }
@@ -32,6 +32,7 @@ final class HashedTable<V> {
 
     private static final int MEAN_BUCKET_SIZE = 48;
 
+    private final Class<V> valueType;
     private final BucketList buckets;
     private final ByteWriter encoding = new ByteWriter();
     private final StateHash hasher = new StateHash();
@@ -43,11 +44,13 @@ final class HashedTable<V> {
     private long hash;
     private LongConsumer changeListener = _ -> {};
 
-    HashedTable(
+    public HashedTable(
+            Class<V> valueType,
             BlobStore store,
             ToLongFunction<V> keyExtractor,
             BiConsumer<ByteWriter, V> encoder,
             Function<ByteReader, V> decoder) {
+        this.valueType = valueType;
         this.keyExtractor = keyExtractor;
         this.encoder = encoder;
         this.decoder = decoder;
@@ -55,30 +58,44 @@ final class HashedTable<V> {
         buckets.add(Bucket.EMPTY);
     }
 
-    static <V> HashedTable<V> of(Class<V> recordType, ToLongFunction<V> keyExtractor) {
+    public static <V> HashedTable<V> of(Class<V> recordType, ToLongFunction<V> keyExtractor) {
         RecordCodec<V> codec = RecordCodec.of(recordType);
-        return new HashedTable<>(BlobStore.HEAP, keyExtractor, codec::write, codec::read);
+        return new HashedTable<>(recordType, BlobStore.HEAP, keyExtractor, codec::write, codec::read);
+    }
+
+    public Class<V> getValueType() {
+        return valueType;
+    }
+
+    public V readValue(ByteReader reader) {
+        return decoder.apply(reader);
+    }
+
+    public byte[] encodeValue(V value) {
+        encoding.clear();
+        encoder.accept(encoding, value);
+        return encoding.toByteArray();
     }
 
     @Nullable
-    V get(long key) {
+    public V get(long key) {
         Bucket bucket = findBucket(key);
         return decodeValue(bucket, bucket.findIndex(key));
     }
 
     /** Sets the listener for each key that is put or removed singly. */
-    void setChangeListener(LongConsumer listener) {
+    public void setChangeListener(LongConsumer listener) {
         changeListener = listener;
     }
 
-    void put(V value) {
+    public void put(V value) {
         encoding.clear();
         encoder.accept(encoding, value);
         setEncoding(keyExtractor.applyAsLong(value), encoding.array(), encoding.size());
     }
 
     @Nullable
-    V remove(long key) {
+    public V remove(long key) {
         V removed = get(key);
         if (removed != null) {
             setEncoding(key, encoding.array(), 0);
@@ -87,7 +104,7 @@ final class HashedTable<V> {
     }
 
     /** Returns the encoded value of {@code key}, which is empty if there is none. */
-    byte[] getEncoding(long key) {
+    public byte[] getEncoding(long key) {
         Bucket bucket = findBucket(key);
         int index = bucket.findIndex(key);
         return index == Bucket.NO_INDEX
@@ -96,7 +113,7 @@ final class HashedTable<V> {
     }
 
     /** Stores the first {@code length} bytes of {@code source} as the value of {@code key}, or removes it if {@code length} is 0. */
-    void setEncoding(long key, byte[] source, int length) {
+    public void setEncoding(long key, byte[] source, int length) {
         int bucketIndex = findBucketIndex(key, buckets.size());
         Bucket bucket = buckets.get(bucketIndex);
         Bucket changed =
@@ -109,26 +126,26 @@ final class HashedTable<V> {
     }
 
     /** Values that arrive slice by slice need this first, since a slice's keys share the buckets of a small table. */
-    void ensureCapacity(int valueCount) {
+    public void ensureCapacity(int valueCount) {
         while (valueCount > MEAN_BUCKET_SIZE * buckets.size()) {
             splitNextBucket();
         }
     }
 
-    int size() {
+    public int size() {
         return size;
     }
 
-    long getByteCount() {
+    public long getByteCount() {
         return byteCount;
     }
 
-    List<Long> listKeys() {
+    public List<Long> listKeys() {
         return listKeys(new Slice(0, 1));
     }
 
     /** Returns the keys of {@code slice} in ascending order. */
-    List<Long> listKeys(Slice slice) {
+    public List<Long> listKeys(Slice slice) {
         return streamBucketIndexes(slice)
                 .mapToObj(buckets::get)
                 .flatMapToLong(bucket -> IntStream.range(0, bucket.size()).mapToLong(bucket::getKey))
@@ -138,7 +155,7 @@ final class HashedTable<V> {
                 .toList();
     }
 
-    void removeKeys(Slice slice, LongPredicate filter) {
+    public void removeKeys(Slice slice, LongPredicate filter) {
         LongPredicate removed = filter.and(slice::contains);
         streamBucketIndexes(slice).forEach(bucketIndex -> {
             Bucket bucket = buckets.get(bucketIndex);
@@ -151,20 +168,20 @@ final class HashedTable<V> {
         });
     }
 
-    long getHash() {
+    public long getHash() {
         return hash;
     }
 
     /** Hands the changed buckets to the store. */
-    void flushChanges() {
+    public void flushChanges() {
         buckets.flushChanges();
     }
 
-    void write(ByteWriter writer, List<BlobStore.Blob> chunks) {
+    public void write(ByteWriter writer, List<BlobStore.Blob> chunks) {
         buckets.write(writer, chunks);
     }
 
-    void read(ByteReader reader, Iterator<byte[]> chunks) {
+    public void read(ByteReader reader, Iterator<byte[]> chunks) {
         clear();
         buckets.read(reader, chunks);
         for (int bucketIndex = 0; bucketIndex < buckets.size(); bucketIndex++) {
@@ -175,16 +192,7 @@ final class HashedTable<V> {
         }
     }
 
-    /** Adds the values of a snapshot of format 2, which has their count and their encodings. */
-    void readFormat2(ByteReader reader) {
-        int valueCount = reader.readLength();
-        ensureCapacity(valueCount);
-        for (int index = 0; index < valueCount; index++) {
-            put(decoder.apply(reader));
-        }
-    }
-
-    void clear() {
+    public void clear() {
         buckets.clear();
         buckets.add(Bucket.EMPTY);
         size = 0;

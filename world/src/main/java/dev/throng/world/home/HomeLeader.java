@@ -15,12 +15,10 @@ import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.ReservationClient;
 import dev.throng.world.shard.ShardLeader;
 import dev.throng.world.shard.WorldMessage;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 
 /** The leader of a home shard: it decides logins, grants items, drives splits, and on the first home shard defines new regions. */
 public final class HomeLeader implements ShardLeader {
@@ -28,7 +26,6 @@ public final class HomeLeader implements ShardLeader {
     static final int MAX_COMMANDS_PER_ENTRY = 4_096;
 
     private static final int MAX_PENDING_REPLIES = 16_384;
-    private static final int MAX_UPGRADE_CHECKS_PER_TICK = 200;
 
     private final NodeContext context;
     private final HomeState state;
@@ -41,9 +38,6 @@ public final class HomeLeader implements ShardLeader {
     private final List<Command> pendingCommands = new ArrayList<>();
     private final List<Runnable> pendingReplies = new ArrayList<>();
     private final List<Runnable> proposedReplies = new ArrayList<>();
-
-    /** The active groups that may be parties of an earlier format. Any other party is upgraded when it is next used. */
-    private final Queue<Long> uncheckedGroupIds = new ArrayDeque<>();
 
     private final ShardCreator creator;
     private final HomeSplitPlanner splitPlanner;
@@ -66,7 +60,6 @@ public final class HomeLeader implements ShardLeader {
         this.splitPlanner = new HomeSplitPlanner(context, state.getSplit());
         this.range = state.getRange();
         state.getRecentLogouts().inheritLogouts(context.nanoTime());
-        uncheckedGroupIds.addAll(state.getActiveGroups().listGroupIds());
     }
 
     /** Returns whether the shard's range has changed since the last call. */
@@ -166,7 +159,6 @@ public final class HomeLeader implements ShardLeader {
         reservations.removeExpired();
         admissions.forgetOldVerdicts();
         admissions.admitListedMembers();
-        upgradeActiveParties();
         splitStep = splitPlanner.planStep();
         advanceLogins();
     }
@@ -223,16 +215,6 @@ public final class HomeLeader implements ShardLeader {
         rangeChanged = true;
         logins.onRangeChanged();
         admissions.onRangeChanged();
-        uncheckedGroupIds.addAll(state.getActiveGroups().listGroupIds());
-    }
-
-    private void upgradeActiveParties() {
-        for (int count = 0; count < MAX_UPGRADE_CHECKS_PER_TICK && !uncheckedGroupIds.isEmpty(); count++) {
-            long groupId = uncheckedGroupIds.remove();
-            if (state.getGroups().needsUpgrade(groupId)) {
-                pendingCommands.add(new Command.UpgradeParty(groupId));
-            }
-        }
     }
 
     /** Runs {@code reply} after the next commit, if the shard then owns {@code id}. */
@@ -280,13 +262,9 @@ public final class HomeLeader implements ShardLeader {
     /** Commits a token's changes to its party first, so that the admission counts the current members. */
     private void onAdmissionRequest(WorldMessage.AdmissionRequest request) {
         long groupId = request.group().groupId();
-        boolean needsUpgrade = state.getGroups().needsUpgrade(groupId);
-        if (!needsUpgrade && request.claims().stream().noneMatch(state.getGroups()::changesRoster)) {
+        if (request.claims().stream().noneMatch(state.getGroups()::changesRoster)) {
             admissions.onRequest(request);
         } else if (pendingReplies.size() < MAX_PENDING_REPLIES) {
-            if (needsUpgrade) {
-                pendingCommands.add(new Command.UpgradeParty(groupId));
-            }
             request.claims().forEach(claim -> pendingCommands.add(new Command.UpdateParty(claim)));
             pendingReplies.add(() -> admissions.onRequest(request));
         }

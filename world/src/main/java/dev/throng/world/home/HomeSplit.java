@@ -231,9 +231,6 @@ final class HomeSplit {
     private void transitionToCopying(int newChildId) {
         phase = Phase.COPYING;
         childId = newChildId;
-        if (outbox.getEntryFormatVersion() < 4) {
-            candidates.clear();
-        }
 
         sliceIndex = 0;
         sliceCount = BitUtil.findNextPositivePowerOfTwo(

@@ -9,14 +9,11 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.HomeRange;
-import dev.throng.protocol.node.SessionEnd;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.storage.BlobStore;
-import dev.throng.rules.GameRules;
-import dev.throng.world.entity.Actions;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
 import dev.throng.world.entity.EntityMessage;
@@ -39,7 +36,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -55,7 +51,6 @@ public final class HomeState implements ShardState {
     record Location(long avatarId, int regionId, long ownershipEpoch, List<ChannelMessage.ToEntity> parked) {}
 
     private final Outbox outbox;
-    private final GameRules rules;
     private final WorldMetrics metrics;
     private final Interactions interactions;
     private final Groups groups;
@@ -72,6 +67,7 @@ public final class HomeState implements ShardState {
     /** In the order of the snapshot. */
     private final List<HashedTable<?>> tables;
 
+    private final HomeTables namedTables;
     private final HomeSplit split;
     private final RecentLogouts recentLogouts = new RecentLogouts();
     private final RecentLogins recentLogins = new RecentLogins();
@@ -91,13 +87,11 @@ public final class HomeState implements ShardState {
     private VersionedSettings settings = VersionedSettings.INITIAL;
     private BiConsumer<RulesCall, RulesOutcome> outcomeListener = (_, _) -> {};
 
-    public HomeState(
-            ClusterDefinition cluster, Outbox outbox, GameRules rules, WorldMetrics metrics, BlobStore avatarStore) {
-        this.offlineAvatars =
-                new HashedTable<>(avatarStore, Avatar::id, (writer, avatar) -> avatar.write(writer), reader ->
+    public HomeState(ClusterDefinition cluster, Outbox outbox, WorldMetrics metrics, BlobStore avatarStore) {
+        this.offlineAvatars = new HashedTable<>(
+                Avatar.class, avatarStore, Avatar::id, (writer, avatar) -> avatar.write(writer), reader ->
                         (Avatar) Entity.read(reader));
         this.outbox = outbox;
-        this.rules = rules;
         this.metrics = metrics;
         this.interactions = new Interactions(outbox);
         this.grants = new Grants(outbox);
@@ -111,8 +105,8 @@ public final class HomeState implements ShardState {
                 groups.getPartyTable(),
                 verdicts.getTable());
         this.split = new HomeSplit(cluster, outbox, partitionedTables);
-        this.tables = new ArrayList<>(partitionedTables);
-        tables.addAll(List.of(definitionByNodeId, split.getChangedRowTable()));
+        this.namedTables = new HomeTables(partitionedTables, definitionByNodeId, split.getChangedRowTable());
+        this.tables = namedTables.listAll();
     }
 
     /** Returns the answers for the shards whose messages this one has rejected. */
@@ -150,7 +144,7 @@ public final class HomeState implements ShardState {
                 var avatar = (Avatar) Entity.read(new ByteReader(handoff.entity()));
                 recentLogouts.addLogout(
                         new WorldNotice.LoggedOut(avatar.id(), sourceShardId, avatar.version()),
-                        outbox.getEntryFormatVersion() >= 5 ? avatar.takeSessionEnd(sourceShardId) : SessionEnd.UNKNOWN,
+                        avatar.takeSessionEnd(sourceShardId),
                         applyTimeNs);
                 logOut(avatar);
             }
@@ -169,12 +163,7 @@ public final class HomeState implements ShardState {
                 storeGrantees();
                 split.applyMessage(fromParent);
             }
-            case ChannelMessage.ObjectRemoved _,
-                    ChannelMessage.HandoffCredit _,
-                    ChannelMessage.InstallLeaves _,
-                    ChannelMessage.Format2Assign _,
-                    ChannelMessage.Format2Recall _,
-                    ChannelMessage.Format2Return _ ->
+            case ChannelMessage.ObjectRemoved _, ChannelMessage.HandoffCredit _, ChannelMessage.InstallLeaves _ ->
                 throw new IllegalStateException("homeShardId=%d received message=%s".formatted(getShardId(), message));
         }
     }
@@ -197,17 +186,9 @@ public final class HomeState implements ShardState {
                             login.regionId(),
                             login.reservationKey(),
                             avatar -> memberships.applyToken(avatar, login.identity(), login.roster()));
-                case Command.Format2LogIn login ->
-                    logIn(
-                            login.avatarId(),
-                            login.spawn(),
-                            login.regionId(),
-                            login.reservationKey(),
-                            avatar -> memberships.applyFormat2Token(avatar, login.performer(), login.roster()));
                 case Command.RestoreSession restore -> restoreSession(restore);
                 case Command.UpdateParty update ->
                     changeGroup(update.claim().groupId(), () -> groups.updateParty(update.claim()));
-                case Command.UpgradeParty upgrade -> groups.upgradeParty(upgrade.groupId());
                 case Command.AdmitGroup admit -> admitGroup(admit.roster());
                 case Command.RefuseGroup refuse ->
                     changeGroup(
@@ -217,7 +198,6 @@ public final class HomeState implements ShardState {
                                     groups.listUnadmittedIds(refuse.groupId()).contains(refuse.avatarId())));
                 case Command.ForgetVerdict forget ->
                     changeGroup(forget.groupId(), () -> verdicts.forget(forget.groupId()));
-                case Command.GrantItem grant -> grants.grantWithoutLimit(grant);
                 case Command.StartGrant start -> grants.startGrant(start);
                 case Command.DefineShard define -> defineShard(define.definition());
                 case Command.AdoptSettings _ -> {}
@@ -257,15 +237,6 @@ public final class HomeState implements ShardState {
     }
 
     @Override
-    public long computeFormat2Hash() {
-        return Objects.hash(
-                offlineAvatars.size(),
-                locations.size(),
-                groups.size(),
-                grants.getTable().size());
-    }
-
-    @Override
     public List<byte[]> write(ByteWriter writer) {
         List<BlobStore.Blob> chunks = new ArrayList<>();
         split.write(writer);
@@ -274,24 +245,22 @@ public final class HomeState implements ShardState {
     }
 
     @Override
-    public void read(ByteReader reader, int formatVersion, List<byte[]> chunks) {
-        if (formatVersion == 2) {
-            tables.forEach(HashedTable::clear);
-            List.of(
-                            offlineAvatars,
-                            locations,
-                            grants.getTable(),
-                            definitionByNodeId,
-                            groups.getGroupTable(),
-                            verdicts.getTable())
-                    .forEach(table -> table.readFormat2(reader));
-        } else {
-            split.read(reader);
-            Iterator<byte[]> remainingChunks = chunks.iterator();
-            tables.forEach(table -> table.read(reader, remainingChunks));
-        }
-        rebuildActiveGroups();
-        tables.forEach(HashedTable::flushChanges);
+    public void read(ByteReader reader, List<byte[]> chunks) {
+        split.read(reader);
+        Iterator<byte[]> remainingChunks = chunks.iterator();
+        tables.forEach(table -> table.read(reader, remainingChunks));
+        finishLoading();
+    }
+
+    /** Returns the tables, which {@link dev.throng.world.migration} fills before it calls {@link #importSplit}. */
+    public HomeTables getTables() {
+        return namedTables;
+    }
+
+    /** Completes a migration. The other parts of a snapshot start empty. */
+    public void importSplit(ByteReader reader) {
+        split.read(reader);
+        finishLoading();
     }
 
     /** The tables can hold outdated rows of other identifiers, which nothing may read. */
@@ -369,7 +338,7 @@ public final class HomeState implements ShardState {
         return avatar == null || avatar.ownershipEpoch() == 0 ? null : new Position(avatar.x(), avatar.y(), avatar.z());
     }
 
-    /** Returns whether the avatar has never been online and has no custom state. A grant of format 2 or 3 can have created one. */
+    /** Returns whether the avatar has never been online and has no custom state. A grant can have created one. */
     boolean needsCustomState(long avatarId) {
         Avatar avatar = offlineAvatars.get(avatarId);
         return avatar == null
@@ -439,11 +408,9 @@ public final class HomeState implements ShardState {
             case Command.LogIn login -> !ownsId(login.identity().avatarId());
             case Command.RestoreSession restore -> !ownsId(restore.avatarId());
             case Command.UpdateParty update -> !ownsId(update.claim().groupId());
-            case Command.UpgradeParty upgrade -> !ownsId(upgrade.groupId());
             case Command.AdmitGroup admit -> !ownsId(admit.roster().groupId());
             case Command.RefuseGroup refuse -> !ownsId(refuse.groupId());
             case Command.ForgetVerdict forget -> !ownsId(forget.groupId());
-            case Command.GrantItem grant -> !ownsId(grant.itemId());
             case Command.StartGrant start -> !ownsId(start.itemId());
             default -> false;
         };
@@ -465,7 +432,6 @@ public final class HomeState implements ShardState {
     private void admitGroup(Roster entrants) {
         long groupId = entrants.groupId();
         changeGroup(groupId, () -> {
-            groups.createFormat3Party(entrants);
             if (!activeGroups.isActive(groupId)) {
                 groups.revokeAdmissions(groupId);
             }
@@ -478,13 +444,15 @@ public final class HomeState implements ShardState {
     private void changeGroup(long groupId, Runnable change) {
         boolean wasOnline = groups.hasOnlineMember(groupId);
         change.run();
-        if (wasOnline
-                && outbox.getEntryFormatVersion() >= 4
-                && !groups.hasOnlineMember(groupId)
-                && verdicts.isAdmitted(groupId)) {
+        if (wasOnline && !groups.hasOnlineMember(groupId) && verdicts.isAdmitted(groupId)) {
             verdicts.forget(groupId);
         }
         activeGroups.updateGroup(groupId);
+    }
+
+    private void finishLoading() {
+        rebuildActiveGroups();
+        tables.forEach(HashedTable::flushChanges);
     }
 
     private void rebuildActiveGroups() {
@@ -567,7 +535,7 @@ public final class HomeState implements ShardState {
         if (message instanceof EntityMessage.GrantOffer) {
             interactions.receive(
                     grantees.computeIfAbsent(avatarId, this::removeOrCreateAvatar), message, routed.replyHint());
-        } else if (outbox.getEntryFormatVersion() >= 5 && Interactions.isOnlyForOnlineEntity(message)) {
+        } else if (Interactions.isOnlyForOnlineEntity(message)) {
             interactions.receive(null, message, routed.replyHint());
         } else {
             storeGrantees();
@@ -588,6 +556,6 @@ public final class HomeState implements ShardState {
 
     private Avatar removeOrCreateAvatar(long avatarId) {
         Avatar avatar = offlineAvatars.remove(avatarId);
-        return avatar != null ? avatar : Avatar.create(avatarId, Actions.createCustomState(rules, avatarId));
+        return avatar != null ? avatar : Avatar.create(avatarId, new byte[0]);
     }
 }

@@ -14,7 +14,7 @@ final class RowCopier {
     /** Bounds the work of one step. */
     private static final int MAX_CHANGED_ROWS_PER_STEP = 1_024;
 
-    /** From format 4 on, a message ends with the row that reaches this size, since it must fit in one entry of the child. */
+    /** A message ends with the row that reaches this size, since it must fit in one entry of the child. */
     private static final int MAX_MESSAGE_BYTES = 256 << 10;
 
     /** {@code code} is the row's key times the number of tables, plus the index of its table. */
@@ -80,7 +80,7 @@ final class RowCopier {
             var row = new ChannelMessage.Row(keys.get(index), table.getEncoding(keys.get(index)));
             rows.add(row);
             byteCount += row.encoding().length;
-            if (index == keys.size() - 1 || (byteCount >= MAX_MESSAGE_BYTES && outbox.getEntryFormatVersion() >= 4)) {
+            if (index == keys.size() - 1 || byteCount >= MAX_MESSAGE_BYTES) {
                 outbox.send(childId, new ChannelMessage.CopyRows(tableIndex, table.size() / 2, List.copyOf(rows)));
                 rows.clear();
                 byteCount = 0;

@@ -69,9 +69,9 @@ final class ChatNotices {
         });
     }
 
-    void read(ByteReader reader, int formatVersion) {
+    void read(ByteReader reader) {
         notices.clear();
-        for (int remaining = formatVersion >= 4 ? reader.readLength() : 0; remaining > 0; remaining--) {
+        for (int remaining = reader.readLength(); remaining > 0; remaining--) {
             notices.put(KEY_CODEC.read(reader), ChatNotice.CODEC.read(reader));
         }
     }

@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * Where released entities went. After an avatar's hint expires, messages go by its home shard. A ground object has no
  * home shard, so its hints last until it is picked up, and lead to it from every region that has owned it.
  */
-final class ForwardingHints {
+public final class ForwardingHints {
     private static final int LIFETIME_MS = 20_000;
 
-    record Hint(long entityId, int shardId, long ownershipEpoch, long expiryMs) {}
+    public record Hint(long entityId, int shardId, long ownershipEpoch, long expiryMs) {}
 
     private static final RecordCodec<Hint> CODEC = RecordCodec.of(Hint.class);
 
@@ -29,45 +29,45 @@ final class ForwardingHints {
     private long objectHintsHash;
 
     @Nullable
-    Hint find(long entityId) {
+    public Hint find(long entityId) {
         return getHints(entityId).get(entityId);
     }
 
-    void add(long entityId, int shardId, long ownershipEpoch, long nowMs) {
+    public void add(long entityId, int shardId, long ownershipEpoch, long nowMs) {
         putHint(new Hint(entityId, shardId, ownershipEpoch, nowMs + LIFETIME_MS));
     }
 
-    boolean hasExpiringHints() {
+    public boolean hasExpiringHints() {
         return !hints.isEmpty();
     }
 
-    void remove(long entityId) {
+    public void remove(long entityId) {
         objectHintsHash -= hashObjectHint(getHints(entityId).remove(entityId));
     }
 
-    void removeExpired(long nowMs) {
+    public void removeExpired(long nowMs) {
         while (!hints.isEmpty() && hints.firstEntry().getValue().expiryMs <= nowMs) {
             hints.pollFirstEntry();
         }
     }
 
-    int size() {
+    public int size() {
         return hints.size() + objectHints.size();
     }
 
-    void write(ByteWriter writer) {
+    public void write(ByteWriter writer) {
         writer.writeVarint(size());
         objectHints.values().forEach(hint -> CODEC.write(writer, hint));
         hints.values().forEach(hint -> CODEC.write(writer, hint));
     }
 
     /** Writes what {@link #write} does, with a hash in place of the objects' hints. */
-    void writeForHash(ByteWriter writer) {
+    public void writeForHash(ByteWriter writer) {
         writer.writePacked(objectHintsHash, Long.BYTES);
         hints.values().forEach(hint -> CODEC.write(writer, hint));
     }
 
-    void read(ByteReader reader) {
+    public void read(ByteReader reader) {
         hints.clear();
         objectHints.clear();
         objectHintsHash = 0;

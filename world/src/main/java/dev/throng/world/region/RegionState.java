@@ -12,7 +12,6 @@ import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.RegionStreams;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.settings.VersionedSettings;
-import dev.throng.rules.GameRules;
 import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Actions;
 import dev.throng.world.entity.Avatar;
@@ -52,7 +51,6 @@ public final class RegionState implements ShardState {
     private final ChatNotices chatNotices = new ChatNotices();
     private final ActionHost actionHost = new ActionHost();
     private final Territory territory;
-    private final Format2Area format2Area;
     private final Teleports teleports;
     private final Interactions interactions;
     private final Actions actions;
@@ -70,14 +68,13 @@ public final class RegionState implements ShardState {
     private long nowMs;
     private long allocatedIdCount;
 
-    public RegionState(InitialLayout layout, Outbox outbox, RegionStreams streams, GameRules rules) {
+    public RegionState(InitialLayout layout, Outbox outbox, RegionStreams streams) {
         this.regionId = outbox.getShardId();
         this.outbox = outbox;
         this.territory = new Territory(layout.listLeaves(regionId), outbox);
-        this.format2Area = new Format2Area(layout.getFormat2Area(regionId), outbox);
         this.teleports = new Teleports(entities, outbox, count -> observer.onTeleportRefused(count));
         this.interactions = new Interactions(outbox);
-        this.actions = new Actions(actionHost, interactions, rules);
+        this.actions = new Actions(actionHost, interactions);
         this.stream = streams.openStream(regionId, entities.getAll());
     }
 
@@ -92,9 +89,6 @@ public final class RegionState implements ShardState {
                 territory.installLeaves(install);
                 observer.onLeavesInstalled(install);
             }
-            case ChannelMessage.Format2Assign assign -> format2Area.onAssign(sourceShardId, assign.bounds());
-            case ChannelMessage.Format2Recall recall -> format2Area.onRecall(sourceShardId, recall.bounds());
-            case ChannelMessage.Format2Return returned -> format2Area.onReturn(sourceShardId, returned.bounds());
             case ChannelMessage.Installed _,
                     ChannelMessage.ToGroup _,
                     ChannelMessage.GrantOutcome _,
@@ -111,9 +105,6 @@ public final class RegionState implements ShardState {
         for (Command command : entry.commands()) {
             if (command instanceof Command.ReplaceSession replace) {
                 replaceSession(replace);
-            } else if (command instanceof Command.Format2ReplaceSession replace
-                    && entities.find(replace.avatarId()) instanceof Avatar avatar) {
-                avatar.startSession(replace.sessionId());
             }
         }
         chatNotices.sendDueNotices(nowMs, (memberId, message) -> actionHost.deliverMessage(memberId, 0, message));
@@ -145,17 +136,10 @@ public final class RegionState implements ShardState {
     @Override
     public long computeHash() {
         long noticesHash = chatNotices.isEmpty() ? 0 : new StateHash().hashEncoding(chatNotices::write);
-        return computeHash(hints::writeForHash) + noticesHash;
-    }
-
-    @Override
-    public long computeFormat3Hash() {
-        return computeHash(hints::write);
-    }
-
-    @Override
-    public long computeFormat2Hash() {
-        return entities.computeFormat2Hash() * 31 + frameNumber;
+        var hasher = new StateHash();
+        return hasher.hashEncoding(writer -> writeWithoutEntities(writer, hints::writeForHash)) * 31
+                + entities.computeHash(hasher::hashEncoding)
+                + noticesHash;
     }
 
     @Override
@@ -167,19 +151,16 @@ public final class RegionState implements ShardState {
     }
 
     @Override
-    public void read(ByteReader reader, int formatVersion, List<byte[]> chunks) {
-        frameNumber = reader.readVarint();
-        nowMs = reader.readVarint();
-        allocatedIdCount = reader.readVarint();
-        format2Area.read(reader);
-        if (formatVersion > 2) {
-            territory.read(reader);
-        }
-        hints.read(reader);
-        entities.read(reader);
-        chatNotices.read(reader, formatVersion);
-        // Format 2 has another encoding of frames. A client that needs a dropped frame gets a reset.
-        stream.importFrames(frameNumber, formatVersion == 2 ? List.of() : chunks);
+    public void read(ByteReader reader, List<byte[]> chunks) {
+        readEntitiesAndTerritory(reader);
+        chatNotices.read(reader);
+        stream.importFrames(frameNumber, chunks);
+    }
+
+    /** Takes the state that {@link dev.throng.world.migration} has converted. The other parts of a snapshot start empty. */
+    public void importState(ByteReader reader) {
+        readEntitiesAndTerritory(reader);
+        stream.importFrames(frameNumber, List.of());
     }
 
     @Override
@@ -230,17 +211,19 @@ public final class RegionState implements ShardState {
         stream.setLeader(leader != null);
     }
 
-    private long computeHash(Consumer<ByteWriter> hintsEncoder) {
-        var hasher = new StateHash();
-        return hasher.hashEncoding(writer -> writeWithoutEntities(writer, hintsEncoder)) * 31
-                + entities.computeHash(hasher::hashEncoding);
+    private void readEntitiesAndTerritory(ByteReader reader) {
+        frameNumber = reader.readVarint();
+        nowMs = reader.readVarint();
+        allocatedIdCount = reader.readVarint();
+        territory.read(reader);
+        hints.read(reader);
+        entities.read(reader);
     }
 
     private void writeWithoutEntities(ByteWriter writer, Consumer<ByteWriter> hintsEncoder) {
         writer.writeVarint(frameNumber);
         writer.writeVarint(nowMs);
         writer.writeVarint(allocatedIdCount);
-        format2Area.write(writer);
         territory.write(writer);
         hintsEncoder.accept(writer);
     }
@@ -315,10 +298,10 @@ public final class RegionState implements ShardState {
                     && !(action instanceof Action.Chat chat && chat.groupOnly() && isGroupChatDeferred(row))
                     && Movements.applyInput(row, input);
             if (applied && action != null) {
-                if (action instanceof Action.Chat && outbox.getEntryFormatVersion() >= 4) {
+                if (action instanceof Action.Chat) {
                     chatNotices.addSpeaker((Avatar) row.getEntity());
                 }
-                actions.apply((Avatar) row.getEntity(), action, hint, outbox.getEntryFormatVersion());
+                actions.apply((Avatar) row.getEntity(), action, hint);
                 // A drop adds an entity, which invalidates the cursor.
                 row = entities.createCursor();
             }
@@ -328,7 +311,7 @@ public final class RegionState implements ShardState {
     /** A view enters a speaker at the version before its group chat, and an arrival from a home shard has none. The leader logs the input again. */
     private boolean isGroupChatDeferred(EntityCursor row) {
         FrameReference source = row.arrival();
-        return source != null && ShardIds.isHome(source.shardId()) && outbox.getEntryFormatVersion() >= 5;
+        return source != null && ShardIds.isHome(source.shardId());
     }
 
     private void advanceTimers(int elapsedMs) {
@@ -352,12 +335,10 @@ public final class RegionState implements ShardState {
         if (timed != null && timed.isLoggingOut() && (timedOut || !timed.hasPendingActions())) {
             // Ending the session completes the logout, which is its last result.
             releaseToHome(timed);
-            timed.logOut(outbox.getEntryFormatVersion());
+            timed.logOut();
         } else if (timedOut) {
             var avatar = (Avatar) row.getEntity();
-            if (outbox.getEntryFormatVersion() >= 4) {
-                avatar.recordExpiredSession();
-            }
+            avatar.recordExpiredSession();
 
             avatar.expireSession();
             releaseToHome(avatar);
@@ -366,7 +347,7 @@ public final class RegionState implements ShardState {
 
     private void applyCommand(Command.ForRegion command) {
         switch (command) {
-            case Command.AdoptSettings _, Command.ReplaceSession _, Command.Format2ReplaceSession _ -> {}
+            case Command.AdoptSettings _, Command.ReplaceSession _ -> {}
             case Command.Release release ->
                 release.entityIds()
                         .forEach(id -> release(entities.find(id), release.target(), release.reservationKey()));
@@ -394,8 +375,6 @@ public final class RegionState implements ShardState {
                 observer.onLeavesCoalesced();
             }
             case Command.Redirect redirect -> outbox.applyRedirect(redirect);
-            case Command.Format2Split split -> format2Area.applySplit(split);
-            case Command.Format2Merge merge -> format2Area.applyMerge(merge.child());
         }
     }
 
@@ -415,8 +394,7 @@ public final class RegionState implements ShardState {
 
     /** No input follows a logout, so a partition is no reason to extend its wait for results. */
     private void renewSession(EntityCursor row) {
-        if (outbox.getEntryFormatVersion() < 5
-                || !(row.findAvatarWithTimers() instanceof Avatar avatar && avatar.isLoggingOut())) {
+        if (!(row.findAvatarWithTimers() instanceof Avatar avatar && avatar.isLoggingOut())) {
             Movements.renewSession(row);
         }
     }
@@ -488,16 +466,14 @@ public final class RegionState implements ShardState {
         public ActionStatus teleport(Avatar actor, Action.Teleport action, boolean straggler) {
             int x = action.destination().x();
             int y = action.destination().y();
-            boolean owned = outbox.getEntryFormatVersion() == 2
-                    ? format2Area.contains(x, y)
-                    : territory.getBounds().contains(x, y);
+            boolean owned = territory.getBounds().contains(x, y);
             return teleports.start(actor, action, straggler || owned);
         }
 
         @Override
         public void deliverMessage(long targetId, int regionHint, EntityMessage message) {
             // In a channel, the message could arrive after a group teleport has moved both avatars.
-            Avatar target = outbox.getEntryFormatVersion() >= 4 ? entities.findAvatar(targetId) : null;
+            Avatar target = entities.findAvatar(targetId);
             if (target == null) {
                 outbox.sendToEntity(targetId, regionHint, message);
             } else {
@@ -516,15 +492,14 @@ public final class RegionState implements ShardState {
 
         @Override
         public ActionStatus logOut(Avatar avatar) {
-            if (outbox.getEntryFormatVersion() >= 4) {
-                teleports.finish(avatar, ActionStatus.CANCELLED);
-                interactions.getTrades().cancelOffers(avatar);
-                if (avatar.hasPendingActions()) {
-                    avatar.deferLogout();
-                    return ActionStatus.PENDING;
-                }
+
+            teleports.finish(avatar, ActionStatus.CANCELLED);
+            interactions.getTrades().cancelOffers(avatar);
+            if (avatar.hasPendingActions()) {
+                avatar.deferLogout();
+                return ActionStatus.PENDING;
             }
-            avatar.logOut(outbox.getEntryFormatVersion());
+            avatar.logOut();
             releaseToHome(avatar);
             return ActionStatus.OK;
         }

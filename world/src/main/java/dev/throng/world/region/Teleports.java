@@ -66,14 +66,14 @@ final class Teleports {
             return;
         }
         Position destination = actor.pendingTeleport.action().destination();
-        if (sender.getEntryFormatVersion() > 3 && actor.isWithin(destination.x(), destination.y(), HOTSPOT_DISTANCE)) {
+        if (actor.isWithin(destination.x(), destination.y(), HOTSPOT_DISTANCE)) {
             finish(actor, ActionStatus.OK);
             return;
         }
         List<Long> memberIds = new ArrayList<>(actor.getRoster().memberIds());
         listTravellers(actor, actor.pendingTeleport.action())
                 .forEach(traveller -> memberIds.remove(Long.valueOf(traveller.id())));
-        if (memberIds.isEmpty() || sender.getEntryFormatVersion() <= 3) {
+        if (memberIds.isEmpty()) {
             finish(actor, ActionStatus.REFUSED);
         } else {
             actor.memberSearch = MemberSearch.startSearch(actor, actor.pendingTeleport, memberIds, sender);

@@ -5,7 +5,6 @@ import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.protocol.codec.Tag;
 import dev.throng.protocol.node.HomeRange;
 import dev.throng.protocol.node.LeafHistory;
-import dev.throng.protocol.node.Rectangle;
 import dev.throng.world.entity.EntityMessage;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.partition.TreeLeaf;
@@ -76,16 +75,6 @@ public sealed interface ChannelMessage {
             return itemId;
         }
     }
-
-    /** This and the next two are the area protocol of format 2, which only a replay sends. */
-    @Tag(5)
-    record Format2Assign(Rectangle bounds, int mergeWindowMs) implements ChannelMessage {}
-
-    @Tag(6)
-    record Format2Recall(Rectangle bounds) implements ChannelMessage {}
-
-    @Tag(7)
-    record Format2Return(Rectangle bounds) implements ChannelMessage {}
 
     /** Tells a former owner of a ground object that it was picked up. */
     @Tag(8)

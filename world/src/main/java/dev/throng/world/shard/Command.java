@@ -12,7 +12,6 @@ import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.channel.Channels;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.entity.RulesOutcome;
-import dev.throng.world.region.Format2Area;
 import java.util.List;
 
 /** A leader's decision, which takes effect when its entry commits. Applying it checks again that it still holds. */
@@ -22,10 +21,6 @@ public sealed interface Command {
 
     /** A command of a home shard. */
     sealed interface ForHome extends Command {}
-
-    /** {@link ReplaceSession} as format 2 stored it, without claims. */
-    @Tag(1)
-    record Format2ReplaceSession(long avatarId, long sessionId) implements ForRegion {}
 
     /** Hands entities to the region of {@code target}, which granted {@code reservationKey} at that frame. */
     @Tag(2)
@@ -37,13 +32,6 @@ public sealed interface Command {
 
     @Tag(4)
     record RefuseTeleport(long avatarId) implements ForRegion {}
-
-    /** See {@link Format2Area}. */
-    @Tag(5)
-    record Format2Split(Rectangle bounds, List<Format2Area.Part> parts, int mergeWindowMs) implements ForRegion {}
-
-    @Tag(6)
-    record Format2Merge(Format2Area.Part child) implements ForRegion {}
 
     /** Cuts {@code leaves} out of the region's own and sends them, unless the epoch of one is outdated. */
     @Tag(25)
@@ -79,18 +67,8 @@ public sealed interface Command {
     @Tag(60)
     record TrackChatNotices(long avatarId, int sessionEpoch, List<ChatNotice> notices) implements ForRegion {}
 
-    /** {@link LogIn} as format 2 stored it. */
-    @Tag(7)
-    record Format2LogIn(
-            long avatarId, boolean performer, Roster roster, Position spawn, int regionId, long reservationKey)
-            implements ForHome {}
-
     @Tag(8)
     record AdmitGroup(Roster roster) implements ForHome {}
-
-    /** A grant of formats 2 to 4, which no avatar can refuse. */
-    @Tag(9)
-    record GrantItem(long avatarId, long itemId) implements ForHome {}
 
     /** Offers the item to the avatar, if the item is new, or its latest grant was refusal number {@code refusalCount}. */
     @Tag(75)
@@ -121,10 +99,6 @@ public sealed interface Command {
     /** Applies the token of a login that awaits its admission. */
     @Tag(15)
     record UpdateParty(GroupMessage.Claim claim) implements ForHome {}
-
-    /** Separates the members that have joined from the others in a party that an earlier format than 4 stored. */
-    @Tag(16)
-    record UpgradeParty(long groupId) implements ForHome {}
 
     /**
      * A home shard's answer to a message for a range that it has given away. It has applied the messages up to

@@ -189,7 +189,7 @@ public final class Leadership {
     public void prepareStateHash() {
         if (proposals.isEmpty() && unhashedEntryCount >= HASH_INTERVAL_ENTRIES) {
             unhashedEntryCount = 0;
-            stateHash = StateHash.hashShard(Entry.FORMAT_VERSION, outbox, state);
+            stateHash = StateHash.hashShard(outbox, state);
         }
     }
 
@@ -282,7 +282,6 @@ public final class Leadership {
         // The batches can install avatars, whose timers must not count the time for which the region was empty.
         int maxElapsedMs = leader.isEmptyRegion() && !batches.isEmpty() ? Limits.TICK_MS : MAX_ELAPSED_MS;
         byte[] entry = new Entry(
-                        Entry.FORMAT_VERSION,
                         rulesId,
                         context.getNodeId(),
                         (int) Math.min(elapsedMs, maxElapsedMs),

@@ -18,9 +18,10 @@ import java.util.List;
  * the channels, so the messages for one identifier stay in order through a split.
  */
 public final class Outbox implements MessageSender {
-    record HeldMessage(int targetShardId, ChannelMessage message) {}
+    public record HeldMessage(int targetShardId, ChannelMessage message) {}
 
-    record Routing(List<Integer> addedHomeIds, List<Integer> suspendedTargetIds, List<HeldMessage> heldMessages) {}
+    public record Routing(
+            List<Integer> addedHomeIds, List<Integer> suspendedTargetIds, List<HeldMessage> heldMessages) {}
 
     private static final RecordCodec<Routing> ROUTING_CODEC = RecordCodec.of(Routing.class);
 
@@ -30,7 +31,6 @@ public final class Outbox implements MessageSender {
     private HomeMap homeMap;
     private List<Integer> suspendedTargetIds = List.of();
     private List<HeldMessage> heldMessages = new ArrayList<>();
-    private int entryFormatVersion = Entry.FORMAT_VERSION;
 
     public Outbox(int shardId, ClusterDefinition cluster) {
         this.shardId = shardId;
@@ -40,11 +40,6 @@ public final class Outbox implements MessageSender {
 
     public int getShardId() {
         return shardId;
-    }
-
-    @Override
-    public int getEntryFormatVersion() {
-        return entryFormatVersion;
     }
 
     public int findHomeShardId(long id) {
@@ -111,10 +106,6 @@ public final class Outbox implements MessageSender {
         return channels;
     }
 
-    public void setEntryFormatVersion(int formatVersion) {
-        entryFormatVersion = formatVersion;
-    }
-
     int countMessages() {
         return channels.countOutboxMessages() + heldMessages.size();
     }
@@ -124,10 +115,20 @@ public final class Outbox implements MessageSender {
         ROUTING_CODEC.write(writer, new Routing(listAddedHomeIds(), suspendedTargetIds, heldMessages));
     }
 
-    void read(ByteReader reader, int formatVersion) {
+    void read(ByteReader reader) {
         channels.read(reader);
-        Routing routing =
-                formatVersion == 2 ? new Routing(List.of(), List.of(), List.of()) : ROUTING_CODEC.read(reader);
+        setRouting(ROUTING_CODEC.read(reader));
+    }
+
+    /** Takes the state that {@link dev.throng.world.migration} has converted. */
+    public void importState(Channels source, Routing routing) {
+        var writer = new ByteWriter();
+        source.write(writer);
+        channels.read(new ByteReader(writer.toByteArray()));
+        setRouting(routing);
+    }
+
+    private void setRouting(Routing routing) {
         setAddedHomeIds(routing.addedHomeIds);
         suspendedTargetIds = routing.suspendedTargetIds;
         heldMessages = new ArrayList<>(routing.heldMessages);

@@ -1,12 +1,17 @@
 package dev.throng.world.shard;
 
+import dev.throng.protocol.codec.ByteReader;
+import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.Replica;
 import dev.throng.replication.StateMachine;
 import dev.throng.replication.channel.Channels;
+import dev.throng.replication.storage.BlobStore;
 import dev.throng.world.cluster.ReplicaPlacement;
 import dev.throng.world.entity.RulesCall;
 import dev.throng.world.entity.RulesOutcome;
+import dev.throng.world.migration.LegacyShard;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +23,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A new shard enters service with its first entry, which is proposed only when all five replicas exist. A missing
  * replica looks like a wiped one, so a shard that had only three could not recover from the loss of one more.
+ *
+ * <p>Snapshots and entries of earlier formats go to a {@link LegacyShard}, whose state is converted at the first entry of the current
+ * format. That is the same log index on every replica.
  */
 public final class ShardReplica implements StateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
-    private static final int AMBIGUOUS_FORMAT_VERSION = 3;
 
     /** The node's set of led shards. */
     public interface Listener {
@@ -41,17 +48,13 @@ public final class ShardReplica implements StateMachine {
     private final Supplier<ShardLeader> leaderFactory;
     private final Listener listener;
     private final EntryGapTimer gapTimer;
+    private final BlobStore avatarStore;
+    private @Nullable LegacyShard legacy;
     private @Nullable Leadership leadership;
     private long lastApplyNs;
     private long leaderTerm;
     private boolean inService;
     private boolean diverged;
-
-    /** Whether an entry has called a jar's rules since the state last matched a leader's hash. */
-    private boolean rulesCalledSinceMatch;
-
-    /** Whether the state stems from a snapshot, and has matched no leader's hash since. */
-    private boolean snapshotUnverified;
 
     /** The leader of the current entry if this replica verifies that entry's outcomes, and otherwise 0. */
     private int verifiedLeaderNodeId;
@@ -62,6 +65,7 @@ public final class ShardReplica implements StateMachine {
             Outbox outbox,
             ShardState state,
             VersionedRules rules,
+            BlobStore avatarStore,
             Supplier<ShardLeader> leaderFactory,
             Listener listener) {
         this.context = context;
@@ -69,6 +73,7 @@ public final class ShardReplica implements StateMachine {
         this.outbox = outbox;
         this.state = state;
         this.rules = rules;
+        this.avatarStore = avatarStore;
         this.leaderFactory = leaderFactory;
         this.listener = listener;
         this.lastApplyNs = context.nanoTime();
@@ -78,21 +83,30 @@ public final class ShardReplica implements StateMachine {
 
     @Override
     public void apply(byte[] bytes) {
+        if (Entry.readFormatVersion(bytes) != Entry.FORMAT_VERSION) {
+            applyLegacyEntry(bytes);
+            return;
+        }
+        if (legacy != null) {
+            legacy.convertTo(outbox, state);
+            legacy = null;
+            context.getMetrics().increment("shardsConverted");
+        }
+
         lastApplyNs = context.nanoTime();
         long startCpuTimeNs = leadership == null ? 0 : context.getThreadCpuTimeNs();
         Entry entry = Entry.decode(bytes);
         gapTimer.onEntry(lastApplyNs, entry.elapsedMs(), state.hasAvatars());
-        rules.selectRules(entry);
+
         verifiedLeaderNodeId =
                 leadership == null && entry.defersRulesCalls() && entry.rulesId() == rules.getNodeRulesId()
                         ? entry.ownerNodeId()
                         : 0;
         // A leader applies only its own entries, whose hashes it has computed from this state.
-        if (leadership == null && entry.stateHash() != 0) {
-            compareHash(entry);
+        if (leadership == null && entry.stateHash() != 0 && entry.stateHash() != StateHash.hashShard(outbox, state)) {
+            reportDivergence();
         }
-        long previousCallCount = rules.getJarCallCount();
-        outbox.setEntryFormatVersion(entry.formatVersion());
+
         state.setApplyTime(lastApplyNs);
         adoptSettings(entry);
         Channels channels = outbox.getChannels();
@@ -102,7 +116,7 @@ public final class ShardReplica implements StateMachine {
                     batch, payload -> tryApplyMessage(batch.sourceShardId(), ChannelMessage.CODEC.decode(payload)));
         }
         state.finishEntry(entry);
-        rulesCalledSinceMatch |= rules.getJarCallCount() != previousCallCount;
+
         inService = true;
         if (leadership != null) {
             leadership.onCommitted(lastApplyNs, startCpuTimeNs);
@@ -114,16 +128,21 @@ public final class ShardReplica implements StateMachine {
 
     @Override
     public List<byte[]> takeSnapshot() {
-        return inService ? Snapshots.write(outbox, state) : List.of();
+        if (legacy != null) {
+            return legacy.takeSnapshot();
+        }
+        return inService ? Snapshots.write(Entry.FORMAT_VERSION, this::writeState) : List.of();
     }
 
     @Override
     public void restoreSnapshot(List<byte[]> chunks) {
         gapTimer.onSnapshotRestored(context.nanoTime());
-        inService = !chunks.isEmpty();
-        snapshotUnverified = inService;
+        inService = !chunks.isEmpty() && Snapshots.readFormatVersion(chunks) == Entry.FORMAT_VERSION;
+        legacy = null;
         if (inService) {
-            Snapshots.read(chunks, outbox, state);
+            Snapshots.read(chunks, this::readState);
+        } else if (!chunks.isEmpty()) {
+            getLegacyShard().restoreSnapshot(chunks);
         }
     }
 
@@ -138,23 +157,15 @@ public final class ShardReplica implements StateMachine {
         }
     }
 
-    /** Proposes the first entry if all replicas exist. Returns false while this leader has yet to propose it. */
+    /** Proposes the first entry of the current format, in a new shard once all replicas exist. Returns false while this leader has yet to propose it. */
     public boolean tryEnterService() {
         if (leaderTerm == 0) {
             return true;
         }
         var first = new Entry(
-                Entry.FORMAT_VERSION,
-                rules.getNodeRulesId(),
-                context.getNodeId(),
-                0,
-                0,
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of());
+                rules.getNodeRulesId(), context.getNodeId(), 0, 0, List.of(), List.of(), List.of(), List.of());
         return inService
-                || (replica.getHealthyNodeIds().size() >= ReplicaPlacement.REPLICA_COUNT
+                || ((legacy != null || replica.getHealthyNodeIds().size() >= ReplicaPlacement.REPLICA_COUNT)
                         && replica.propose(first.encode()));
     }
 
@@ -179,6 +190,41 @@ public final class ShardReplica implements StateMachine {
                     && adopt.settings().isNewerThan(state.getSettings())) {
                 state.setSettings(adopt.settings());
             }
+        }
+    }
+
+    private List<byte[]> writeState(ByteWriter writer) {
+        boolean hasSettings = state.getSettings().isNewerThan(VersionedSettings.INITIAL);
+        writer.writeByte(hasSettings ? 1 : 0);
+        if (hasSettings) {
+            VersionedSettings.CODEC.write(writer, state.getSettings());
+        }
+        outbox.write(writer);
+        return state.write(writer);
+    }
+
+    private void readState(ByteReader reader, List<byte[]> chunks) {
+        state.setSettings(
+                reader.readBounded(1) == 1 ? VersionedSettings.CODEC.read(reader) : VersionedSettings.INITIAL);
+        outbox.read(reader);
+        state.read(reader, chunks);
+    }
+
+    private LegacyShard getLegacyShard() {
+        if (legacy == null) {
+            legacy = new LegacyShard(replica.getShardId(), context.getCluster(), rules.getSource(), avatarStore);
+        }
+        return legacy;
+    }
+
+    private void applyLegacyEntry(byte[] bytes) {
+        if (inService) {
+            throw new IllegalStateException(
+                    "shardId=%d has an entry of formatVersion=%d after one of formatVersion=%d; releases must not run in one cluster"
+                            .formatted(replica.getShardId(), Entry.readFormatVersion(bytes), Entry.FORMAT_VERSION));
+        }
+        if (!getLegacyShard().applyEntry(bytes)) {
+            reportDivergence();
         }
     }
 
@@ -210,33 +256,11 @@ public final class ShardReplica implements StateMachine {
         }
     }
 
-    private void compareHash(Entry entry) {
-        if (entry.stateHash() == StateHash.hashShard(entry.formatVersion(), outbox, state)) {
-            rulesCalledSinceMatch = false;
-            snapshotUnverified = false;
-        } else {
-            reportDivergence(entry);
-        }
-    }
-
-    private void reportDivergence(Entry entry) {
-        boolean rulesMayBeCause =
-                rulesCalledSinceMatch || (snapshotUnverified && entry.rulesId() != VersionedRules.NO_RULES_ID);
-        // Unreleased builds wrote this version with other meanings, and nothing else explains the difference.
-        if (entry.formatVersion() == AMBIGUOUS_FORMAT_VERSION && !rulesMayBeCause) {
-            throw new IllegalStateException(
-                    ("shardId=%d has an entry of formatVersion=%d that replays to another state than its leader had: an unreleased build"
-                                    + " wrote this data directory, and this release cannot interpret it")
-                            .formatted(replica.getShardId(), entry.formatVersion()));
-        }
+    private void reportDivergence() {
         context.getMetrics().increment(WorldStatus.STATE_DIVERGENCES);
         if (!diverged) {
             diverged = true;
-            LOG.error(
-                    "shardId={} differs from its leader on nodeId={}: the game rules are not deterministic,"
-                            + " or the nodes run different rules",
-                    replica.getShardId(),
-                    entry.ownerNodeId());
+            LOG.error("shardId={} has another state hash than its leader", replica.getShardId());
         }
     }
 }

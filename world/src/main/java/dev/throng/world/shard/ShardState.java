@@ -40,18 +40,10 @@ public interface ShardState {
     /** Returns a hash of everything that {@link #write} writes, which replicas compare. */
     long computeHash();
 
-    /** Returns the hash that entries of format 3 carry. */
-    default long computeFormat3Hash() {
-        return computeHash();
-    }
-
-    /** Returns the partial hash that entries of format 2 carry. */
-    long computeFormat2Hash();
-
     /** Writes the state, and returns further immutable chunks that belong to the snapshot. */
     List<byte[]> write(ByteWriter writer);
 
-    void read(ByteReader reader, int formatVersion, List<byte[]> chunks);
+    void read(ByteReader reader, List<byte[]> chunks);
 
     default void close() {}
 }

@@ -2,13 +2,15 @@ package dev.throng.world.shard;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
-import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.LazyChunks;
 import dev.throng.replication.storage.BlobStore;
+import dev.throng.world.migration.LegacyShard;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The snapshot format: a header chunk (version, state chunk count, adopted settings if any), the state in chunks, then the shard's own chunks. */
@@ -45,42 +47,42 @@ public final class Snapshots {
         return bytes.toByteArray();
     }
 
-    static List<byte[]> write(Outbox outbox, ShardState state) {
+    /** {@code encoder} writes the state, and returns the shard's own chunks. */
+    public static List<byte[]> write(int formatVersion, Function<ByteWriter, List<byte[]>> encoder) {
         var writer = new ByteWriter(1 << 12);
-        outbox.write(writer);
-        List<byte[]> extraChunks = state.write(writer);
+        List<byte[]> extraChunks = encoder.apply(writer);
         List<BlobStore.Blob> stateChunks = new ArrayList<>();
         appendChunks(BlobStore.HEAP.storeBytes(writer.toByteArray()), writer.size(), stateChunks);
         var header = new ByteWriter();
-        header.writeSigned(Entry.FORMAT_VERSION);
+        header.writeSigned(formatVersion);
         header.writeVarint(stateChunks.size());
-        if (state.getSettings().isNewerThan(VersionedSettings.INITIAL)) {
-            VersionedSettings.CODEC.write(header, state.getSettings());
-        }
         List<byte[]> chunks = new ArrayList<>(List.of(header.toByteArray()));
         chunks.addAll(createLazyList(stateChunks));
         return LazyChunks.concatenateLists(chunks, extraChunks);
     }
 
-    static void read(List<byte[]> chunks, Outbox outbox, ShardState state) {
+    /** Passes the state and the shard's own chunks to {@code decoder}. */
+    public static void read(List<byte[]> chunks, BiConsumer<ByteReader, List<byte[]>> decoder) {
         var header = new ByteReader(chunks.getFirst());
-        int formatVersion = readFormatVersion(header);
+        readFormatVersion(header);
         int stateEndIndex = 1 + header.readBounded(chunks.size() - 1);
-        state.setSettings(header.hasRemaining() ? VersionedSettings.CODEC.read(header) : VersionedSettings.INITIAL);
         var bytes = new ByteWriter();
         chunks.subList(1, stateEndIndex).forEach(chunk -> bytes.writeRaw(chunk, 0, chunk.length));
         var reader = new ByteReader(bytes.array(), 0, bytes.size());
-        outbox.read(reader, formatVersion);
-        state.read(reader, formatVersion, chunks.subList(stateEndIndex, chunks.size()));
+        decoder.accept(reader, chunks.subList(stateEndIndex, chunks.size()));
         reader.requireEnd();
+    }
+
+    public static int readFormatVersion(List<byte[]> chunks) {
+        return readFormatVersion(new ByteReader(chunks.getFirst()));
     }
 
     /** Reads the version with which entries and snapshots start. */
     static int readFormatVersion(ByteReader reader) {
         long version = reader.readSigned();
-        if (version < Entry.MIN_FORMAT_VERSION || version > Entry.FORMAT_VERSION) {
+        if (version < LegacyShard.FIRST_FORMAT_VERSION || version > Entry.FORMAT_VERSION) {
             throw new IllegalStateException("shard data has formatVersion=%d, but this build reads %d..%d"
-                    .formatted(version, Entry.MIN_FORMAT_VERSION, Entry.FORMAT_VERSION));
+                    .formatted(version, LegacyShard.FIRST_FORMAT_VERSION, Entry.FORMAT_VERSION));
         }
         return (int) version;
     }

@@ -11,13 +11,11 @@ public final class StateHash {
     private final ByteWriter buffer = new ByteWriter();
     private final CRC32C checksum = new CRC32C();
 
-    /** Returns the hash that an entry of {@code formatVersion} carries for this state. */
-    static long hashShard(int formatVersion, Outbox outbox, ShardState state) {
-        return formatVersion == 2
-                ? state.computeFormat2Hash()
-                : (formatVersion == 3 ? state.computeFormat3Hash() : state.computeHash()) * 31
-                        + new StateHash().hashEncoding(outbox::write)
-                        + state.getSettings().version(); // A version has only one value.
+    /** Returns the hash that an entry carries for this state. */
+    static long hashShard(Outbox outbox, ShardState state) {
+        return state.computeHash() * 31
+                + new StateHash().hashEncoding(outbox::write)
+                + state.getSettings().version(); // A version has only one value.
     }
 
     /** Returns the hash of what {@code encoder} writes. The sum of such hashes is a hash of a set. */

@@ -11,7 +11,6 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.storage.BlobStore;
-import dev.throng.rules.GameRules;
 import dev.throng.world.entity.RulesOutcome;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
@@ -42,7 +41,7 @@ class InitialStateRetryTest {
             (_, _) -> CompletableFuture.completedFuture(outcomes.remove()));
     private final int homeId = context.getDirectory().getHomeMap().findShardId(AVATAR_ID);
     private final HomeState state =
-            new HomeState(cluster, new Outbox(homeId, cluster), GameRules.NONE, context.getMetrics(), BlobStore.HEAP);
+            new HomeState(cluster, new Outbox(homeId, cluster), context.getMetrics(), BlobStore.HEAP);
     private final HomeLeader leader = new HomeLeader(context, state);
 
     @Test

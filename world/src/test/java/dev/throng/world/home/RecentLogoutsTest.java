@@ -14,7 +14,6 @@ import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.replication.storage.BlobStore;
-import dev.throng.rules.GameRules;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
 import dev.throng.world.shard.ChannelMessage;
@@ -48,7 +47,7 @@ class RecentLogoutsTest {
             cluster,
             WorldTiming.DEFAULT);
     private final HomeState state =
-            new HomeState(cluster, new Outbox(homeId, cluster), GameRules.NONE, context.getMetrics(), BlobStore.HEAP);
+            new HomeState(cluster, new Outbox(homeId, cluster), context.getMetrics(), BlobStore.HEAP);
 
     @Test
     void newLeaderReportsRegionOfLogoutForTenSeconds() {
@@ -112,8 +111,7 @@ class RecentLogoutsTest {
 
     private void applyCommand(Command command) {
         state.setApplyTime(nowNs);
-        state.finishEntry(new Entry(
-                Entry.FORMAT_VERSION, 0, 1, Limits.TICK_MS, 0, List.of(), List.of(), List.of(command), List.of()));
+        state.finishEntry(new Entry(0, 1, Limits.TICK_MS, 0, List.of(), List.of(), List.of(command), List.of()));
     }
 
     private Entity applyLoginAndLogout() {

@@ -11,7 +11,6 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.storage.BlobStore;
-import dev.throng.rules.GameRules;
 import dev.throng.testing.ExpectedFailure;
 import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Outbox;
@@ -51,8 +50,7 @@ class ReservationSearchTest {
         NodeContext context = createContext(TimeUnit.MILLISECONDS.toNanos(grantDelayMs));
         ClusterDefinition cluster = context.getCluster();
         int homeId = cluster.getHomeShardId(0);
-        var state = new HomeState(
-                cluster, new Outbox(homeId, cluster), GameRules.NONE, context.getMetrics(), BlobStore.HEAP);
+        var state = new HomeState(cluster, new Outbox(homeId, cluster), context.getMetrics(), BlobStore.HEAP);
         var reservations = new ReservationClient(context, homeId);
         var search = new ReservationSearch(
                 context, reservations, new SessionQuota(context, state), AVATAR_ID, new Position(1, 1, 0), 1, kind);

@@ -10,7 +10,6 @@ import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.replication.storage.BlobStore;
-import dev.throng.rules.GameRules;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
@@ -34,8 +33,7 @@ class StalledHomeLeaderTest {
             WorldTiming.DEFAULT);
     private final int homeId = cluster.getHomeShardId(0);
     private final HomeLeader leader = new HomeLeader(
-            context,
-            new HomeState(cluster, new Outbox(homeId, cluster), GameRules.NONE, context.getMetrics(), BlobStore.HEAP));
+            context, new HomeState(cluster, new Outbox(homeId, cluster), context.getMetrics(), BlobStore.HEAP));
 
     @Test
     void repeatedGrantRequestIsProposedOnce() {
@@ -59,8 +57,7 @@ class StalledHomeLeaderTest {
     /** No avatar answers, as in an outage of its region. A request that the leader has dropped is proposed again. */
     @Test
     void onlyNewestPendingGrantRequestsAreRetained() {
-        var state = new HomeState(
-                cluster, new Outbox(homeId, cluster), GameRules.NONE, context.getMetrics(), BlobStore.HEAP);
+        var state = new HomeState(cluster, new Outbox(homeId, cluster), context.getMetrics(), BlobStore.HEAP);
         var requests = new GrantRequests(context, state);
         long itemId = LongStream.iterate(Ids.MIN_GRANTED_ITEM_ID, id -> id + 1)
                 .filter(state::ownsId)

@@ -15,7 +15,6 @@ import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.TrackedChatNotices;
 import dev.throng.protocol.node.UnretainedStreams;
 import dev.throng.protocol.node.WorldNotice;
-import dev.throng.rules.GameRules;
 import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.shard.Command;
@@ -56,11 +55,9 @@ class AttachmentsTest {
             founders.getFirst(),
             cluster,
             WorldTiming.DEFAULT);
-    private final RegionState state = new RegionState(
-            new InitialLayout(cluster),
-            new Outbox(REGION_ID, cluster),
-            new UnretainedStreams((_, _) -> (_, _, _) -> {}),
-            GameRules.NONE);
+    private final RegionState state =
+            new RegionState(new InitialLayout(cluster), new Outbox(REGION_ID, cluster), new UnretainedStreams((_, _) ->
+                    (_, _, _) -> {}));
     private final Attachments attachments = new Attachments(context, state);
     private final Avatar avatar = Avatar.create(AVATAR_ID, new byte[0]);
 
@@ -183,8 +180,7 @@ class AttachmentsTest {
         List<Command> commands = new ArrayList<>();
         attachments.collect(commands);
         applyMessages.run();
-        state.finishEntry(
-                new Entry(Entry.FORMAT_VERSION, 0, 1, Limits.TICK_MS, 0, List.of(), List.of(), commands, List.of()));
+        state.finishEntry(new Entry(0, 1, Limits.TICK_MS, 0, List.of(), List.of(), commands, List.of()));
         attachments.onCommitted();
     }
 }

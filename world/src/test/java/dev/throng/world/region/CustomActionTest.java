@@ -18,7 +18,6 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.UnretainedStreams;
-import dev.throng.rules.GameRules;
 import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
@@ -130,7 +129,7 @@ class CustomActionTest {
         var snapshot = new ByteWriter();
         follower.write(snapshot);
         state = createState();
-        state.read(new ByteReader(snapshot.toByteArray()), Entry.FORMAT_VERSION, List.of());
+        state.read(new ByteReader(snapshot.toByteArray()), List.of());
         leader = new RegionLeader(context, new NodeLoad(context), state, 0);
         evaluations.remove().appendPayload();
         commitTick();
@@ -236,10 +235,8 @@ class CustomActionTest {
 
     private RegionState createState() {
         return new RegionState(
-                new InitialLayout(cluster),
-                new Outbox(REGION_ID, cluster),
-                new UnretainedStreams((_, _) -> (_, _, _) -> {}),
-                GameRules.NONE);
+                new InitialLayout(cluster), new Outbox(REGION_ID, cluster), new UnretainedStreams((_, _) ->
+                        (_, _, _) -> {}));
     }
 
     private Avatar getAvatar(long avatarId) {
@@ -283,8 +280,7 @@ class CustomActionTest {
     }
 
     private void commitEntry(List<Command> commands, List<Entry.InputBatch> inputs) {
-        var entry =
-                new Entry(Entry.FORMAT_VERSION, RULES_ID, 1, Limits.TICK_MS, 0, List.of(), List.of(), commands, inputs);
+        var entry = new Entry(RULES_ID, 1, Limits.TICK_MS, 0, List.of(), List.of(), commands, inputs);
         state.finishEntry(entry);
         follower.finishEntry(entry);
         assertThat(follower.computeHash()).isEqualTo(state.computeHash());

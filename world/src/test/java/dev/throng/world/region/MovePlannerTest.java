@@ -14,7 +14,6 @@ import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.UnretainedStreams;
-import dev.throng.rules.GameRules;
 import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Interactions;
@@ -52,8 +51,8 @@ class MovePlannerTest {
             cluster,
             WorldTiming.DEFAULT);
     private final Outbox outbox = new Outbox(REGION_ID, cluster);
-    private final RegionState state = new RegionState(
-            new InitialLayout(cluster), outbox, new UnretainedStreams((_, _) -> (_, _, _) -> {}), GameRules.NONE);
+    private final RegionState state =
+            new RegionState(new InitialLayout(cluster), outbox, new UnretainedStreams((_, _) -> (_, _, _) -> {}));
     private final MovePlanner planner = new MovePlanner(
             context, state, new InputForwarder(_ -> {}), new OverflowPolicy(context, new NodeLoad(context)));
 
@@ -132,8 +131,7 @@ class MovePlannerTest {
         int previousCount = state.getEntities().getAvatarCount();
         List<Command> commands = new ArrayList<>();
         planner.collect(RectangleSet.EMPTY, commands);
-        state.finishEntry(
-                new Entry(Entry.FORMAT_VERSION, 0, 1, Limits.TICK_MS, 0, List.of(), List.of(), commands, List.of()));
+        state.finishEntry(new Entry(0, 1, Limits.TICK_MS, 0, List.of(), List.of(), commands, List.of()));
         return previousCount - state.getEntities().getAvatarCount();
     }
 

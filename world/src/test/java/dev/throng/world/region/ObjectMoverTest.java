@@ -15,7 +15,6 @@ import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.UnretainedStreams;
-import dev.throng.rules.GameRules;
 import dev.throng.testing.ExpectedFailure;
 import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Avatar;
@@ -59,11 +58,9 @@ class ObjectMoverTest {
             founders.get(2),
             cluster,
             WorldTiming.DEFAULT);
-    private final RegionState state = new RegionState(
-            new InitialLayout(cluster),
-            new Outbox(REGION_ID, cluster),
-            new UnretainedStreams((_, _) -> (_, _, _) -> {}),
-            GameRules.NONE);
+    private final RegionState state =
+            new RegionState(new InitialLayout(cluster), new Outbox(REGION_ID, cluster), new UnretainedStreams((_, _) ->
+                    (_, _, _) -> {}));
     private final MovePlanner planner = new MovePlanner(
             context, state, new InputForwarder(_ -> {}), new OverflowPolicy(context, new NodeLoad(context)));
 
@@ -159,8 +156,7 @@ class ObjectMoverTest {
         int previousCount = state.getEntities().getAll().size();
         List<Command> commands = new ArrayList<>();
         planner.collect(RectangleSet.EMPTY, commands);
-        state.finishEntry(
-                new Entry(Entry.FORMAT_VERSION, 0, 1, Limits.TICK_MS, 0, List.of(), List.of(), commands, List.of()));
+        state.finishEntry(new Entry(0, 1, Limits.TICK_MS, 0, List.of(), List.of(), commands, List.of()));
         return previousCount - state.getEntities().getAll().size();
     }
 

@@ -8,7 +8,6 @@ import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.UnretainedStreams;
-import dev.throng.rules.GameRules;
 import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.NodeContext;
@@ -32,10 +31,8 @@ class StalledRegionLeaderTest {
             cluster,
             WorldTiming.DEFAULT);
     private final RegionState state = new RegionState(
-            new InitialLayout(cluster),
-            new Outbox(ShardIds.of(1, 1), cluster),
-            new UnretainedStreams((_, _) -> (_, _, _) -> {}),
-            GameRules.NONE);
+            new InitialLayout(cluster), new Outbox(ShardIds.of(1, 1), cluster), new UnretainedStreams((_, _) ->
+                    (_, _, _) -> {}));
     private final RegionLeader leader = new RegionLeader(context, new NodeLoad(context), state, 0);
 
     @Test

@@ -20,9 +20,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each action gets one right result, also across a handoff, a logout and a new session. */
 class ActionResultTest {
@@ -106,34 +103,6 @@ class ActionResultTest {
         assertThat(world.getState(ACTOR_ID).itemIds()).containsOnlyOnce(ITEM_ID);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void logoutFollowsResultOfOfferOfEarlierFormat(int formatVersion) {
-        world.setFormatVersion(formatVersion);
-        long offerSequence = sendOffer();
-        world.settle();
-
-        assertResultPrecedesLogoutAfterUpgrade(offerSequence, ActionStatus.CANCELLED);
-        assertThat(world.getState(ACTOR_ID).itemIds()).containsOnlyOnce(ITEM_ID);
-    }
-
-    @Test
-    void logoutFollowsResultOfGroupChangeOfEarlierFormat() {
-        world.setFormatVersion(3);
-        long sequence = world.sendAction(ACTOR_ID, new Action.CreateGroup(), 0);
-
-        assertResultPrecedesLogoutAfterUpgrade(sequence, ActionStatus.OK);
-    }
-
-    @Test
-    @ExpectedFailure("results of the session")
-    void logoutFollowsResultOfPushOfEarlierFormat() {
-        world.setFormatVersion(3);
-        long sequence = world.sendAction(ACTOR_ID, new Action.Push(TARGET_ID, 0, 0), REGION_B);
-
-        assertResultPrecedesLogoutAfterUpgrade(sequence, ActionStatus.OK);
-    }
-
     @Test
     void logoutDoesNotWaitForOfferOfEndedSession() {
         sendOffer();
@@ -187,17 +156,15 @@ class ActionResultTest {
                 .contains(new EntityEvent.ActionResult(logoutSequence - 1, ActionStatus.OK));
     }
 
-    @ParameterizedTest
-    @CsvSource({"4, true", "5, false"})
-    void renewalOfSessionsDelaysLogoutThatWaitsOnlyInFormat4(int formatVersion, boolean expectedOnline) {
-        world.setFormatVersion(formatVersion);
+    @Test
+    void renewalOfSessionsDoesNotDelayLogoutThatWaits() {
         startBlockedLogout();
 
         world.advanceShard(REGION_A, Limits.LOGOUT_TIMEOUT_MS / 2);
         world.commitCommand(REGION_A, new Command.RenewSessions());
         world.advanceShard(REGION_A, Limits.LOGOUT_TIMEOUT_MS / 2);
 
-        assertThat(world.findRegionId(ACTOR_ID) != 0).as("avatar is online").isEqualTo(expectedOnline);
+        assertThat(world.findRegionId(ACTOR_ID) != 0).as("avatar is online").isFalse();
     }
 
     @Test
@@ -252,19 +219,6 @@ class ActionResultTest {
         assertThat(world.getResult(ACTOR_ID, sequence)).isEqualTo(ActionStatus.INVENTORY_FULL);
     }
 
-    private void assertResultPrecedesLogoutAfterUpgrade(long sequence, ActionStatus expectedStatus) {
-        world.setFormatVersion(Entry.FORMAT_VERSION);
-        long logoutSequence = world.sendAction(ACTOR_ID, new Action.Logout(), 0);
-        world.settle();
-
-        assertThat(world.listEvents(ACTOR_ID, EntityEvent.ActionResult.class))
-                .as("results of the session")
-                .containsExactly(
-                        new EntityEvent.ActionResult(sequence, expectedStatus),
-                        new EntityEvent.ActionResult(logoutSequence, ActionStatus.OK));
-        assertThat(world.findRegionId(ACTOR_ID)).isZero();
-    }
-
     private long startBlockedLogout() {
         world.blockLink(REGION_A, REGION_B);
         world.sendAction(ACTOR_ID, new Action.Push(TARGET_ID, 0, 0), REGION_B);
@@ -301,7 +255,7 @@ class ActionResultTest {
     private void fillInventory(int itemCount) {
         for (int index = Ids.STARTER_ITEM_COUNT; index < itemCount; index++) {
             long itemId = Ids.MIN_GRANTED_ITEM_ID + index;
-            world.commitCommand(world.findHomeShardId(itemId), new Command.GrantItem(ACTOR_ID, itemId));
+            world.commitCommand(world.findHomeShardId(itemId), new Command.StartGrant(ACTOR_ID, itemId, 0));
         }
         world.settle();
     }

@@ -78,16 +78,6 @@ class ChatNoticeTest {
     }
 
     @Test
-    void recordsNothingInEntriesOfFormat3() {
-        world.setFormatVersion(3);
-        createGroup();
-        sendChat(true);
-        sendDueNotices();
-        assertThat(noticesByAvatarId).isEmpty();
-        assertThat(world.getAvatar(2).getMembershipChanges()).isEmpty();
-    }
-
-    @Test
     void keepsFormerMemberThroughHandoffUntilNoCursorCanPrecedeItsLeave() {
         long groupId = createGroup();
         world.runAction(SPEAKER_ID, new Action.LeaveGroup());

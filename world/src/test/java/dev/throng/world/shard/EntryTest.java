@@ -7,10 +7,7 @@ import dev.throng.replication.channel.Channels;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** The bytes are those that earlier builds wrote. */
 class EntryTest {
 
     private static final long JAR_RULES_ID = 0xF1020304_05060708L;
@@ -19,9 +16,8 @@ class EntryTest {
     /** After the version: node 3, 50 ms, hash -2, one acknowledgement, no batch, one command and no inputs. */
     private static final String BODY = "0664030182010e0001041200";
 
-    private static Entry createEntry(int formatVersion, long rulesId) {
+    private static Entry createEntry(long rulesId) {
         return new Entry(
-                formatVersion,
                 rulesId,
                 3,
                 50,
@@ -32,30 +28,28 @@ class EntryTest {
                 List.of());
     }
 
-    private static Entry decodeHex(String hex) {
-        return Entry.decode(HexFormat.of().parseHex(hex));
+    private static int readFormatVersion(String hex) {
+        return Entry.readFormatVersion(HexFormat.of().parseHex(hex));
     }
 
     @Test
     void encodesRulesIdInHeader() {
-        assertThat(HexFormat.of().formatHex(createEntry(2, JAR_RULES_ID).encode()))
-                .isEqualTo(HEADER + "04" + BODY);
+        assertThat(HexFormat.of().formatHex(createEntry(JAR_RULES_ID).encode())).isEqualTo(HEADER + "0c" + BODY);
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, 04", "3, 06"})
-    void decodesEachVersion(int formatVersion, String versionHex) {
-        assertThat(decodeHex(HEADER + versionHex + BODY)).isEqualTo(createEntry(formatVersion, JAR_RULES_ID));
+    @Test
+    void decodesWhatItEncodes() {
+        assertThat(Entry.decode(HexFormat.of().parseHex(HEADER + "0c" + BODY))).isEqualTo(createEntry(JAR_RULES_ID));
     }
 
     @Test
     void refusesUnreleasedFormats() {
-        assertThatThrownBy(() -> decodeHex(HEADER + "02" + BODY)).hasMessageContaining("formatVersion=1");
-        assertThatThrownBy(() -> decodeHex("04" + BODY)).hasMessageContaining("marker=4");
+        assertThatThrownBy(() -> readFormatVersion(HEADER + "02" + BODY)).hasMessageContaining("formatVersion=1");
+        assertThatThrownBy(() -> readFormatVersion("04" + BODY)).hasMessageContaining("marker=4");
     }
 
     @Test
     void refusesLaterVersionWhateverFollowsIt() {
-        assertThatThrownBy(() -> decodeHex(HEADER + "7e" + "ff")).hasMessageContaining("formatVersion=63");
+        assertThatThrownBy(() -> readFormatVersion(HEADER + "7e" + "ff")).hasMessageContaining("formatVersion=63");
     }
 }

@@ -10,11 +10,10 @@ import dev.throng.world.entity.Avatar;
 import java.util.List;
 import java.util.stream.LongStream;
 
-/** Commits grants as a leader of one format version does. Any change to it changes {@link FormatVersionTest}'s digests. */
+/** Commits grants as a leader  does. */
 final class GrantScript {
-    private static final int FIRST_REFUSING_VERSION = 5;
 
-    /** The limit of format 5. It is a literal, since replaying with another limit gives another state. */
+    /** It is a literal, since replaying with another limit gives another state. */
     private static final int FULL_INVENTORY_SIZE = 65_536;
 
     private static final long FIRST_FILLER_ITEM_ID = 2 * Ids.MIN_GRANTED_ITEM_ID;
@@ -25,13 +24,11 @@ final class GrantScript {
     private static final long FULL_OFFLINE_AVATAR_ID = 5;
 
     private final TestWorld world;
-    private final boolean refusesGrants;
     private final Runnable stateDigester;
     private long nextItemId = Ids.MIN_GRANTED_ITEM_ID;
 
-    GrantScript(TestWorld world, int formatVersion, Runnable stateDigester) {
+    GrantScript(TestWorld world, Runnable stateDigester) {
         this.world = world;
-        this.refusesGrants = formatVersion >= FIRST_REFUSING_VERSION;
         this.stateDigester = stateDigester;
     }
 
@@ -65,12 +62,12 @@ final class GrantScript {
         commitRepeatedGrant(avatarId, excessItemId, 0);
         commitRepeatedGrant(avatarId, excessItemId, 1);
         assertItemCount(avatarId, lastFittingItemId, 1);
-        assertItemCount(avatarId, excessItemId, refusesGrants ? 0 : 1);
+        assertItemCount(avatarId, excessItemId, 0);
 
         commitRepeatedGrant(ONLINE_AVATAR_ID, excessItemId, 1);
         assertItemCount(ONLINE_AVATAR_ID, excessItemId, 0);
         commitRepeatedGrant(ONLINE_AVATAR_ID, excessItemId, 2);
-        assertItemCount(ONLINE_AVATAR_ID, excessItemId, refusesGrants ? 1 : 0);
+        assertItemCount(ONLINE_AVATAR_ID, excessItemId, 1);
     }
 
     private void logInWithOneFreeSlot(long avatarId) {
@@ -86,9 +83,7 @@ final class GrantScript {
 
     /** Commits the command twice before any message is delivered, and digests the state before and after the outcome. */
     private void commitRepeatedGrant(long avatarId, long itemId, int refusalCount) {
-        Command command = refusesGrants
-                ? new Command.StartGrant(avatarId, itemId, refusalCount)
-                : new Command.GrantItem(avatarId, itemId);
+        Command command = new Command.StartGrant(avatarId, itemId, refusalCount);
         world.commitCommand(world.findHomeShardId(itemId), command);
         world.commitCommand(world.findHomeShardId(itemId), command);
         stateDigester.run();

@@ -11,7 +11,6 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.HomeRange;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.replication.ShardDefinition;
-import dev.throng.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -34,7 +33,7 @@ class HomeSplitTest {
         world.startLogin(avatarId, REGION_A, Roster.NONE);
         commitFence();
 
-        world.commitCommand(world.findHomeShardId(itemId), new Command.GrantItem(avatarId, itemId));
+        world.commitCommand(world.findHomeShardId(itemId), new Command.StartGrant(avatarId, itemId, 0));
         world.settle();
         world.healLinks();
         world.settle();
@@ -83,24 +82,12 @@ class HomeSplitTest {
         assertThat(world.getState(friendId).itemIds()).hasSize(Ids.STARTER_ITEM_COUNT - 1);
     }
 
+    /** The parent shows that it is idle by starting a copy to another child, which then gets the range. */
     @Test
     void abortEndsCopyToLostChild() {
-        assertAbortEndsCopy(Entry.FORMAT_VERSION);
-    }
-
-    @Test
-    @ExpectedFailure("range of the second child")
-    void abortEndsCopyOfEarlierFormatToLostChild() {
-        assertAbortEndsCopy(3);
-    }
-
-    /** The parent shows that it is idle by starting a copy to another child, which then gets the range. */
-    private void assertAbortEndsCopy(int formatVersion) {
         int lostChildId = ShardIds.ofAddedHome(2, movedRange.index());
-        world.setFormatVersion(formatVersion);
         world.commitCommand(parentId, new Command.DefineChild(new ShardDefinition(lostChildId, List.of())));
         world.commitCommand(parentId, new Command.StartSplit(lostChildId));
-        world.setFormatVersion(Entry.FORMAT_VERSION);
         world.blockLink(parentId, lostChildId);
 
         world.commitCommand(parentId, new Command.AbortSplit(lostChildId));

@@ -14,7 +14,7 @@ class InitialCustomStateTest {
     @Test
     void avatarThatGrantCreatedGetsItsStateOnlyAtFirstLogin() {
         long itemId = Ids.MIN_GRANTED_ITEM_ID;
-        world.commitCommand(world.findHomeShardId(itemId), new Command.GrantItem(1, itemId));
+        world.commitCommand(world.findHomeShardId(itemId), new Command.StartGrant(1, itemId, 0));
         world.settle();
         initializeState(5);
         world.logIn(1, REGION_A);

@@ -99,21 +99,6 @@ class LargeInventoryTest {
     }
 
     @Test
-    void acknowledgedGrantOfEarlierFormatFitsBeyondLimitOnce() {
-        world.setFormatVersion(4);
-        world.logInWithItems(1, MAX_ADDED_COUNT);
-        world.commitCommand(world.findHomeShardId(ITEM_ID), new Command.GrantItem(1, ITEM_ID));
-
-        world.setFormatVersion(Entry.FORMAT_VERSION);
-        world.logIn(2, REGION_B);
-        startGrant(2, ITEM_ID, 0);
-        world.settle();
-
-        assertThat(world.getState(1).itemIds().getLast()).isEqualTo(ITEM_ID);
-        assertThat(world.getState(2).itemIds()).doesNotContain(ITEM_ID);
-    }
-
-    @Test
     @ExpectedFailure("bytes of Attached")
     void itemsThatEarlierFormatGrantedFitInGatewayMessage() {
         world.logInWithItems(1, 530_000);

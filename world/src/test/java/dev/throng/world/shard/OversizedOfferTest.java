@@ -10,13 +10,12 @@ import dev.throng.protocol.game.Trade;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Log entries of world format 3 can hold offers that a gateway now refuses. */
+/** A world of format 3 can hold offers that a gateway now refuses. */
 class OversizedOfferTest {
     @ParameterizedTest
     @ValueSource(longs = {Ids.MAX_ID + 1, Long.MIN_VALUE})
     void storedPriceAppliesUnchangedAndReachesClientsAsASafeInteger(long requestedItemId) {
         var world = new TestWorld();
-        world.setFormatVersion(3);
         world.logIn(1, TestWorld.REGION_A);
         world.logIn(2, TestWorld.REGION_A);
         long itemId = Ids.getStarterItemId(1, 0);

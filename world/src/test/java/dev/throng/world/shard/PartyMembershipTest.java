@@ -10,7 +10,6 @@ import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.RosterVersions;
-import dev.throng.testing.ExpectedFailure;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.home.AbsentMembers;
 import java.util.List;
@@ -110,14 +109,6 @@ class PartyMembershipTest {
         assertMembers(1L, 2L);
     }
 
-    @Test
-    void leaveOfFormat4ReplaysWithItsRejoin() {
-        world.setFormatVersion(4);
-        leaveAndListAgain();
-
-        assertMembers(1L, 2L);
-    }
-
     private void leaveAndListAgain() {
         logIn(createToken(1, 1, 2));
         logIn(createToken(2, 1, 2));
@@ -145,71 +136,6 @@ class PartyMembershipTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void upgradeKeepsOnlyJoinedMembersInRoster(int formatVersion) {
-        world.setFormatVersion(formatVersion);
-        logInStoredParty(List.of(1L, 2L, 3L, 4L), 1, 2);
-        world.logIn(3, REGION_A);
-        world.runAction(2, new Action.Logout());
-        assertThat(world.getState(1).roster().memberIds()).containsExactly(1L, 2L, 3L, 4L);
-
-        upgradeWorld();
-        world.commitCommand(world.findHomeShardId(PARTY_ID), new Command.UpgradeParty(PARTY_ID));
-        world.settle();
-
-        assertThat(world.getState(1).roster().memberIds()).containsExactly(1L, 2L);
-        logIn(createToken(4, 1, 2, 3, 4));
-        assertThat(world.getState(1).roster().memberIds()).containsExactly(1L, 2L, 4L);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void loginWithoutPartyLeavesPartyOfFormat2(boolean loggedInUnderFormat3) {
-        world.setFormatVersion(2);
-        logInStoredParty(List.of(1L, 2L), 1, 2);
-        if (loggedInUnderFormat3) {
-            world.setFormatVersion(3);
-            logIn(createToken(2));
-            assertMembers(1L, 2L);
-        }
-        upgradeWorld();
-
-        logIn(createToken(2));
-
-        assertThat(world.getState(2).roster()).isEqualTo(Roster.NONE);
-        assertMembers(1L);
-    }
-
-    @Test
-    void memberInvitedUnderFormat3StaysAtLoginWithoutParty() {
-        world.setFormatVersion(3);
-        logIn(createToken(1, 1));
-        logIn(createToken(2));
-        world.runAction(1, new Action.InviteToGroup(2));
-        world.runAction(2, new Action.JoinGroup(PARTY_ID));
-        upgradeWorld();
-
-        logIn(createToken(2));
-
-        assertMembers(1L, 2L);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void correctTokenReplacesStoredTimesInMilliseconds(boolean hasIssueTime) {
-        var party = new Roster(PARTY_ID, 0, List.of(1L, 2L));
-        world.setFormatVersion(3);
-        logIn(new Identity(1, true, party, hasIssueTime ? NOW_MS * 1000 : 0, (NOW_MS + LIFETIME_MS) * 1000));
-        logIn(new Identity(2, false, party, 0, NOW_MS));
-        upgradeWorld();
-
-        logIn(new Identity(1, false, new Roster(PARTY_ID, 0, List.of(1L)), hasIssueTime ? NOW_MS : 0, NOW_MS + 1));
-
-        assertThat(world.getAvatar(1).performer()).isFalse();
-        assertMembers(1L);
-    }
-
-    @ParameterizedTest
     @ValueSource(longs = {0, NOW_MS})
     void replayedTokenWithoutIssueTimeRestoresNeitherRoleNorParty(long revocationIssuedAtMs) {
         for (long lifetimeMs : List.of(1_000L, LIFETIME_MS, 2 * LIFETIME_MS)) {
@@ -230,10 +156,8 @@ class PartyMembershipTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {3, 4})
-    void removalVoidsInvitationsOfRemovedMemberAndToIt(int formatVersion) {
-        world.setFormatVersion(formatVersion);
+    @Test
+    void removalVoidsInvitationsOfRemovedMemberAndToIt() {
         logIn(createToken(1, 1, 2, 3));
         logIn(createToken(3));
         logIn(createToken(4));
@@ -243,7 +167,7 @@ class PartyMembershipTest {
         logIn(createToken(3, 1, 2, 3));
         world.runAction(3, new Action.LeaveGroup());
         logIn(createToken(1, 1));
-        upgradeWorld();
+        replaceLeaders();
 
         assertThat(world.runAction(3, new Action.JoinGroup(PARTY_ID))).isEqualTo(ActionStatus.NOT_INVITED);
         assertThat(world.runAction(4, new Action.JoinGroup(PARTY_ID))).isEqualTo(ActionStatus.NOT_INVITED);
@@ -289,36 +213,6 @@ class PartyMembershipTest {
     }
 
     @Test
-    @ExpectedFailure("performer role after the revocation")
-    void correctTokenReplacesStoredIssueTimeThatIsHalfAnHourAhead() {
-        world.setFormatVersion(3);
-        logIn(new Identity(1, true, Roster.NONE, NOW_MS + LIFETIME_MS / 2, NOW_MS + LIFETIME_MS));
-        upgradeWorld();
-
-        logIn(createToken(1));
-
-        assertThat(world.getAvatar(1).performer())
-                .as("performer role after the revocation")
-                .isFalse();
-    }
-
-    @Test
-    @ExpectedFailure("performer role after the replay")
-    void tokenWithoutIssueTimeThatWasRevokedBeforeUpgradeRestoresNoRole() {
-        var granting = new Identity(1, true, Roster.NONE, 0, NOW_MS + LIFETIME_MS);
-        world.setFormatVersion(3);
-        logIn(granting);
-        logIn(new Identity(1, false, Roster.NONE, 0, NOW_MS + 2 * LIFETIME_MS));
-        upgradeWorld();
-
-        logIn(granting);
-
-        assertThat(world.getAvatar(1).performer())
-                .as("performer role after the replay")
-                .isFalse();
-    }
-
-    @Test
     void presenceThatArrivesAfterLogoutHoldsNoCapacity() {
         int homeId = world.findHomeShardId(PARTY_ID);
         Identity friendToken = createToken(2, 1, 2);
@@ -355,13 +249,6 @@ class PartyMembershipTest {
         return new Identity(avatarId, false, party, nowMs, nowMs + LIFETIME_MS);
     }
 
-    private void logInStoredParty(List<Long> listedIds, long... joinedIds) {
-        var party = new Roster(PARTY_ID, 1, listedIds);
-        world.commitCommand(world.findHomeShardId(PARTY_ID), new Command.AdmitGroup(party));
-        LongStream.of(joinedIds).forEach(id -> world.startLogin(id, REGION_A, party));
-        world.settle();
-    }
-
     private void logIn(Identity token) {
         world.commitCommand(
                 world.findHomeShardId(token.avatarId()),
@@ -380,11 +267,6 @@ class PartyMembershipTest {
         change.run();
         return RosterVersions.mayHaveRemovedMember(
                 PARTY_ID, version, world.getState(1).roster().version());
-    }
-
-    private void upgradeWorld() {
-        replaceLeaders();
-        world.setFormatVersion(Entry.FORMAT_VERSION);
     }
 
     private void replaceLeaders() {

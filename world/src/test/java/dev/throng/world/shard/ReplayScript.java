@@ -29,7 +29,7 @@ import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
-/** A fixed pseudorandom sequence of inputs and commands. Any change to it changes {@link FormatVersionTest}'s digests. */
+/** A fixed pseudorandom sequence of inputs and commands.  */
 final class ReplayScript {
     /** {@code frameDigest} covers what clients can see, independently of the snapshot layout. */
     record Result(String frameDigest, String snapshotDigest, String hashDigest, Set<Class<?>> successfulActionTypes) {}
@@ -60,22 +60,20 @@ final class ReplayScript {
 
     private ReplayScript() {}
 
-    /** Runs the script on a new world, with entries of {@code formatVersion}. */
-    static Result run(int formatVersion) {
-        return new ReplayScript().runSteps(formatVersion);
+    /** Runs the script on a new world. */
+    static Result run() {
+        return new ReplayScript().runSteps();
     }
 
     /** Runs a fixed sequence of accepted, repeated and refused grants on a new world. */
-    static Result runGrants(int formatVersion) {
+    static Result runGrants() {
         var script = new ReplayScript();
-        script.world.setFormatVersion(formatVersion);
         script.world.setVersionListener(script::digestVersion);
-        new GrantScript(script.world, formatVersion, script::digestState).commitGrants();
+        new GrantScript(script.world, script::digestState).commitGrants();
         return script.finishRun();
     }
 
-    private Result runSteps(int formatVersion) {
-        world.setFormatVersion(formatVersion);
+    private Result runSteps() {
         world.setVersionListener(this::digestVersion);
         world.commitCommand(world.findHomeShardId(PARTY.groupId()), new Command.AdmitGroup(PARTY));
         LongStream.rangeClosed(1, AVATAR_COUNT)

@@ -18,9 +18,8 @@ class RestoredSessionChatTest {
     private final TestWorld world = new TestWorld();
 
     @ParameterizedTest
-    @CsvSource({"4, true, 1", "5, true, 0", "5, false, 1"})
-    void defersOnlyGroupChatInFirstVersionFromFormat5On(int formatVersion, boolean groupOnly, int expectedChatCount) {
-        world.setFormatVersion(formatVersion);
+    @CsvSource({"true, 0", "false, 1"})
+    void defersOnlyGroupChatInFirstVersion(boolean groupOnly, int expectedChatCount) {
         long sessionId = world.logIn(SPEAKER_ID, REGION_A);
         assertThat(world.runAction(SPEAKER_ID, new Action.CreateGroup())).isEqualTo(ActionStatus.OK);
         int sessionEpoch = world.getAvatar(SPEAKER_ID).getSessionEpoch();

@@ -6,7 +6,6 @@ import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
-import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.replication.Replica;
@@ -32,9 +31,9 @@ class ShardHealthTest {
             WorldTiming.DEFAULT);
 
     @Test
-    void missesRegionThatHasOnlyHadAnAreaOfFormat2() {
+    void missesRegionThatHasAChannelButHasNeverHadALeaf() {
         var outbox = new Outbox(REGION_ID, CLUSTER);
-        outbox.send(ADDED_REGION_ID, new ChannelMessage.Format2Assign(Rectangle.WORLD, 0));
+        outbox.send(ADDED_REGION_ID, new ChannelMessage.ObjectRemoved(1));
         var leadership = new Leadership(
                 context,
                 createStub(

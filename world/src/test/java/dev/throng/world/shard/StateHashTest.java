@@ -3,17 +3,11 @@ package dev.throng.world.shard;
 import static dev.throng.world.shard.TestWorld.REGION_A;
 import static dev.throng.world.shard.TestWorld.REGION_B;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.Ids;
-import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Roster;
-import dev.throng.protocol.node.InputRecords;
 import dev.throng.protocol.node.WorldStatus;
-import dev.throng.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +27,7 @@ class StateHashTest {
         world.startLogin(4, REGION_A, PARTY);
         world.commitCommand(world.findHomeShardId(101), new Command.RefuseGroup(101, 6, 7, true));
         world.commitCommand(
-                world.findHomeShardId(Ids.MIN_GRANTED_ITEM_ID), new Command.GrantItem(3, Ids.MIN_GRANTED_ITEM_ID));
+                world.findHomeShardId(Ids.MIN_GRANTED_ITEM_ID), new Command.StartGrant(3, Ids.MIN_GRANTED_ITEM_ID, 0));
         world.runAction(3, new Action.Drop(Ids.getStarterItemId(3, 0)));
         world.runAction(3, new Action.Logout());
         world.runAction(1, new Action.OfferTrade(2, Ids.getStarterItemId(1, 0), 0));
@@ -49,71 +43,6 @@ class StateHashTest {
         world.getShard(REGION_B).compareFollower();
 
         assertThat(world.getCounter(WorldStatus.STATE_DIVERGENCES)).isOne();
-    }
-
-    @Test
-    void refusesFormat3EntryThatReplaysToAnotherState() {
-        world.setFormatVersion(3);
-        world.getShard(REGION_B).compareFollower();
-        world.getShard(REGION_B).getFollowerAvatar(2).addItem(8);
-
-        assertThatThrownBy(world.getShard(REGION_B)::compareFollower).hasMessageContaining("cannot interpret");
-    }
-
-    /** The difference could come from rules that are not deterministic, and such a world must open. */
-    @Test
-    void acceptsFormat3DifferenceAfterCallOfRules() {
-        callRulesOnFollowerAlone();
-
-        world.getShard(REGION_B).compareFollower(1);
-        world.getShard(REGION_B).compareFollower(VersionedRules.NO_RULES_ID);
-
-        assertThat(world.getCounter(WorldStatus.STATE_DIVERGENCES)).isEqualTo(2);
-    }
-
-    /** No rules can change an inventory, but the hash does not show which part of the state differs. */
-    @Test
-    @ExpectedFailure("refusal of the unreleased build's entry")
-    void refusesFormat3InventoryDifferenceAfterCallOfRules() {
-        callRulesOnFollowerAlone();
-        world.getShard(REGION_B).getFollowerAvatar(2).addItem(8);
-
-        assertThat(catchThrowable(() -> world.getShard(REGION_B).compareFollower(1)))
-                .as("refusal of the unreleased build's entry")
-                .hasMessageContaining("cannot interpret");
-    }
-
-    private void callRulesOnFollowerAlone() {
-        world.setFormatVersion(3);
-        var records = new ByteWriter();
-        InputRecords.write(
-                records,
-                2,
-                world.getAvatar(2).getSessionEpoch(),
-                1,
-                new Input(0, 0, 0, 0, new Action.Custom(new byte[1])),
-                0);
-        world.getShard(REGION_B).compareFollower(1, new Entry.InputBatch(1, records.toByteArray()));
-    }
-
-    @Test
-    void acceptsFormat3SnapshotWithRulesJarThatDiffersFromLeader() {
-        world.setFormatVersion(3);
-        TestShard shard = world.getShard(REGION_B);
-        shard.restoreFollower(shard.takeSnapshot());
-        shard.getFollowerAvatar(2).setCustomState(new byte[1]);
-
-        shard.compareFollower(1);
-
-        assertThat(world.getCounter(WorldStatus.STATE_DIVERGENCES)).isOne();
-    }
-
-    @Test
-    void refusesFormat3EntryWithRulesJarThatReplaysToAnotherState() {
-        world.setFormatVersion(3);
-        world.getShard(REGION_B).getFollowerAvatar(2).addItem(8);
-
-        assertThatThrownBy(() -> world.getShard(REGION_B).compareFollower(1)).hasMessageContaining("cannot interpret");
     }
 
     /** Plants a divergence in each byte of each shard's state: inventories, trades, groups, channels and the rest. */

@@ -43,7 +43,6 @@ final class TestShard {
     private static final InitialLayout LAYOUT = new InitialLayout(
             new ClusterDefinition(1, List.of(new NodeDescriptor(ShardIds.MAX_NODE_ID, 1, "domain", "", "", "", 1))));
 
-    private int formatVersion = Entry.FORMAT_VERSION;
     private final NodeContext context;
     private final int shardId;
     private final ChannelPump.Link link;
@@ -77,16 +76,12 @@ final class TestShard {
         return leader.entities;
     }
 
-    void setFormatVersion(int formatVersion) {
-        this.formatVersion = formatVersion;
-    }
-
     List<byte[]> takeSnapshot() {
         return leader.machine.takeSnapshot();
     }
 
     long computeHash() {
-        return StateHash.hashShard(formatVersion, leader.outbox, leader.state);
+        return StateHash.hashShard(leader.outbox, leader.state);
     }
 
     Avatar getFollowerAvatar(long avatarId) {
@@ -105,13 +100,25 @@ final class TestShard {
 
     /** Applies an empty entry with the leader's hash to the follower alone. */
     void compareFollower() {
-        compareFollower(VersionedRules.NO_RULES_ID);
+        follower.machine.apply(
+                new Entry(VersionedRules.NO_RULES_ID, 1, 0, computeHash(), List.of(), List.of(), List.of(), List.of())
+                        .encode());
     }
 
-    void compareFollower(long rulesId, Entry.InputBatch... inputs) {
-        follower.machine.apply(
-                new Entry(formatVersion, rulesId, 1, 0, computeHash(), List.of(), List.of(), List.of(), List.of(inputs))
-                        .encode());
+    /** Applies an entry of an earlier format to both replicas. */
+    void replayEntry(byte[] entry) {
+        leader.machine.apply(entry);
+        follower.machine.apply(entry);
+    }
+
+    /** Commits the first entry of the current format, after which both replicas must have the same state. */
+    void convertState() {
+        replayEntry(
+                new Entry(VersionedRules.NO_RULES_ID, 1, 0, 0, List.of(), List.of(), List.of(), List.of()).encode());
+        assertThat(follower.machine.takeSnapshot().toArray())
+                .as("snapshot of shardId=%d", shardId)
+                .isEqualTo(takeSnapshot().toArray());
+        pump = new ChannelPump(shardId, leader.outbox.getChannels(), link);
     }
 
     int countOutboxMessages() {
@@ -122,7 +129,6 @@ final class TestShard {
     List<Version> commitEntry(int elapsedMs, List<Command> commands, List<Entry.InputBatch> inputs) {
         List<Channels.Batch> batches = pump.takeBatches();
         byte[] entry = new Entry(
-                        formatVersion,
                         VersionedRules.NO_RULES_ID,
                         1,
                         elapsedMs,
@@ -165,14 +171,15 @@ final class TestShard {
             var rules = new VersionedRules(
                     VersionedRules.NO_RULES_ID, RulesEvaluator.NONE, _ -> (_, payload) -> Optional.of(payload));
             state = ShardIds.isHome(shardId)
-                    ? new HomeState(context.getCluster(), outbox, rules, context.getMetrics(), BlobStore.HEAP)
-                    : new RegionState(LAYOUT, outbox, new UnretainedStreams(this::createListener), rules);
+                    ? new HomeState(context.getCluster(), outbox, context.getMetrics(), BlobStore.HEAP)
+                    : new RegionState(LAYOUT, outbox, new UnretainedStreams(this::createListener));
             machine = new ShardReplica(
                     context,
                     this,
                     outbox,
                     state,
                     rules,
+                    BlobStore.HEAP,
                     () -> {
                         throw new AssertionError("the test proposes the entries");
                     },

@@ -59,7 +59,7 @@ final class TestWorld {
     private final Map<Long, List<EntityEvent>> events = new HashMap<>();
     private final Map<List<Long>, ActionStatus> results = new HashMap<>();
     private Consumer<TestShard.Version> versionListener = _ -> {};
-    private int formatVersion = Entry.FORMAT_VERSION;
+    private boolean converted;
     private long nowNs;
     private long sessionCount;
 
@@ -75,7 +75,7 @@ final class TestWorld {
                 WorldTiming.DEFAULT);
         List<Integer> shardIds = new ArrayList<>(REGION_IDS);
         IntStream.range(0, cluster.getHomeCount()).forEach(index -> shardIds.add(cluster.getHomeShardId(index)));
-        shardIds.forEach(shardId -> shards.put(shardId, new TestShard(context, shardId, new PacketLink(shardId))));
+        shardIds.forEach(this::addShard);
     }
 
     /** Sets the listener that receives every published version. */
@@ -83,9 +83,17 @@ final class TestWorld {
         this.versionListener = versionListener;
     }
 
-    void setFormatVersion(int formatVersion) {
-        this.formatVersion = formatVersion;
-        shards.values().forEach(shard -> shard.setFormatVersion(formatVersion));
+    /** Applies a recorded entry, and creates its shard if that is the child of a split. */
+    void replayEntry(RecordedLog.LoggedEntry entry) {
+        addShard(entry.shardId()).replayEntry(entry.bytes());
+    }
+
+    /** Ends a replay. A shard that has applied no entry yet can be the target of a message. */
+    void convertShards(List<Integer> shardIds) {
+        shardIds.forEach(this::addShard);
+        shards.values().forEach(TestShard::convertState);
+        converted = true;
+        sessionCount = RecordedLog.MAX_SESSION_ID;
     }
 
     List<Integer> listShardIds() {
@@ -117,7 +125,7 @@ final class TestWorld {
     /** Creates the shard's next child unless it exists, and returns it. The split starts unless an earlier one is unfinished. */
     int startSplit(int homeId) {
         int childId = ShardIds.ofAddedHome(1, getRange(homeId).getMovedHalf().index());
-        shards.computeIfAbsent(childId, _ -> new TestShard(context, childId, new PacketLink(childId)));
+        addShard(childId);
         commitCommand(homeId, new Command.StartSplit(childId));
         return childId;
     }
@@ -170,9 +178,7 @@ final class TestWorld {
         claimedParties.put(avatarId, party);
         commitCommand(
                 findHomeShardId(avatarId),
-                formatVersion == 2
-                        ? new Command.Format2LogIn(avatarId, false, party, SPAWN, regionId, 0)
-                        : new Command.LogIn(new Identity(avatarId, false, party), party, SPAWN, regionId, 0));
+                new Command.LogIn(new Identity(avatarId, false, party), party, SPAWN, regionId, 0));
     }
 
     /** Brings an avatar online, and returns its new session. */
@@ -196,11 +202,7 @@ final class TestWorld {
 
     void attachSession(long avatarId, long sessionId) {
         var identity = new Identity(avatarId, false, claimedParties.getOrDefault(avatarId, Roster.NONE));
-        commitCommand(
-                findRegionId(avatarId),
-                formatVersion == 2
-                        ? new Command.Format2ReplaceSession(avatarId, sessionId)
-                        : new Command.ReplaceSession(identity, sessionId));
+        commitCommand(findRegionId(avatarId), new Command.ReplaceSession(identity, sessionId));
     }
 
     void startHandoff(long entityId, int targetRegionId) {
@@ -285,7 +287,11 @@ final class TestWorld {
                 .isZero();
     }
 
-    private int countOutboxMessages() {
+    private TestShard addShard(int shardId) {
+        return shards.computeIfAbsent(shardId, _ -> new TestShard(context, shardId, new PacketLink(shardId)));
+    }
+
+    int countOutboxMessages() {
         return shards.values().stream().mapToInt(TestShard::countOutboxMessages).sum();
     }
 
@@ -312,6 +318,9 @@ final class TestWorld {
     private void recordVersion(TestShard.Version version) {
         versionListener.accept(version);
         long entityId = version.entityId();
+        if (converted) {
+            versions.putIfAbsent(entityId, version.version() - 1);
+        }
         assertThat(version.version())
                 .as("version of entityId=%d", entityId)
                 .isEqualTo(versions.merge(entityId, 1L, Long::sum));

@@ -15,8 +15,6 @@ import dev.throng.protocol.node.FrameReference;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class TradeTest {
     private static final long OFFERER_ID = 1;
@@ -151,16 +149,14 @@ class TradeTest {
         assertItems(OFFERED_ITEM_ID, PRICE_ITEM_ID);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, EXPIRED", "4, CANCELLED"})
-    void returnsEscrowWhenBothPartiesLogOut(int formatVersion, ActionStatus expectedStatus) {
-        world.setFormatVersion(formatVersion);
+    @Test
+    void returnsEscrowWhenBothPartiesLogOut() {
         long offerSequence = sendOffer();
         world.runAction(OFFERER_ID, new Action.Logout());
         world.runAction(RECEIVER_ID, new Action.Logout());
         logInParties();
 
-        assertThat(world.getResult(OFFERER_ID, offerSequence)).isEqualTo(expectedStatus);
+        assertThat(world.getResult(OFFERER_ID, offerSequence)).isEqualTo(ActionStatus.CANCELLED);
         assertItems(OFFERED_ITEM_ID, PRICE_ITEM_ID);
     }
 

@@ -1,33 +1,26 @@
-package dev.throng.world.region;
+package dev.throng.world.migration;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.protocol.node.Rectangle;
-import dev.throng.world.shard.ChannelMessage;
-import dev.throng.world.shard.Command;
-import dev.throng.world.shard.Outbox;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * A region's part of the split tree of format 2. It decided which teleports were pending and which channel messages were sent, so the
- * replay of such entries needs it. Placement does not read it: an upgraded world starts from the initial layout.
- */
-public final class Format2Area {
-    /** A rectangle of the region itself or of a child. */
-    public record Part(Rectangle bounds, int regionId) {}
+/** A region's part of the split tree of format 2, which decided what teleports were pending. Later formats store it unchanged. */
+final class LegacyArea {
+    record Part(Rectangle bounds, int regionId) {}
 
-    public record Stored(int regionId, int parentId, List<Part> parts, int mergeWindowMs) {}
+    record Stored(int regionId, int parentId, List<Part> parts, int mergeWindowMs) {}
 
     private static final RecordCodec<Stored> CODEC = RecordCodec.of(Stored.class);
 
-    private final Outbox outbox;
+    private final LegacyOutbox outbox;
     private final int regionId;
     private final List<Part> parts;
     private int parentId;
 
-    Format2Area(Stored initial, Outbox outbox) {
+    LegacyArea(Stored initial, LegacyOutbox outbox) {
         this.outbox = outbox;
         this.regionId = initial.regionId;
         this.parentId = initial.parentId;
@@ -38,19 +31,19 @@ public final class Format2Area {
         return parts.stream().anyMatch(part -> part.regionId == regionId && part.bounds.contains(x, y));
     }
 
-    void applySplit(Command.Format2Split split) {
+    void applySplit(LegacyCommand.Format2Split split) {
         if (parts.remove(new Part(split.bounds(), regionId))) {
             addParts(split.parts());
             split.parts().stream()
                     .filter(part -> part.regionId != regionId)
                     .forEach(part -> outbox.send(
-                            part.regionId, new ChannelMessage.Format2Assign(part.bounds, split.mergeWindowMs())));
+                            part.regionId, new LegacyChannelMessage.Format2Assign(part.bounds, split.mergeWindowMs())));
         }
     }
 
     void applyMerge(Part child) {
         if (parts.contains(child)) {
-            outbox.send(child.regionId, new ChannelMessage.Format2Recall(child.bounds));
+            outbox.send(child.regionId, new LegacyChannelMessage.Format2Recall(child.bounds));
         }
     }
 
@@ -59,7 +52,7 @@ public final class Format2Area {
             parentId = sourceId;
             parts.add(new Part(bounds, regionId));
         } else {
-            outbox.send(sourceId, new ChannelMessage.Format2Return(bounds));
+            outbox.send(sourceId, new LegacyChannelMessage.Format2Return(bounds));
         }
     }
 
@@ -67,7 +60,7 @@ public final class Format2Area {
         if (sourceId == parentId && parts.equals(List.of(new Part(bounds, regionId)))) {
             parentId = 0;
             parts.clear();
-            outbox.send(sourceId, new ChannelMessage.Format2Return(bounds));
+            outbox.send(sourceId, new LegacyChannelMessage.Format2Return(bounds));
         }
     }
 
