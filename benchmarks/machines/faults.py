@@ -7,16 +7,17 @@ import signal
 import subprocess
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
-from typing import Any
+from threading import Event
 
-from layout import AdminClient, Layout, download_file, publish_file, sleep_until
+from layout import AdminClient, Json, Layout, call_coordinator, retry_until, sleep_until
 
-Json = dict[str, Any]
 SELECTION_LEAD_SECONDS = 2
 DISK_COPY_AGE_SECONDS = 5
 RESTART_TIMEOUT_SECONDS = 120
 SUPPORTED_ACTIONS = "kill wipe rollback pause slowCpu slowNetwork cutLink partition partitionOneWay clockSkew drain".split()
+SUPPORTED_TARGETS = "busiest busiestAndReplica gateway coordinator random".split()
 
 
 class Server:
@@ -43,7 +44,7 @@ def get_selection_seconds(fault: Json) -> float:
     return float(fault["atSeconds"]) - SELECTION_LEAD_SECONDS - (DISK_COPY_AGE_SECONDS if fault["action"] == "rollback" else 0)
 
 
-def publish_statuses(faults: list[Json], layout: Layout, admin: AdminClient, start: float, directory: Path) -> None:
+def publish_statuses(faults: list[Json], layout: Layout, admin: AdminClient, start: float, statuses_by_path: dict[str, list[Json]]) -> None:
     """Publishes what `select_targets` reads, so that the cluster answers one request for each fault, not one per machine."""
     for seconds in sorted(set(map(get_selection_seconds, faults))):
         sleep_until(start + seconds)
@@ -59,7 +60,7 @@ def publish_statuses(faults: list[Json], layout: Layout, admin: AdminClient, sta
                 "isCoordinator": status["zooKeeperLeader"],
                 "replicaIds": regions[0]["healthyNodeIds"] if regions else [],
             })
-        publish_file(directory / f"status-{seconds}.json", json.dumps(statuses).encode())
+        statuses_by_path[f"/statuses/{seconds}"] = statuses
 
 
 def select_targets(fault: Json, statuses: list[Json], excluded_ids: set[int], generator: random.Random) -> list[int]:
@@ -121,15 +122,17 @@ def inject_fault(server: Server, fault: Json, target_ids: list[int], start: floa
     return {"atSeconds": fault_start - start, "action": action, "nodeIds": [server.server_id], "durationSeconds": time.time() - fault_start}
 
 
-def inject_faults(server: Server, faults: list[Json], layout: Layout, start: float, seed: int) -> dict[int, Json]:
-    """Returns the faults that hit `server`, by their index in the scenario."""
+def inject_faults(server: Server, faults: list[Json], layout: Layout, start: float, seed: int, stopped: Event) -> dict[int, Json]:
+    """Returns the faults that hit `server` before the run was `stopped`, by their index in the scenario."""
     end_seconds_by_id: dict[int, float] = {}
     results: dict[int, Future[Json]] = {}
     with ThreadPoolExecutor() as executor:
         for index, fault in sorted(enumerate(faults), key=lambda entry: get_selection_seconds(entry[1])):
             seconds = get_selection_seconds(fault)
-            sleep_until(start + seconds + SELECTION_LEAD_SECONDS / 2)
-            statuses = json.loads(download_file(layout.get_checker_host(), f"status-{seconds}.json", time.time() + 5))
+            if stopped.wait(start + seconds + SELECTION_LEAD_SECONDS / 2 - time.time()):
+                break
+            request = partial(call_coordinator, layout, f"/statuses/{seconds}")
+            statuses = json.loads(retry_until(request, time.time() + 5, f"the coordinator has no status of second={seconds}"))
             excluded_ids = {server_id for server_id, end_seconds in end_seconds_by_id.items() if end_seconds > seconds}
             generator = random.Random(f"{seed}/{index}")
             target_ids = select_targets(fault, statuses, excluded_ids, generator)

@@ -6,15 +6,17 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 from urllib.request import Request, urlopen
 
 CLIENT_PORT = 7400
 ADMIN_PORT = 7401
 ZOOKEEPER_PORT = 7404
-FILE_PORT = 7410
+COORDINATOR_PORT = 7410
 ENSEMBLE_SIZE = 5
 FIRST_GATEWAY_ID = 1001
+
+Json = dict[str, Any]
 
 
 @dataclass(frozen=True)
@@ -24,6 +26,7 @@ class Layout:
     nodes: list[str]
     gateways: list[str]
     bots: list[str]
+    coordinator: str
 
     @staticmethod
     def read(path: Path) -> "Layout":
@@ -32,8 +35,8 @@ class Layout:
     def get_hosts_by_server_id(self) -> dict[int, str]:
         return dict(enumerate(self.nodes, 1)) | dict(enumerate(self.gateways, FIRST_GATEWAY_ID))
 
-    def get_checker_host(self) -> str:
-        return self.bots[-1]
+    def list_playing_hosts(self) -> list[str]:
+        return list(dict.fromkeys(self.nodes + self.gateways + self.bots))
 
 
 class AdminClient:
@@ -41,7 +44,7 @@ class AdminClient:
         self.context = ssl.create_default_context(cafile=credentials_directory / "ca.pem")
         self.authorization = "Bearer " + (credentials_directory / "admin.token").read_text().strip()
 
-    def send_request(self, host: str, path: str, body: dict[str, Any] | None = None) -> bytes:
+    def send_request(self, host: str, path: str, body: Json | None = None) -> bytes:
         """Sends a POST if there is a `body`, and otherwise a GET."""
         data = None if body is None else json.dumps(body).encode()
         request = Request(f"https://{host}:{ADMIN_PORT}{path}", data, {"Authorization": self.authorization})
@@ -63,18 +66,11 @@ def retry_until(request: Callable[[], bytes], deadline: float, error_message: st
             time.sleep(0.25)
 
 
-def download_file(host: str, name: str, deadline: float) -> bytes:
-    def read_file() -> bytes:
-        with urlopen(f"http://{host}:{FILE_PORT}/{name}", timeout=30) as response:
-            return bytes(response.read())
-
-    return retry_until(read_file, deadline, f"host={host} did not publish {name}")
-
-
-def publish_file(path: Path, content: bytes) -> None:
-    partial_path = path.with_suffix(".partial")
-    partial_path.write_bytes(content)
-    partial_path.rename(path)
+def call_coordinator(layout: Layout, path: str, body: bytes | IO[bytes] | None = None, byte_count: int | None = None) -> bytes:
+    """Sends a POST if there is a `body`, and otherwise a GET. A stream needs its `byte_count`."""
+    headers = {} if byte_count is None else {"Content-Length": str(byte_count)}
+    with urlopen(Request(f"http://{layout.coordinator}:{COORDINATOR_PORT}{path}", body, headers), timeout=120) as response:
+        return bytes(response.read())
 
 
 def sleep_until(unix_seconds: float) -> None:

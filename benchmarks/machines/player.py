@@ -1,0 +1,161 @@
+"""One machine's part in a run: its server, its bots, its faults and its samples."""
+
+import argparse
+import json
+import os
+import subprocess
+import tarfile
+import time
+import traceback
+from collections import deque
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event, Thread
+from typing import Any
+
+from faults import Server, inject_faults
+from layout import ADMIN_PORT, CLIENT_PORT, ENSEMBLE_SIZE, ZOOKEEPER_PORT, AdminClient, Json, Layout, call_coordinator
+from sampler import Sampler
+from speed import measure_speed
+
+SAMPLE_SECONDS = 5
+READY_TIMEOUT_SECONDS = 600
+
+
+def pin_command(cpus: list[int], command: list[Any]) -> list[str]:
+    return ["taskset", "-c", ",".join(map(str, cpus)), *map(str, command)]
+
+
+class Player:
+    def __init__(self, options: argparse.Namespace, layout: Layout, faults: list[Json]) -> None:
+        self.options, self.layout, self.faults, self.host = options, layout, faults, options.host
+        self.admin = AdminClient(options.credentials)
+        self.state: Json = {}
+        self.plan: Json = {}
+        self.events: deque[Json] = deque()
+        self.stopped = Event()
+        self.server: Server | None = None
+        self.bots: subprocess.Popen[str] | None = None
+        self.server_cpus = self.bot_cpus = cpus = sorted(os.sched_getaffinity(0))
+        if self.host in layout.gateways and self.host in layout.bots:
+            self.server_cpus, self.bot_cpus = cpus[: options.shared_gateway_cpus], cpus[options.shared_gateway_cpus :]
+
+    def play_part(self) -> None:
+        """Exchanges a report for the plan once a second, until the coordinator has finished."""
+        self.state["speed"] = speed = measure_speed()
+        self.events.append({"event": "machine", "speed": round(speed), "role": "node" if self.host in self.layout.nodes else "gateway"})
+        Thread(target=self.run_steps, daemon=True).start()
+        try:
+            while "finished" not in self.plan:
+                self.exchange_report()
+                time.sleep(1)
+        finally:
+            for process in (self.bots, self.server and self.server.process):
+                if process:
+                    process.kill()
+
+    def exchange_report(self) -> None:
+        state, events = dict(self.state), [self.events.popleft() for _ in range(len(self.events))]
+        try:
+            self.plan = json.loads(call_coordinator(self.layout, "/report", json.dumps({"host": self.host, "state": state, "events": events}).encode()))
+        except OSError:
+            self.events.extendleft(reversed(events))
+        if "stop" in self.plan and not self.stopped.is_set():
+            self.stopped.set()
+            if self.bots and self.bots.poll() is None:
+                print("stop", self.plan["stop"], file=self.bots.stdin, flush=True)
+
+    def wait_for_plan(self, key: str) -> Any:
+        while key not in self.plan:
+            time.sleep(0.1)
+        return self.plan[key]
+
+    def run_steps(self) -> None:
+        try:
+            self.start_processes()
+            self.state["ready"] = True
+            self.play_scenario(self.wait_for_plan("start"))
+            self.state["played"] = True
+            # An upload would disturb the machines that are still playing.
+            self.wait_for_plan("played")
+            if self.server and self.server.process.poll() is not None:
+                print(f"server_id={self.server.server_id} exited by itself; see {self.server.log_path}", flush=True)
+                self.events.append({"event": "crash"})
+            self.upload_history()
+            self.state["uploaded"] = True
+        except Exception as error:
+            traceback.print_exc()
+            self.state["error"] = repr(error)
+
+    def start_processes(self) -> None:
+        weights = self.wait_for_plan("weights")
+        deadline = time.time() + READY_TIMEOUT_SECONDS
+        for server_id, host in self.layout.get_hosts_by_server_id().items():
+            if host == self.host:
+                self.server = Server(server_id, host, self.create_server_command(server_id), self.options.work_directory, self.admin)
+                self.admin.wait_until_ready(host, deadline)
+        if self.host in self.layout.bots:
+            gateway_hosts = [self.host] if self.host in self.layout.gateways else self.layout.gateways
+            for host in gateway_hosts:
+                self.admin.wait_until_ready(host, deadline)
+            with (self.options.work_directory / "bots.log").open("w") as log:
+                command = self.create_bots_command(gateway_hosts, weights)
+                self.bots = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True)
+            self.read_bot_events("ready")
+
+    def play_scenario(self, start: int) -> None:
+        Thread(target=self.record_samples, args=(start,), daemon=True).start()
+        with ThreadPoolExecutor() as executor:
+            injection = self.server and executor.submit(inject_faults, self.server, self.faults, self.layout, start, self.options.seed, self.stopped)
+            if self.bots:
+                print("start", start, file=self.bots.stdin, flush=True)
+                self.read_bot_events("finished")
+            if injection:
+                self.state["faults"] = injection.result()
+
+    def read_bot_events(self, last_event_name: str) -> None:
+        assert self.bots and self.bots.stdout
+        for line in self.bots.stdout:
+            self.events.append(event := json.loads(line))
+            if event["event"] == last_event_name:
+                return
+        raise RuntimeError(f"the bots exited with status={self.bots.wait()} before event={last_event_name}; see bots.log")
+
+    def record_samples(self, start: int) -> None:
+        sampler = Sampler(self.admin, self.server and self.host)
+        while "played" not in self.plan:
+            time.sleep(SAMPLE_SECONDS - (time.time() - start) % SAMPLE_SECONDS)
+            self.events.append({"event": "sample", "second": round(time.time() - start)} | sampler.take_sample())
+
+    def upload_history(self) -> None:
+        if self.bots:
+            path = self.options.work_directory / "history.tar"
+            with tarfile.open(path, "w") as archive:
+                archive.add(self.options.work_directory / "history", ".")
+            with path.open("rb") as file:
+                call_coordinator(self.layout, f"/histories/{self.host}", file, path.stat().st_size)
+
+    def create_server_command(self, server_id: int) -> list[str]:
+        options, layout = self.options, self.layout
+        role_arguments = ["gateway", *([f"--pool={self.host}"] if self.host in layout.bots else [])]
+        if self.host in layout.nodes:
+            role_arguments = [
+                "node", f"--data-directory={options.work_directory / 'data'}", f"--founders={len(layout.nodes)}",
+                f"--node-capacity={options.node_capacity}", "--embedded-gateway=false",
+            ]
+        return pin_command(self.server_cpus, [
+            options.throng, *role_arguments, "--tls", f"--node-id={server_id}", f"--host={self.host}", f"--bind-host={options.bind_host}",
+            f"--failure-domain={self.host}", f"--credentials={options.credentials}", f"--fault-injection={str(bool(self.faults)).lower()}",
+            "--ensemble=" + ",".join(f"{host}:{ZOOKEEPER_PORT}" for host in layout.nodes[:ENSEMBLE_SIZE]),
+        ])
+
+    def create_bots_command(self, gateway_hosts: list[str], weights: list[float]) -> list[str]:
+        options, layout = self.options, self.layout
+        shard_index, shard_count = layout.bots.index(self.host), len(layout.bots)
+        polled_hosts = (layout.gateways + layout.nodes)[shard_index::shard_count]
+        return pin_command(self.bot_cpus, [
+            options.throng, "bots", options.scenario, "--supervised", f"--seed={options.seed}", f"--scale={options.scale}",
+            f"--shard={shard_index}/{shard_count}", "--shard-weights=" + ",".join(map(str, weights)), f"--credentials={options.credentials}",
+            f"--history={options.work_directory / 'history'}", f"--transport={options.transport}", f"--round-trip-ms={options.round_trip_ms}",
+            "--connect=" + ",".join(f"wss://{host}:{CLIENT_PORT}" for host in gateway_hosts),
+            *(f"--admin=https://{host}:{ADMIN_PORT}" for host in polled_hosts),
+        ])
