@@ -67,6 +67,9 @@ final class ClientChannel implements ClientConnection.Handler {
     /** The messages that have arrived while the token is being verified. The rate limits bound them. */
     private @Nullable List<byte[]> deferredMessages;
 
+    /** The index of {@link #session} in the {@link SessionTable}. */
+    private int sessionIndex;
+
     private int unreadAnswerBytes;
     private int sessionStartCount;
     private boolean prepared;
@@ -133,7 +136,7 @@ final class ClientChannel implements ClientConnection.Handler {
             return;
         }
         idleSinceNs = context.runningClock().nanoTime();
-        long nowNs = context.nanoTime();
+        long nowNs = context.getLatestNs();
         lastMessageNs = nowNs;
         if (!chargeMessage(length, nowNs)) {
             return;
@@ -155,7 +158,7 @@ final class ClientChannel implements ClientConnection.Handler {
     @Override
     public void onPacket() {
         if (!closed) {
-            charge(packetBudget, 1, context.nanoTime());
+            charge(packetBudget, 1, context.getLatestNs());
         }
     }
 
@@ -196,6 +199,9 @@ final class ClientChannel implements ClientConnection.Handler {
 
     void close(int code, String reason) {
         if (!closed) {
+            if (session != null) {
+                session.queueVoice();
+            }
             onClosed();
             String asciiReason = reason.replaceAll("[^ -~]", "?");
             connection.close(code, asciiReason.substring(0, Math.min(asciiReason.length(), MAX_CLOSE_REASON_BYTES)));
@@ -278,6 +284,11 @@ final class ClientChannel implements ClientConnection.Handler {
     /** Returns the time since the client's latest message. It includes this gateway's pauses, as a logout timeout does. */
     long getIdleNs() {
         return context.nanoTime() - lastMessageNs;
+    }
+
+    /** The session's timeouts need no check before {@code timeNs}. */
+    void postponeSessionCheck(long timeNs) {
+        context.connections().getSessions().setCheckTime(sessionIndex, timeNs);
     }
 
     void checkTimeouts(long runningNs) {
@@ -418,7 +429,7 @@ final class ClientChannel implements ClientConnection.Handler {
             }
         });
         var started = new Session(context, this, claims, sessionId);
-        context.connections().addSession(started);
+        sessionIndex = context.connections().addSession(started);
         session = started;
         return started;
     }
@@ -427,7 +438,7 @@ final class ClientChannel implements ClientConnection.Handler {
         if (session != null) {
             session.close();
             session = null;
-            context.connections().onSessionClosed();
+            context.connections().removeSession(sessionIndex);
         }
     }
 

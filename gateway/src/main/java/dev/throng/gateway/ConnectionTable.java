@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
-/** One session thread's connections and sessions. Closed ones leave the lists at the next sweep, so any call may close one. */
+/** One session thread's connections and sessions. A closed connection leaves the list at the next sweep, so any call may close one. */
 final class ConnectionTable {
     private final SharedState shared;
     private final List<ClientChannel> channels = new ArrayList<>();
-    private final List<Session> sessions = new ArrayList<>();
+    private final SessionTable sessions = new SessionTable();
 
     private final AtomicInteger sessionCount = new AtomicInteger();
 
@@ -22,8 +22,8 @@ final class ConnectionTable {
         return sessionCount.get();
     }
 
-    boolean hasSessions() {
-        return !sessions.isEmpty();
+    SessionTable getSessions() {
+        return sessions;
     }
 
     /** Returns the gateway's number of connections, this one included. */
@@ -42,20 +42,17 @@ final class ConnectionTable {
         shared.avatars.removeChannel(avatarId, channel);
     }
 
-    void addSession(Session session) {
-        sessions.add(session);
+    /** Returns the session's index in {@link #getSessions}. */
+    int addSession(Session session) {
         sessionCount.incrementAndGet();
         shared.sessionCount.incrementAndGet();
+        return sessions.addSession(session);
     }
 
-    void onSessionClosed() {
+    void removeSession(int index) {
+        sessions.removeSession(index);
         sessionCount.decrementAndGet();
         shared.sessionCount.decrementAndGet();
-    }
-
-    void sweepSessions(Consumer<Session> action) {
-        sessions.removeIf(Session::isClosed);
-        sessions.forEach(action);
     }
 
     void sweepChannels(Consumer<ClientChannel> action) {

@@ -135,6 +135,14 @@ final class InputRelay implements Prefetchable {
         return timeNs >= resendDueNs && hasInputsInFlight();
     }
 
+    /** Returns a time before which no input, not even one that is still to arrive, needs a retry of {@link #relayInputs} or a resend. */
+    long getNextCheckNs(long nowNs) {
+        if (relayedSequence < queue.getLastSequence()) {
+            return nowNs;
+        }
+        return Math.min(hasInputsInFlight() ? resendDueNs : Long.MAX_VALUE, nowNs + MIN_RESEND_TIMEOUT_NS);
+    }
+
     void relayInputs() {
         long endSequence = Math.min(queue.getLastSequence(), queue.getAcknowledgedSequence() + WINDOW_SIZE);
         while (regionId != 0 && relayedSequence < Math.min(endSequence, logoutSequence)) {
@@ -168,7 +176,7 @@ final class InputRelay implements Prefetchable {
     }
 
     private void restartTimers() {
-        progressNs = context.nanoTime();
+        progressNs = context.getLatestNs();
         resendDueNs = progressNs + MIN_RESEND_TIMEOUT_NS;
     }
 }

@@ -110,6 +110,9 @@ final class Session implements ViewOwner {
 
     private byte[] cursor = {};
 
+    /** Up to this time, each frame may postpone {@link #checkTimeouts} for as long as inputs are acknowledged. */
+    private long settledUntilNs = Long.MIN_VALUE;
+
     private boolean pendingSent;
     private boolean frameSent;
     private boolean logoutConfirmed;
@@ -359,6 +362,7 @@ final class Session implements ViewOwner {
     }
 
     void checkTimeouts(long nowNs, long runningNs) {
+        voice.queueFrames();
         heartbeat.poll(frameSent && state == State.STREAMING, nowNs);
         boolean ownerSilent = state != State.LOGGING_IN && runningNs - ownerHeardNs >= OWNER_SILENCE_TIMEOUT_NS;
         if (ownerSilent) {
@@ -402,6 +406,12 @@ final class Session implements ViewOwner {
             pendingSent = true;
             channel.sendMessage(new GatewayMessage.LoginPending());
         }
+        boolean settled = frameSent && search == null && channel.isReportedConnected() && placement.isSettled();
+        settledUntilNs = settled ? sessionConfirmedNs + SEARCH_INTERVAL_NS : Long.MIN_VALUE;
+    }
+
+    void queueVoice() {
+        voice.queueFrames();
     }
 
     void resetView() {
@@ -425,7 +435,7 @@ final class Session implements ViewOwner {
 
     @Override
     public long prefetchState() {
-        return relay.getAcknowledgedSequence() + channel.prefetchConnection();
+        return relay.getAcknowledgedSequence() + voice.prefetchState() + channel.prefetchConnection();
     }
 
     @Override
@@ -448,6 +458,8 @@ final class Session implements ViewOwner {
         if (state == State.STREAMING) {
             sendAttached();
             frameSent = true;
+            channel.postponeSessionCheck(Math.min(settledUntilNs, relay.getNextCheckNs(context.getLatestNs())));
+            voice.queueFrames();
             channel.sendBytes(bytes, offset, length);
         }
     }
@@ -463,7 +475,7 @@ final class Session implements ViewOwner {
             // Without an input in flight, the progress can be that of a later session.
             if (relay.hasInputsInFlight()) {
                 search = null;
-                sessionConfirmedNs = context.nanoTime();
+                sessionConfirmedNs = context.getLatestNs();
             }
         }
         if (ShardIds.isHome(regionId)) {

@@ -50,6 +50,11 @@ record SessionContext(
         return clock.nanoTime();
     }
 
+    /** Returns the clock's time at the start of the current poll or client message, without the cost of reading it. */
+    long getLatestNs() {
+        return runningClock.getLatestNs() + runningClock.getStalledNs();
+    }
+
     void sendRequest(GatewayRequest request) {
         cluster.tasks().execute(() -> cluster.link().sendRequest(request));
     }

@@ -62,6 +62,12 @@ final class SessionPlacement implements AreaBalancer.MovableSession {
         }
     }
 
+    /** Returns whether {@link #update} has nothing to do until the gateway's candidates or redirects change. */
+    boolean isSettled() {
+        return requestedTarget == null
+                && announcedCandidates.equals(context.cluster().standbys().getEndpoints());
+    }
+
     /** Redirects a new login if this gateway is shedding, and returns whether it did. */
     boolean tryRedirectLogin(long nowNs) {
         List<Endpoint> targets = context.cluster().migrations().getLoginTargets();

@@ -4,6 +4,7 @@ import dev.throng.gateway.metrics.Counter;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.Prefetchable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One session as a speaker and listener in its group. */
-final class SessionVoice {
+final class SessionVoice implements Prefetchable {
     private static final int FRAMES_PER_SECOND = 60;
     private static final int BURST_FRAMES = 30;
     private static final int MAX_EARLY_FRAME_COUNT = 4;
@@ -33,6 +34,11 @@ final class SessionVoice {
 
     private long[] sortedMemberIds = {};
 
+    /** Null until the cluster thread has added this session to its group. */
+    private @Nullable VoiceLog log;
+
+    private long nextSequence;
+
     SessionVoice(SessionContext context, ClientChannel channel, long avatarId) {
         this.context = context;
         this.channel = channel;
@@ -42,14 +48,11 @@ final class SessionVoice {
     }
 
     void start(Roster initialRoster, boolean resumed) {
-        setRoster(initialRoster);
+        setRoster(initialRoster, resumed);
         mirroredGroupId = groupId;
         if (groupId != 0) {
             if (resumed) {
-                callRelay(relay -> {
-                    relay.holdFrames(avatarId, startNs);
-                    relay.replayRecentFrames(initialRoster.groupId(), this);
-                });
+                callRelay(relay -> relay.holdFrames(avatarId, startNs));
             }
             Objects.requireNonNull(earlyFrames).forEach(this::publishFrame);
         }
@@ -61,6 +64,11 @@ final class SessionVoice {
     }
 
     void setRoster(Roster roster) {
+        queueFrames();
+        setRoster(roster, false);
+    }
+
+    private void setRoster(Roster roster, boolean replay) {
         sortedMemberIds =
                 roster.memberIds().stream().mapToLong(Long::longValue).sorted().toArray();
         long newGroupId = roster.groupId();
@@ -69,16 +77,17 @@ final class SessionVoice {
         }
         if (groupId != 0) {
             long oldGroupId = groupId;
-            callRelay(relay -> relay.removeMember(oldGroupId, this));
+            callRelay(relay -> relay.removeMember(oldGroupId));
         }
         groupId = newGroupId;
+        log = null;
         if (groupId != 0) {
-            callRelay(relay -> relay.addMember(newGroupId, this));
+            callRelay(relay -> relay.addMember(newGroupId, this, replay));
         }
     }
 
     void speak(int sessionEpoch, ClientMessage.Voice message) {
-        if (!budget.tryTake(1, context.nanoTime())) {
+        if (!budget.tryTake(1, context.getLatestNs())) {
             context.counters().increment(Counter.VOICE_FRAMES_DROPPED);
             return;
         }
@@ -95,18 +104,41 @@ final class SessionVoice {
         }
     }
 
-    /** Any thread may call it. The frame leaves with the next view frame, if the session's roster then lists its speaker. */
-    void deliverFrame(VoiceFrame frame) {
-        if (frame.speakerId() != avatarId) {
-            context.tasks().executeLazily(() -> {
-                if (groupId == frame.groupId()
-                        && mirroredGroupId == groupId
-                        && Arrays.binarySearch(sortedMemberIds, frame.speakerId()) >= 0
-                        && !channel.offerWithNextFrame(frame.message())) {
-                    context.counters().increment(Counter.VOICE_FRAMES_DROPPED);
-                }
-            });
+    /** Any thread may call it. */
+    void startListening(long logGroupId, VoiceLog groupLog, long firstSequence) {
+        context.tasks().executeLazily(() -> {
+            if (groupId == logGroupId) {
+                log = groupLog;
+                nextSequence = firstSequence;
+            }
+        });
+    }
+
+    @Override
+    public long prefetchState() {
+        return log == null || log.getEndSequence() == nextSequence ? 0 : sortedMemberIds.length;
+    }
+
+    /** Queues the group's new frames whose speakers the session's roster lists. They leave with the next message. */
+    void queueFrames() {
+        VoiceLog current = log;
+        if (current == null) {
+            return;
         }
+        for (long endSequence = current.getEndSequence(); nextSequence < endSequence; nextSequence++) {
+            VoiceLog.Entry entry = current.findEntry(nextSequence);
+            if (entry == null
+                    || (isAudible(entry.frame().speakerId())
+                            && !channel.offerWithNextFrame(entry.frame().message()))) {
+                context.counters().increment(Counter.VOICE_FRAMES_DROPPED);
+            }
+        }
+    }
+
+    private boolean isAudible(long speakerId) {
+        return speakerId != avatarId
+                && mirroredGroupId == groupId
+                && Arrays.binarySearch(sortedMemberIds, speakerId) >= 0;
     }
 
     private void publishFrame(GatewayMessage.Voice voice) {

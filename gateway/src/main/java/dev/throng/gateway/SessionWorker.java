@@ -4,9 +4,11 @@ import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.view.ViewService;
 import dev.throng.protocol.client.CloseCode;
+import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.node.DutyCycle;
 import dev.throng.protocol.telemetry.Stage;
 import dev.throng.protocol.telemetry.StageRecorder;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntHashSet;
@@ -23,7 +25,9 @@ public final class SessionWorker implements DutyCycle {
     private static final int MAX_EXCESS_CONNECTION_COUNT = 500;
 
     private final SessionContext context;
+    private final SessionTable sessions;
     private final StageRecorder stages;
+    private List<Endpoint> sweptCandidates = List.of();
     private boolean sessionSweepScheduled;
     private long sessionSweepDueNs = Long.MIN_VALUE;
     private long channelSweepDueNs = Long.MIN_VALUE;
@@ -33,6 +37,7 @@ public final class SessionWorker implements DutyCycle {
 
     SessionWorker(SessionContext context) {
         this.context = context;
+        sessions = context.connections().getSessions();
         stages = context.cluster().mirror().getStages().createChild();
     }
 
@@ -59,7 +64,6 @@ public final class SessionWorker implements DutyCycle {
     public long poll() {
         long runningNs = context.runningClock().nanoTime();
         busySinceNs = Math.min(busySinceNs, context.nanoTime());
-        // Voice that has arrived joins the frames.
         context.tasks().runTasks();
         long dueNs = context.views().poll();
         long nowNs = context.nanoTime();
@@ -67,17 +71,19 @@ public final class SessionWorker implements DutyCycle {
             channelSweepDueNs = nowNs + CHANNEL_SWEEP_INTERVAL_NS;
             context.connections().sweepChannels(channel -> channel.checkTimeouts(runningNs));
         }
-        if (context.connections().hasSessions()) {
+        if (!sessions.isEmpty()) {
             if (nowNs >= sessionSweepDueNs) {
                 if (sessionSweepScheduled) {
                     stages.recordDuration(Stage.SESSION_LAG, nowNs - sessionSweepDueNs, 1);
                 }
                 sessionSweepDueNs = nowNs + SESSION_SWEEP_INTERVAL_NS;
-                context.connections().sweepSessions(session -> session.checkTimeouts(nowNs, runningNs));
+                sessions.sweepDueSessions(
+                        takeCommonChange(nowNs) ? Long.MAX_VALUE : nowNs,
+                        session -> session.checkTimeouts(nowNs, runningNs));
             }
             dueNs = Math.min(dueNs, sessionSweepDueNs);
         }
-        sessionSweepScheduled = context.connections().hasSessions();
+        sessionSweepScheduled = !sessions.isEmpty();
         dueNs = Math.min(dueNs, channelSweepDueNs);
         long backlogNs = nowNs - busySinceNs;
         context.cluster().lateness().recordBacklog(backlogNs);
@@ -88,9 +94,21 @@ public final class SessionWorker implements DutyCycle {
         return context.tasks().isEmpty() ? dueNs : nowNs;
     }
 
+    /** Returns whether the gateway has something to tell the punctual sessions too. */
+    private boolean takeCommonChange(long nowNs) {
+        ClusterContext cluster = context.cluster();
+        List<Endpoint> candidates = cluster.standbys().getEndpoints();
+        boolean candidatesChanged = !candidates.equals(sweptCandidates);
+        sweptCandidates = candidates;
+        return candidatesChanged
+                || cluster.health().isDisconnected(nowNs)
+                || cluster.migrations().isDraining()
+                || cluster.migrations().hasPlannedRedirects();
+    }
+
     /** Any thread may call it. Nobody mutates {@code shardIds} afterwards. */
     void notifyLeaderChange(IntHashSet shardIds) {
-        context.tasks().execute(() -> context.connections().sweepSessions(session -> session.onLeaderChange(shardIds)));
+        context.tasks().execute(() -> sessions.sweepAllSessions(session -> session.onLeaderChange(shardIds)));
     }
 
     /** Returns the sessions of this thread. Any thread may call it. */

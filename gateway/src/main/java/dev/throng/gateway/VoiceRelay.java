@@ -9,7 +9,6 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeEnvironment;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,7 +19,7 @@ import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Relays voice frames to a group's sessions here, and to the other gateways that have some, in one batch per gateway and tick. It
+ * Relays voice frames to a group's {@link VoiceLog} here, and to the other gateways that have members, in one batch per gateway and tick. It
  * learns those from the group's {@link RendezvousHosts}. Recent frames are replayed to a session or gateway that has just
  * appeared, which covers the moment in which a migrating member is known nowhere.
  */
@@ -30,20 +29,12 @@ final class VoiceRelay {
     /** Batches leave this long before the tick, and so arrive before its view frames are built. */
     private static final long LEAD_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    private record RecentFrame(VoiceFrame frame, boolean local, long receivedNs) {}
-
     private record HeldFrames(long releaseNs, List<VoiceFrame> frames) {}
 
     private static final class Group {
-        final List<SessionVoice> members = new ArrayList<>();
+        final VoiceLog log = new VoiceLog();
         final Long2LongHashMap peerExpiriesNs = new Long2LongHashMap(Long.MIN_VALUE);
-        final ArrayDeque<RecentFrame> recentFrames = new ArrayDeque<>(2);
-
-        void dropOldFrames(long nowNs) {
-            while (!recentFrames.isEmpty() && nowNs - recentFrames.getFirst().receivedNs > REPLAY_WINDOW_NS) {
-                recentFrames.removeFirst();
-            }
-        }
+        int memberCount;
     }
 
     private final NodeEnvironment environment;
@@ -64,22 +55,20 @@ final class VoiceRelay {
         this.counters = counters;
     }
 
-    void addMember(long groupId, SessionVoice member) {
+    /** Passes {@code member} the group's log. With {@code replay}, the member starts at the recent frames. */
+    void addMember(long groupId, SessionVoice member, boolean replay) {
         Group group = getGroup(groupId);
-        group.members.add(member);
-        if (group.members.size() == 1) {
+        if (++group.memberCount == 1) {
             queuePresence(groupId);
         }
+        member.startListening(
+                groupId,
+                group.log,
+                replay ? findReplayStart(group, environment.clock().nanoTime()) : group.log.getEndSequence());
     }
 
-    void removeMember(long groupId, SessionVoice member) {
-        getGroup(groupId).members.remove(member);
-    }
-
-    void replayRecentFrames(long groupId, SessionVoice member) {
-        Group group = getGroup(groupId);
-        group.dropOldFrames(environment.clock().nanoTime());
-        group.recentFrames.forEach(recent -> member.deliverFrame(recent.frame));
+    void removeMember(long groupId) {
+        getGroup(groupId).memberCount--;
     }
 
     /** Delays a resumed speaker's frames until its previous gateway's last batch has left, since clients drop reordered frames. */
@@ -98,9 +87,10 @@ final class VoiceRelay {
     }
 
     void onBatch(PeerMessage.VoiceBatch batch) {
+        long nowNs = environment.clock().nanoTime();
         for (var reader = new ByteReader(batch.frames()); reader.hasRemaining(); ) {
             VoiceFrame frame = VoiceFrame.read(reader);
-            deliverFrame(getGroup(frame.groupId()), frame, false);
+            getGroup(frame.groupId()).log.addFrame(frame, false, nowNs);
         }
     }
 
@@ -108,14 +98,13 @@ final class VoiceRelay {
     void onPlacement(PeerMessage.Placement placement) {
         long nowNs = environment.clock().nanoTime();
         Group group = getGroup(placement.groupId());
-        group.dropOldFrames(nowNs);
         for (int gatewayId : placement.nodeIds()) {
             if (gatewayId != environment.nodeId()
                     && group.peerExpiriesNs.put(gatewayId, nowNs + GroupRendezvous.EXPIRY_NS)
                             == group.peerExpiriesNs.missingValue()) {
-                for (RecentFrame recent : group.recentFrames) {
-                    if (recent.local) {
-                        queueFrame(gatewayId, recent.frame);
+                for (long sequence = findReplayStart(group, nowNs); sequence < group.log.getEndSequence(); sequence++) {
+                    if (group.log.findEntry(sequence) instanceof VoiceLog.Entry recent && recent.local()) {
+                        queueFrame(gatewayId, recent.frame());
                     }
                 }
             }
@@ -133,12 +122,11 @@ final class VoiceRelay {
                 .removeIfInt(gatewayId ->
                         batchesByGatewayId.get(gatewayId).size() == 0 && !directory.isGatewayLive(gatewayId));
         groups.values().removeIf(group -> {
-            group.dropOldFrames(nowNs);
             group.peerExpiriesNs.values().removeIfLong(expiryNs -> nowNs >= expiryNs);
-            return group.members.isEmpty() && group.recentFrames.isEmpty();
+            return group.log.tryReleaseFrames(nowNs) && group.memberCount == 0;
         });
         groups.forEachLong((groupId, group) -> {
-            if (!group.members.isEmpty()) {
+            if (group.memberCount > 0) {
                 queuePresence(groupId);
             }
         });
@@ -180,20 +168,15 @@ final class VoiceRelay {
     private void relayLocalFrame(VoiceFrame frame) {
         Group group = getGroup(frame.groupId());
         group.peerExpiriesNs.forEachLong((gatewayId, _) -> queueFrame((int) gatewayId, frame));
-        deliverFrame(group, frame, true);
+        group.log.addFrame(frame, true, environment.clock().nanoTime());
     }
 
     private void queueFrame(int gatewayId, VoiceFrame frame) {
         frame.write(batchesByGatewayId.computeIfAbsent(gatewayId, _ -> new ByteWriter()));
     }
 
-    private void deliverFrame(Group group, VoiceFrame frame, boolean local) {
-        long nowNs = environment.clock().nanoTime();
-        group.dropOldFrames(nowNs);
-        group.recentFrames.add(new RecentFrame(frame, local, nowNs));
-        for (SessionVoice member : group.members) {
-            member.deliverFrame(frame);
-        }
+    private static long findReplayStart(Group group, long nowNs) {
+        return group.log.findSequenceSince(nowNs - REPLAY_WINDOW_NS);
     }
 
     private void queuePresence(long groupId) {

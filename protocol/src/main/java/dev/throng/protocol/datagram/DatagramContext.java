@@ -16,8 +16,8 @@ public final class DatagramContext {
     final byte[] incomingPacket = new byte[DatagramFormat.MAX_DATAGRAM_BYTES];
     final ByteReader incomingReader = new ByteReader(incomingPacket);
     final Acknowledgement incomingAcknowledgement = new Acknowledgement();
-    final Pool<ByteWriter> queueBuffers = new Pool<>(ByteWriter::new);
-    final Pool<Transmission> transmissions = new Pool<>(Transmission::new);
+    final Pool<ByteWriter> queueBuffers = new Pool<>(ByteWriter::new, ByteWriter::size);
+    final Pool<Transmission> transmissions = new Pool<>(Transmission::new, idle -> idle.bytes.length);
     final @Nullable OpenSslGcm openSsl = OpenSslGcm.tryCreate();
 
     long sentCount;

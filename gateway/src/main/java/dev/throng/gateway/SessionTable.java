@@ -1,0 +1,58 @@
+package dev.throng.gateway;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's sessions by index, and when each needs its timeouts checked. A punctual session postpones that time with each frame,
+ * so a sweep reads only its element of one array. Any call may close a session.
+ */
+final class SessionTable {
+    private static final int MIN_CAPACITY = 16;
+
+    private final IntArrayList freeIndexes = new IntArrayList();
+    private @Nullable Session[] sessions = new Session[0];
+    private long[] checkTimesNs = new long[0];
+    private int indexCount;
+
+    boolean isEmpty() {
+        return freeIndexes.size() == indexCount;
+    }
+
+    /** Adds a session whose check is due, and returns its index. */
+    int addSession(Session session) {
+        int index = freeIndexes.isEmpty() ? indexCount++ : freeIndexes.removeAt(freeIndexes.size() - 1);
+        if (index == sessions.length) {
+            sessions = Arrays.copyOf(sessions, Math.max(MIN_CAPACITY, 2 * index));
+            checkTimesNs = Arrays.copyOf(checkTimesNs, sessions.length);
+        }
+        sessions[index] = session;
+        checkTimesNs[index] = Long.MIN_VALUE;
+        return index;
+    }
+
+    void removeSession(int index) {
+        sessions[index] = null;
+        freeIndexes.addInt(index);
+    }
+
+    void setCheckTime(int index, long timeNs) {
+        checkTimesNs[index] = timeNs;
+    }
+
+    /** Passes {@code action} each session whose check is due by {@code timeNs}. It stays due until {@link #setCheckTime}. */
+    void sweepDueSessions(long timeNs, Consumer<Session> action) {
+        for (int index = 0; index < indexCount; index++) {
+            if (checkTimesNs[index] <= timeNs && sessions[index] instanceof Session session) {
+                checkTimesNs[index] = Long.MIN_VALUE;
+                action.accept(session);
+            }
+        }
+    }
+
+    void sweepAllSessions(Consumer<Session> action) {
+        sweepDueSessions(Long.MAX_VALUE, action);
+    }
+}
