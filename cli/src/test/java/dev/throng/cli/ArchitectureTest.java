@@ -17,6 +17,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
 import java.nio.file.CopyOption;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -45,9 +46,7 @@ class ArchitectureTest {
                     getPackages(MODULES.subList(0, MODULES.indexOf("server"))))
             .and(not(resideInAPackage("dev.throng.client.netty..")))
             .and(not(describe(
-                    "FileStorage and its BlockReader",
-                    type -> type.getName()
-                            .matches("dev\\.throng\\.replication\\.storage\\.(FileStorage|BlockReader).*"))));
+                    "FileStorage", type -> type.getName().startsWith("dev.throng.replication.storage.FileStorage"))));
 
     private static final Set<String> NONDETERMINISTIC_TYPES = Set.of(
             "java.lang.Thread",
@@ -113,6 +112,17 @@ class ArchitectureTest {
                 .haveNameNotMatching(".*\\.(DurableFiles|FileStorage|Backup)")
                 .should()
                 .callMethod(Files.class, "move", Path.class, Path.class, CopyOption[].class)
+                .check(CLASSES);
+    }
+
+    /** {@link Files#exists} also returns false after an I/O error, and its caller would then replace the file. */
+    @Test
+    void dataDirectoryTellsMissingFilesFromUnreadableOnes() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("dev.throng.replication..", "dev.throng.server", "dev.throng.server.registry")
+                .should()
+                .callMethod(Files.class, "exists", Path.class, LinkOption[].class)
                 .check(CLASSES);
     }
 

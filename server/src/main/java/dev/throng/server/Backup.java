@@ -40,7 +40,7 @@ public final class Backup {
 
     /** Writes a new archive that only its owner can read, and returns the node count. It refuses a running node. */
     public static int create(Path directory, Path archive) throws IOException {
-        if (Files.exists(archive)) {
+        if (DurableFiles.exists(archive)) {
             throw new UsageException("archive=%s already exists".formatted(archive));
         }
         List<Path> dataDirectories = listDataDirectories(directory);
@@ -67,7 +67,7 @@ public final class Backup {
 
     /** Creates {@code directory} from an archive. It overwrites nothing, and a failure leaves no partial directory. */
     public static void restore(Path archive, Path directory) throws IOException {
-        if (Files.exists(directory)) {
+        if (DurableFiles.exists(directory)) {
             throw new UsageException("directory=%s already exists; move it away first".formatted(directory));
         }
         Path staging = Files.createTempDirectory(

@@ -92,14 +92,14 @@ public final class DataDirectory implements AutoCloseable {
         Path replicas = getReplicaDirectory(directory);
         Path deleted = directory.resolve("replicas.tmp");
         FileUtils.deleteDirectory(deleted.toFile());
-        if (Files.exists(replicas)) {
+        if (DurableFiles.exists(replicas)) {
             DurableFiles.move(replicas, deleted);
             FileUtils.deleteDirectory(deleted.toFile());
         }
     }
 
     boolean isDecommissioning() {
-        return Files.exists(directory.resolve(DECOMMISSION_FILE));
+        return DurableFiles.exists(directory.resolve(DECOMMISSION_FILE));
     }
 
     void writeDecommissioning(boolean decommissioning) throws IOException {

@@ -1,13 +1,16 @@
 package dev.throng.server;
 
 import dev.throng.replication.storage.FileStorage;
+import dev.throng.replication.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Changes to the file system that survive a power cut once they have returned. */
+/** Changes to the file system that survive a power cut once they have returned, and reads that never take an error for absence. */
 public final class DurableFiles {
     private DurableFiles() {}
 
@@ -19,6 +22,29 @@ public final class DurableFiles {
             FileStorage.syncPath(parent);
         }
         return directory;
+    }
+
+    /** Unlike {@link Files#exists}, it throws {@link StorageException} if the file system cannot tell. */
+    public static boolean exists(Path file) {
+        try {
+            file.getFileSystem().provider().checkAccess(file);
+            return true;
+        } catch (NoSuchFileException _) {
+            return false;
+        } catch (IOException e) {
+            throw describeReadFailure(file, e);
+        }
+    }
+
+    /** Returns null if {@code file} does not exist, and throws {@link StorageException} if it cannot be read. */
+    static byte @Nullable [] readIfPresent(Path file) {
+        try {
+            return Files.readAllBytes(file);
+        } catch (NoSuchFileException _) {
+            return null;
+        } catch (IOException e) {
+            throw describeReadFailure(file, e);
+        }
     }
 
     /** Replaces {@code file} atomically. */
@@ -35,5 +61,12 @@ public final class DurableFiles {
 
     public static Path getParent(Path path) {
         return Objects.requireNonNull(path.toAbsolutePath().normalize().getParent());
+    }
+
+    private static StorageException describeReadFailure(Path file, IOException cause) {
+        return new StorageException(
+                "cannot read file=%s: %s. It was not changed. Check the disk's permissions and health."
+                        .formatted(file, cause),
+                cause);
     }
 }

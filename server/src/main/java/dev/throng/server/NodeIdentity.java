@@ -83,7 +83,7 @@ final class NodeIdentity implements DefinitionStore {
     /** Reads or creates the files of {@code nodeId}, migrates them from version 1, and refuses those of another node. */
     static NodeIdentity claim(DataDirectory data, int nodeId) throws IOException {
         Path file = data.getPath().resolve(DataDirectory.IDENTITY_FILE);
-        Document document = Files.exists(file)
+        Document document = DurableFiles.exists(file)
                 ? readDocument(file)
                 : new Document(FORMAT_VERSION, nodeId, 0, 0, 0, false, null, false, 0, null, null);
         if (document.nodeId != nodeId) {
@@ -94,7 +94,7 @@ final class NodeIdentity implements DefinitionStore {
         if (document.formatVersion != FORMAT_VERSION && identity.definition != null) {
             data.writeDurably(DEFINITION_FILE, DefinitionFormat.encode(identity.definition));
         }
-        if (!Files.exists(file) || !document.equals(identity.createDocument())) {
+        if (!DurableFiles.exists(file) || !document.equals(identity.createDocument())) {
             identity.writeDocument();
         }
         return identity;
@@ -168,7 +168,7 @@ final class NodeIdentity implements DefinitionStore {
         return new State(
                 definition,
                 definitionHash,
-                Files.exists(DataDirectory.getReplicaDirectory(data.getPath())),
+                DurableFiles.exists(DataDirectory.getReplicaDirectory(data.getPath())),
                 isRestored(),
                 isRestored() ? joiningClusterId : 0,
                 complete,
@@ -267,8 +267,9 @@ final class NodeIdentity implements DefinitionStore {
     }
 
     private static @Nullable ClusterDefinition findDefinition(Path file) throws IOException {
+        byte[] bytes = DurableFiles.readIfPresent(file);
         try {
-            return Files.exists(file) ? DefinitionFormat.decode(file.toString(), Files.readAllBytes(file)) : null;
+            return bytes == null ? null : DefinitionFormat.decode(file.toString(), bytes);
         } catch (DamagedFileException e) {
             LOG.error("{}. The node takes the definition from ZooKeeper instead", e.getMessage());
             return null;

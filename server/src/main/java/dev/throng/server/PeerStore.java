@@ -7,7 +7,6 @@ import dev.throng.protocol.node.NodeState;
 import dev.throng.server.admin.ApiException;
 import dev.throng.world.cluster.ShardAvailability;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -60,15 +59,15 @@ final class PeerStore {
     PeerStore(Path dataDirectory, int ownNodeId) {
         this.file = dataDirectory.resolve(DataDirectory.PEERS_FILE);
         this.ownNodeId = ownNodeId;
+        byte[] bytes = DurableFiles.readIfPresent(file);
         try {
-            if (Files.exists(file)) {
-                Document document = ChecksummedJson.decode(
-                        file.toString(), Files.readAllBytes(file), Document.class, FORMAT_VERSION);
+            if (bytes != null) {
+                Document document = ChecksummedJson.decode(file.toString(), bytes, Document.class, FORMAT_VERSION);
                 document.peers.forEach(peer -> peersByNodeId.put(peer.descriptor.nodeId(), peer));
                 replicaNodeIds = Objects.requireNonNullElse(document.replicaNodeIds, List.of());
                 ownBootNonce = document.ownBootNonce;
             }
-        } catch (IOException e) {
+        } catch (DamagedFileException e) {
             LOG.error("{}. The node learns its peers from the other nodes instead", e.getMessage());
         }
     }

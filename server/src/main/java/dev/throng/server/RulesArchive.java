@@ -1,5 +1,6 @@
 package dev.throng.server;
 
+import dev.throng.replication.storage.StorageException;
 import dev.throng.rules.GameRules;
 import dev.throng.server.rules.RulesJar;
 import dev.throng.server.rules.RulesLoader;
@@ -66,12 +67,12 @@ final class RulesArchive {
         return loadedRules.computeIfAbsent(rulesId, this::loadRules);
     }
 
-    /** Returns the stored jar, or null if it is missing, unreadable or damaged. Any thread may call it. */
+    /** Returns the stored jar, or null if it is missing or damaged. Any thread may call it. */
     byte @Nullable [] findJar(long rulesId) {
         try {
             byte[] bytes = Files.readAllBytes(data.getRulesJar(rulesId));
             return isValid(rulesId, bytes) ? bytes : null;
-        } catch (IOException _) {
+        } catch (IOException | StorageException _) {
             return null;
         }
     }
@@ -79,13 +80,14 @@ final class RulesArchive {
     /** An operator may replace an earlier jar with a corrected one, which the node then has under its own identifier too. */
     private boolean isValid(long rulesId, byte[] bytes) {
         long actualId = computeId(bytes);
-        return actualId == rulesId || Files.exists(data.getRulesJar(actualId));
+        return actualId == rulesId || DurableFiles.exists(data.getRulesJar(actualId));
     }
 
     private GameRules loadRules(long rulesId) {
         Path file = data.getRulesJar(rulesId);
         try {
-            if (findJar(rulesId) == null) {
+            byte[] stored = DurableFiles.readIfPresent(file);
+            if (stored == null || !isValid(rulesId, stored)) {
                 repairJar(rulesId);
             }
             return RulesLoader.loadForFormat3(RulesJar.unpack(RulesJar.repack(file)), file);
@@ -96,10 +98,10 @@ final class RulesArchive {
     }
 
     private void repairJar(long rulesId) throws IOException {
-        LOG.warn("Fetching jar={} from another node: it is missing, unreadable or damaged", data.getRulesJar(rulesId));
+        LOG.warn("Fetching jar={} from another node: it is missing or damaged", data.getRulesJar(rulesId));
         byte[] bytes = peers.fetchJar(rulesId, copy -> isValid(rulesId, copy));
         if (bytes == null) {
-            throw new IOException("it is missing, unreadable or damaged, and no node that answers has a copy");
+            throw new IOException("it is missing or damaged, and no node that answers has a copy");
         }
         data.writeRulesJar(rulesId, bytes);
     }

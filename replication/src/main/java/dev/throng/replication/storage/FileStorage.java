@@ -6,7 +6,9 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -26,6 +28,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Storage in one directory. One thread writes the log; a second writes checkpoints and deletes files, so that a commit
@@ -33,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * A growing log gets zero-filled files instead.
  */
 public final class FileStorage implements Storage, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FileStorage.class);
     private static final String SEGMENT_SUFFIX = ".wal";
     private static final String CHECKPOINT_SUFFIX = ".checkpoint";
     private static final String SPARE_SUFFIX = ".spare";
@@ -42,6 +47,7 @@ public final class FileStorage implements Storage, AutoCloseable {
     private static final String TEMPORARY_FILE = "checkpoint.tmp";
     private static final String LOCK_FILE = "wal.lock";
     private static final int MAX_SPARE_COUNT = 8;
+    private static final int MAX_READ_ATTEMPTS = 3;
     private static final int WRITE_BUFFER_BYTES = 256 << 10;
 
     /** A checkpoint is fsynced in steps of this size, which bounds the writes behind which the log's fsync can queue. */
@@ -51,6 +57,10 @@ public final class FileStorage implements Storage, AutoCloseable {
     private static final int SYNCED_SEGMENT_OFFSET = 0;
     private static final int SYNCED_LENGTH_OFFSET = 8;
     private static final int SYNCED_END_BYTES = 16;
+
+    interface FileOpener {
+        InputStream openFile() throws IOException;
+    }
 
     private interface DiskOperation {
         void run() throws IOException;
@@ -418,10 +428,25 @@ public final class FileStorage implements Storage, AutoCloseable {
     }
 
     private byte[] readFile(Path file) {
-        try {
-            return BlockReader.readFile(file);
-        } catch (IOException e) {
-            throw describeFailure("read " + file.getFileName(), directory, e);
+        // A channel would keep a direct buffer of the file's size for this thread.
+        return readWithRetries(file, () -> new FileInputStream(file.toFile()));
+    }
+
+    /** Nothing tells a bad sector from storage that will return, so a read error never counts as damage. */
+    static byte[] readWithRetries(Path file, FileOpener opener) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try (InputStream input = opener.openFile()) {
+                return input.readAllBytes();
+            } catch (IOException e) {
+                if (attemptCount == MAX_READ_ATTEMPTS) {
+                    throw new StorageException(
+                            ("cannot read file=%s: %s. No stored data was changed. Check the disk and start the node again. If the file stays"
+                                            + " unreadable and the other nodes serve every shard, move it away: the node then rebuilds its replicas from them.")
+                                    .formatted(file, e),
+                            e);
+                }
+                LOGGER.warn("Reading file={} failed, and is repeated: {}", file, e.toString());
+            }
         }
     }
 

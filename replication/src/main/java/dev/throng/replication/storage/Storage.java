@@ -5,7 +5,7 @@ import java.util.function.Supplier;
 
 /**
  * A node's disk: numbered log segments and one checkpoint per shard, all opaque bytes. The world thread makes every
- * call. Reads block and serve only recovery; writes return at once, and report completion within {@link #poll}.
+ * call. Reads block, serve only recovery and throw {@link StorageException} if they fail; writes return at once, and report completion within {@link #poll}.
  *
  * <p>Segment writes complete in order. So do checkpoint writes and deletions, which form a second queue. Nobody
  * mutates an array after passing it.
@@ -23,11 +23,11 @@ public interface Storage {
     /** Returns the segment numbers in ascending order. */
     List<Long> listSegments();
 
-    /** Returns a segment. Unwritten ranges hold zeros or the content of a deleted segment, and unreadable blocks zeros. */
+    /** Returns a segment. Unwritten ranges hold zeros or the content of a deleted segment. */
     byte[] readSegment(long segmentNumber);
 
     /**
-     * Writes a segment's readable content to the disk again, and blocks until it is durable. After a failed writeback
+     * Writes a segment's content to the disk again, and blocks until it is durable. After a failed writeback
      * Linux marks the pages clean, so reads return bytes that the disk lacks and a later fsync succeeds without them.
      */
     void rewriteSegment(long segmentNumber);
@@ -35,7 +35,7 @@ public interface Storage {
     /** Returns the shards that have a checkpoint, in ascending order. */
     List<Integer> listCheckpoints();
 
-    /** Returns a checkpoint. Unreadable blocks hold zeros. */
+    /** Returns a checkpoint.  */
     byte[] readCheckpoint(int shardId);
 
     /**

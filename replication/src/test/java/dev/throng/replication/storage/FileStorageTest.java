@@ -3,6 +3,11 @@ package dev.throng.replication.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.throng.protocol.telemetry.StageRecorder;
+import dev.throng.replication.ReplicationLimits;
+import dev.throng.replication.log.Recovery;
+import dev.throng.replication.log.WriteAheadLog;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,10 +18,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FileStorageTest {
@@ -48,6 +56,43 @@ class FileStorageTest {
             assertThat(Arrays.copyOfRange(segment, Storage.BLOCK_BYTES, Storage.BLOCK_BYTES + large.length))
                     .isEqualTo(large);
         }
+    }
+
+    @Test
+    void repeatsReadThatFailsTwice() {
+        assertThat(readWithFailures(2)).containsExactly(7);
+    }
+
+    @Test
+    void throwsAndNamesFileWhoseReadKeepsFailing() {
+        assertThatThrownBy(() -> readWithFailures(3))
+                .isInstanceOf(StorageException.class)
+                .hasMessageContainingAll(directory.toString(), "Input/output error");
+    }
+
+    /** The file is a directory, which can be opened and fsynced but not read. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0000000001.wal", "0000000002.wal", "0000000006.checkpoint"})
+    void recoveryChangesNoFileIfOneIsUnreadable(String name) throws IOException {
+        try (FileStorage storage = openStorage()) {
+            waitForWrite(storage, done -> storage.writeSegment(1, 0, new byte[] {1}, NO_MARK, done));
+            waitForWrite(storage, done -> storage.writeSegment(2, 0, new byte[] {2}, NO_MARK, done));
+            waitForWrite(storage, done -> storage.writeCheckpoint(5, () -> List.of(new byte[] {5}), done));
+        }
+        Files.deleteIfExists(directory.resolve(name));
+        Files.createDirectory(directory.resolve(name));
+
+        try (FileStorage storage = openStorage()) {
+            assertThatThrownBy(() -> Recovery.recoverReplicas(new WriteAheadLog(
+                            storage, ReplicationLimits.DEFAULT, new SplittableRandom(1), () -> 0, new StageRecorder())))
+                    .isInstanceOf(StorageException.class)
+                    .hasMessageContaining(name);
+        }
+
+        assertThat(directory.resolve(name)).isDirectory();
+        assertThat(directory.resolve("0000000005.checkpoint")).hasBinaryContent(new byte[] {5});
+        assertThat(directory.resolve("0000000001.wal")).exists();
+        assertThat(directory.resolve("0000000002.wal")).exists();
     }
 
     @Test
@@ -171,5 +216,15 @@ class FileStorageTest {
         wakeUps.acquireUninterruptibly();
         storage.poll();
         assertThat(callbackThreads).containsExactly(Thread.currentThread());
+    }
+
+    private byte[] readWithFailures(int failureCount) {
+        var remainingCount = new AtomicInteger(failureCount);
+        return FileStorage.readWithRetries(directory, () -> {
+            if (remainingCount.getAndDecrement() > 0) {
+                throw new IOException("Input/output error");
+            }
+            return new ByteArrayInputStream(new byte[] {7});
+        });
     }
 }
