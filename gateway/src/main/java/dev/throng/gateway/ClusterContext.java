@@ -36,7 +36,7 @@ record ClusterContext(
                 new TaskQueue(wake),
                 link,
                 mirror,
-                new InputBatcher(mirror, link, counters, environment.clock().nanoTime()),
+                new InputBatcher(environment, new InputTargets(mirror), counters),
                 new VoiceRelay(environment, directory, link, counters),
                 new EvidenceQueries(descriptor.nodeId(), directory, link),
                 new StandbyCandidates(descriptor, directory, environment.clock().nanoTime()),

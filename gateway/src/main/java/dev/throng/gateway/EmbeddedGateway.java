@@ -42,6 +42,8 @@ public final class EmbeddedGateway implements Component {
 
     @Override
     public long poll() {
+        // Inputs go first, since they have a tick to meet.
+        long inputsDueNs = gateway.getInputSender().poll();
         gatewayWoken = false;
         long gatewayDueNs = gateway.poll();
         workerWoken = false;
@@ -49,6 +51,6 @@ public final class EmbeddedGateway implements Component {
         if (gatewayWoken) {
             gatewayDueNs = gateway.poll();
         }
-        return workerWoken ? clock.nanoTime() : Math.min(gatewayDueNs, workerDueNs);
+        return workerWoken ? clock.nanoTime() : Math.min(inputsDueNs, Math.min(gatewayDueNs, workerDueNs));
     }
 }

@@ -8,6 +8,7 @@ import dev.throng.protocol.node.AdvertisementDelta;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.DutyCycle;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
@@ -25,7 +26,7 @@ import java.util.stream.IntStream;
 import org.agrona.collections.IntHashSet;
 
 /**
- * The cluster thread of a gateway: it exchanges all messages with other servers, writes the {@link Mirror} and sends the inputs.
+ * The cluster thread of a gateway: it receives all messages from other servers and writes the {@link Mirror}.
  * Clients belong to {@link SessionWorker}s, which can each have a thread. Call every method on the cluster thread.
  */
 public final class Gateway implements Component {
@@ -127,14 +128,12 @@ public final class Gateway implements Component {
     @Override
     public long poll() {
         long nowNs = environment.clock().nanoTime();
-        // Inputs go first, since they have a tick to meet.
-        long dueNs = context.batcher().poll(nowNs);
         context.tasks().runTasks();
         if (context.lateness().pollSample(nowNs)) {
             context.health().probeRoundTrip(nowNs);
             balanceSessions();
         }
-        dueNs = Math.min(dueNs, context.lateness().getDueNs());
+        long dueNs = context.lateness().getDueNs();
         dueNs = Math.min(dueNs, feed.poll(nowNs));
         if (!shardIdsWithNewLeader.isEmpty()) {
             workers.forEach(worker -> worker.notifyLeaderChange(shardIdsWithNewLeader));
@@ -159,9 +158,15 @@ public final class Gateway implements Component {
         context.link().flush();
         dueNs = Math.min(dueNs, context.voice().poll(nowNs, context.mirror().getTickTimeNs()));
         dueNs = Math.min(dueNs, context.mirror().poll());
+        context.batcher().getTargets().refresh(nowNs);
         dueNs = Math.min(dueNs, context.health().poll(nowNs, getSessionCount() > 0));
         dueNs = Math.min(dueNs, context.migrations().poll(nowNs, context.health(), context.lateness()));
         return Math.min(dueNs, refreshDueNs);
+    }
+
+    /** Returns what sends the sessions' inputs. One thread must poll it, which can be any if the transport is thread-safe. */
+    public DutyCycle getInputSender() {
+        return context.batcher();
     }
 
     public Directory getDirectory() {
@@ -261,6 +266,7 @@ public final class Gateway implements Component {
         if (advertisement instanceof Advertisement.Shard shard) {
             Advertisement.Shard previous = directory.findShard(shard.shardId());
             if (directory.update(shard)) {
+                context.batcher().getTargets().onAdvertisement(shard);
                 context.mirror().onAdvertisement(shard);
                 if (ShardIds.isHome(shard.shardId())) {
                     shared.homeMap = directory.getHomeMap();

@@ -11,9 +11,11 @@ import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.InputRecords;
+import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Rectangle;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -30,10 +32,7 @@ class InputBatcherTest {
         world.runFor(2_000);
         FakeNode gateway = world.getNode(3);
         List<GatewayRequest.Inputs> batches = new ArrayList<>();
-        var link = new ClusterLink(
-                (_, _, message) -> batches.add((GatewayRequest.Inputs) GatewayRequest.CODEC.decode(message)),
-                gateway.directory);
-        var batcher = new InputBatcher(gateway.mirror, link, new Counters(), gateway.mirror.nanoTime());
+        InputBatcher batcher = createBatcher(gateway, batches);
         List<InputBuffer> buffers = List.of(batcher.createBuffer(), batcher.createBuffer());
 
         for (FakeRegion region : world.regions) {
@@ -57,17 +56,14 @@ class InputBatcherTest {
         world.runFor(100);
         FakeNode gateway = world.getNode(1);
         List<GatewayRequest.Inputs> batches = new ArrayList<>();
-        var link = new ClusterLink(
-                (_, _, message) -> batches.add((GatewayRequest.Inputs) GatewayRequest.CODEC.decode(message)),
-                gateway.directory);
-        var batcher = new InputBatcher(gateway.mirror, link, new Counters(), gateway.mirror.nanoTime());
+        InputBatcher batcher = createBatcher(gateway, batches);
         InputBuffer buffer = batcher.createBuffer();
         var input = new Input(0, 0, 0, 0, new Action.Custom(new byte[Limits.MAX_CUSTOM_BYTES]));
         // The windows of 1,000 sessions exceed the limit of a message.
         List<Long> sequences = LongStream.rangeClosed(1, 64_000).boxed().toList();
         sequences.forEach(sequence -> buffer.addRecord(regionId, 1, 1, sequence, input, 0));
 
-        batcher.poll(gateway.mirror.nanoTime());
+        batcher.poll();
 
         assertThat(batches).extracting(batch -> batch.records().length).allMatch(length -> length <= 256 << 10);
         List<Long> sentSequences = new ArrayList<>();
@@ -78,10 +74,23 @@ class InputBatcherTest {
                 .isEqualTo(sequences.size());
     }
 
+    /** Its targets are never refreshed again, as if the cluster thread had stalled. */
+    private static InputBatcher createBatcher(FakeNode gateway, List<GatewayRequest.Inputs> batches) {
+        var targets = new InputTargets(gateway.mirror);
+        gateway.directory.getShards().forEach(targets::onAdvertisement);
+        targets.refresh(gateway.mirror.nanoTime());
+        var environment = new NodeEnvironment(
+                1,
+                gateway.mirror::nanoTime,
+                new SplittableRandom(1),
+                (_, _, message) -> batches.add((GatewayRequest.Inputs) GatewayRequest.CODEC.decode(message)));
+        return new InputBatcher(environment, targets, new Counters());
+    }
+
     private static void runUntil(FakeWorld world, InputBatcher batcher, int phaseMs) {
         do {
             world.runFor(1);
-            batcher.poll(world.getNode(3).mirror.nanoTime());
+            batcher.poll();
         } while (world.network.getNowMs() % Limits.TICK_MS != phaseMs);
     }
 }

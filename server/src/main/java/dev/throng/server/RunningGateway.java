@@ -52,6 +52,7 @@ record RunningGateway(
                         options,
                         clusterLoop::wakeUp),
                 created -> new DirectoryTopology(created.getDirectory(), context.clock()));
+        transport.startOnIoThread(gateway.getInputSender());
         Executor tokenExecutor = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().daemon().name("token").factory());
         List<SessionThread> threads = new ArrayList<>();

@@ -11,6 +11,7 @@ import dev.throng.protocol.telemetry.Stage;
 import dev.throng.simulation.cluster.SimulatedCluster;
 import dev.throng.simulation.cluster.SimulatedNode;
 import dev.throng.simulation.cluster.SimulatedProcess;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -78,8 +79,12 @@ class StageBreakdownTest {
         assertSlowest(window, Stage.STREAM, busiestNodeId, 19, 24);
         assertThat(getFigures(window, Stage.STREAM).medianProcessP99Ms()).isLessThan(3);
         assertThat(getFigures(window, Stage.BATCH_DELAY).p99Ms()).isLessThan(1);
-        assertSlowest(report.stages().worstWindow(), Stage.MISSED_TICK, busiestNodeId, 19, 24);
-        assertThat(report.stages().worstWindow().missedTickFraction()).isGreaterThan(0.01);
+        // Inputs miss their tick only until the gateways have measured the new transit.
+        StageReport.Window onset = Collections.max(
+                report.stages().windows(), Comparator.comparingDouble(StageReport.Window::missedTickFraction));
+        assertSlowest(onset, Stage.MISSED_TICK, busiestNodeId, 19, 24);
+        assertThat(onset.missedTickFraction()).isGreaterThan(0.01);
+        assertThat(window.missedTickFraction()).isLessThan(0.01);
         assertThat(getFigures(window, Stage.REGION_WAIT).p99Ms()).isBetween(10.0, 17.0);
     }
 

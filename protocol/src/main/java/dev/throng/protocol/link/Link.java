@@ -17,6 +17,7 @@ final class Link {
     private final int peerId;
     private final PeerIncarnation incarnation;
     private final Route route;
+    private final JitterMeter jitter = new JitterMeter();
     private final ArrayDeque<SentMessage> unacknowledged = new ArrayDeque<>();
 
     private long sentSequence;
@@ -52,6 +53,10 @@ final class Link {
 
     long getSentSequence() {
         return sentSequence;
+    }
+
+    long takeJitterNs() {
+        return jitter.takeOutboundJitterNs();
     }
 
     void sendMessage(Service service, byte[] message, long nowNs) {
@@ -159,6 +164,7 @@ final class Link {
             receivedDirectProbeNumber = 0;
             discardThrough(sentSequence);
         }
+        jitter.onPacket(packet, router.getClockReadingNs());
         if (isForThisIncarnation(packet) && discardThrough(packet.acknowledgedSequence())) {
             // The first packet on another path also acknowledges what had arrived before the link broke.
             boolean usualPath = hopId == inboundHopId;
@@ -191,6 +197,8 @@ final class Link {
                         incarnation.getValue(),
                         sequence,
                         receivedSequence,
+                        JitterMeter.toWireTimeUs(router.getClockReadingNs()),
+                        jitter.takeReportUs(),
                         service,
                         payload));
     }

@@ -68,6 +68,12 @@ public final class LinkRouter implements Transport {
         }
     }
 
+    @Override
+    public long takeJitterNs(int nodeId) {
+        Link link = links.get(ComponentIds.of(nodeId, false));
+        return link == null ? NO_JITTER : link.takeJitterNs();
+    }
+
     /**
      * Takes a packet from the direct connection of the component {@code hopId}. Returns whether the driver must now deliver
      * its payload to the component.
@@ -120,6 +126,11 @@ public final class LinkRouter implements Transport {
 
     int getIncarnation() {
         return incarnation;
+    }
+
+    /** Returns the latest reading of the clock, stalls included. */
+    long getClockReadingNs() {
+        return clockReadingNs;
     }
 
     RelaySelector getRelaySelector() {

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param targetIncarnation the incarnation to which {@code acknowledgedSequence} refers, or 0
  * @param sequence counts the source's messages to the target from 1; 0 in a control packet
  * @param acknowledgedSequence the highest {@code sequence} that the source has received from the target
+ * @param sendTimeUs the source's clock when it sent the packet, modulo 2^32
+ * @param jitterUs the {@link JitterMeter}'s greatest result for the target's messages since the previous packet, or {@link #NO_JITTER}
  * @param service null in a control packet, whose payload is a {@link ControlMessage}
  */
 public record Packet(
@@ -20,8 +22,12 @@ public record Packet(
         int targetIncarnation,
         long sequence,
         long acknowledgedSequence,
+        int sendTimeUs,
+        int jitterUs,
         @Nullable Service service,
         byte[] payload) {
+    public static final int NO_JITTER = -1;
+    public static final int MAX_JITTER_US = Short.MAX_VALUE;
 
     /** The direct connections of one component. Each delivers in order and at most once, and may lose packets. */
     public interface Sender {
@@ -31,6 +37,6 @@ public record Packet(
 
     /** Creates a packet that is never acknowledged or relayed, such as one within a node. */
     public static Packet createUnsequenced(int sourceId, int targetId, Service service, byte[] message) {
-        return new Packet(sourceId, targetId, 0, 0, 0, 0, service, message);
+        return new Packet(sourceId, targetId, 0, 0, 0, 0, 0, NO_JITTER, service, message);
     }
 }

@@ -10,9 +10,19 @@ public interface Transport {
     /** A longer message is dropped and counted, so senders divide whatever grows with the state. */
     int MAX_MESSAGE_BYTES = 16 << 20;
 
+    long NO_JITTER = -1;
+
     /** Queues {@code message}, which nobody mutates afterwards, so one array may go to many nodes. */
     void send(int nodeId, Service service, byte[] message);
 
     /** Lets the queued messages leave now, and not only after the current poll. It does not wait for them. */
     default void flush() {}
+
+    /**
+     * Returns the most by which a message to the world of {@code nodeId} has exceeded that link's least one-way delay, among those on which
+     * the node has reported since the previous call, or {@link #NO_JITTER}.
+     */
+    default long takeJitterNs(int nodeId) {
+        return NO_JITTER;
+    }
 }

@@ -47,6 +47,27 @@ class LinkRouterTest {
     }
 
     @Test
+    void reportsDelayAboveTheLeastRecentOneToTheSender() {
+        Connection connection = network.getConnection(1, 2);
+        LinkRouter sender = network.getServer(1).router;
+        network.startFlow(1, 2, 50);
+        network.startFlow(2, 1, 50);
+        network.runFor(1_000);
+        assertThat(sender.takeJitterNs(2)).isZero();
+        assertThat(sender.takeJitterNs(2)).isEqualTo(LinkRouter.NO_JITTER);
+
+        connection.delayMs += 7;
+        network.runFor(200);
+        assertThat(sender.takeJitterNs(2)).isEqualTo(7_000_000);
+        assertThat(network.getServer(2).router.takeJitterNs(1)).isZero();
+
+        network.runFor(2_200);
+        var _ = sender.takeJitterNs(2);
+        network.runFor(200);
+        assertThat(sender.takeJitterNs(2)).isZero();
+    }
+
+    @Test
     void dropsAndCountsOversizedMessage() {
         List<Packet> packets = new ArrayList<>();
         var router =

@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
  * big-endian order, and the payload. The type is the {@link Service} ordinal, or -1 for a control packet.
  */
 final class PacketFrames {
-    static final int HEADER_BYTES = PeerHandshake.HEADER_BYTES + 2 * (Short.BYTES + Integer.BYTES + Long.BYTES);
+    static final int HEADER_BYTES = PeerHandshake.HEADER_BYTES + 3 * Short.BYTES + 3 * Integer.BYTES + 2 * Long.BYTES;
 
     private static final int CONTROL_TYPE = -1;
     private static final Service[] SERVICES = Service.values();
@@ -30,6 +30,8 @@ final class PacketFrames {
                 .writeInt(packet.targetIncarnation())
                 .writeLong(packet.sequence())
                 .writeLong(packet.acknowledgedSequence())
+                .writeInt(packet.sendTimeUs())
+                .writeShort(packet.jitterUs())
                 .writeBytes(packet.payload());
     }
 
@@ -44,6 +46,8 @@ final class PacketFrames {
                 header.getInt(),
                 header.getLong(),
                 header.getLong(),
+                header.getInt(),
+                header.getShort(),
                 type == CONTROL_TYPE ? null : SERVICES[type],
                 payload);
     }

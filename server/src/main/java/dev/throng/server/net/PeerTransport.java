@@ -5,6 +5,7 @@ import dev.throng.protocol.link.LinkRouter;
 import dev.throng.protocol.link.Packet;
 import dev.throng.protocol.link.Topology;
 import dev.throng.protocol.node.Component;
+import dev.throng.protocol.node.DutyCycle;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.Transport;
 import dev.throng.server.fault.NetworkPartition;
@@ -63,6 +64,16 @@ public final class PeerTransport implements Transport {
         for (ComponentLoop target = takeLoopToWake(); target != null; target = takeLoopToWake()) {
             target.wakeUp();
         }
+    }
+
+    @Override
+    public synchronized long takeJitterNs(int nodeId) {
+        return router.takeJitterNs(nodeId);
+    }
+
+    /** Polls {@code sender} on the I/O thread that writes this component's messages to and from gateways. */
+    public void startOnIoThread(DutyCycle sender) {
+        network.listThreads().getLast().addDutyCycle(sender);
     }
 
     public ComponentLoop getLoop() {

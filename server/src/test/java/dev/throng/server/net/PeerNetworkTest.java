@@ -519,6 +519,8 @@ class PeerNetworkTest {
                         0,
                         connectionNumber,
                         0,
+                        0,
+                        Packet.NO_JITTER,
                         Service.WORLD,
                         message));
         socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));

@@ -223,6 +223,7 @@ public final class SimulatedProcess {
                 GatewayOptions.DEFAULTS.withSessionCapacity(cluster.getProfile().sessionCapacity()),
                 () -> wakeThread(getComponent(true).thread));
         startComponent(true, created, created.getDirectory(), router);
+        startThread("input thread", created.getInputSender(), router::poll);
         List<GatewayPort.Acceptor> acceptors = new ArrayList<>();
         IntStream.range(0, random.nextInt(MIN_SESSION_THREAD_COUNT, MAX_SESSION_THREAD_COUNT + 1))
                 .forEach(index -> {

@@ -1,0 +1,66 @@
+package dev.throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class BatchLeadsTest {
+    private static final long MS = 1_000_000;
+
+    private final BatchLeads leads = new BatchLeads();
+
+    @Test
+    void sendsTwoBatchesUntilTheTransitIsMeasured() {
+        for (int index = 0; index < 300; index++) {
+            leads.recordBatch(0, Transport.NO_JITTER);
+        }
+        assertThat(listLeadsMs()).containsExactly(18L, 3L);
+    }
+
+    @Test
+    void sendsOneBatchOverSteadyLinkDespiteOneStall() {
+        recordJitter(index -> index == 200 ? 30 : index % 3);
+        assertThat(listLeadsMs()).containsExactly(3L);
+    }
+
+    @Test
+    void addsSecondBatchWhileRareDelaysAreMuchLongerThanUsualOnes() {
+        recordJitter(index -> index % 64 == 0 ? 14 : 2);
+        assertThat(listLeadsMs()).containsExactly(15L, 3L);
+        recordJitter(_ -> 2);
+        assertThat(listLeadsMs()).containsExactly(3L);
+    }
+
+    @Test
+    void sendsOneBatchOverOverloadedLink() {
+        recordJitter(index -> index % 32);
+        assertThat(listLeadsMs()).containsExactly(25L);
+    }
+
+    @Test
+    void addsOwnLatenessToTheJitter() {
+        for (int index = 0; index < 256; index++) {
+            leads.recordBatch(4 * MS, 2 * MS);
+        }
+        assertThat(listLeadsMs()).containsExactly(7L);
+    }
+
+    private void recordJitter(IntUnaryOperator jitterMsByIndex) {
+        for (int index = 0; index < 256; index++) {
+            leads.recordBatch(0, jitterMsByIndex.applyAsInt(index) * MS);
+        }
+    }
+
+    private List<Long> listLeadsMs() {
+        List<Long> leadsMs = new ArrayList<>();
+        for (long dueNs = leads.findNextDueNs(0, 0); dueNs <= Limits.TICK_NS; dueNs = leads.findNextDueNs(0, dueNs)) {
+            leadsMs.add((Limits.TICK_NS - dueNs) / MS);
+        }
+        return leadsMs;
+    }
+}

@@ -1,0 +1,58 @@
+package dev.throng.protocol.link;
+
+import dev.throng.protocol.node.Transport;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Measures by how much one link's messages exceed its least one-way delay. The receiver subtracts each packet's send time from its
+ * own clock, takes off the least such difference of the last 1 to 2 s, which removes the clocks' offset, and reports the rest in the
+ * headers of the opposite direction.
+ */
+final class JitterMeter {
+    private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(1);
+
+    private boolean measured;
+    private long windowStartNs;
+    private int minDifferenceUs;
+    private int windowMinDifferenceUs;
+    private int unreportedJitterUs = Packet.NO_JITTER;
+    private int outboundJitterUs = Packet.NO_JITTER;
+
+    /** Returns the value of {@link Packet#sendTimeUs}, which wraps around. */
+    static int toWireTimeUs(long clockNs) {
+        return (int) Math.floorDiv(clockNs, 1000);
+    }
+
+    void onPacket(Packet packet, long clockNs) {
+        outboundJitterUs = Math.max(outboundJitterUs, packet.jitterUs());
+        if (packet.service() == null) {
+            return;
+        }
+        int differenceUs = toWireTimeUs(clockNs) - packet.sendTimeUs();
+        if (!measured || clockNs - windowStartNs >= WINDOW_NS) {
+            boolean adjacent = measured && clockNs - windowStartNs < 2 * WINDOW_NS;
+            minDifferenceUs = adjacent ? windowMinDifferenceUs : differenceUs;
+            windowMinDifferenceUs = differenceUs;
+            windowStartNs = clockNs;
+            measured = true;
+        }
+        windowMinDifferenceUs += Math.min(0, differenceUs - windowMinDifferenceUs);
+        minDifferenceUs += Math.min(0, differenceUs - minDifferenceUs);
+        unreportedJitterUs =
+                Math.max(unreportedJitterUs, Math.clamp(differenceUs - minDifferenceUs, 0, Packet.MAX_JITTER_US));
+    }
+
+    /** Returns the value of {@link Packet#jitterUs} for the next packet. */
+    int takeReportUs() {
+        int jitterUs = unreportedJitterUs;
+        unreportedJitterUs = Packet.NO_JITTER;
+        return jitterUs;
+    }
+
+    /** See {@link Transport#takeJitterNs}. */
+    long takeOutboundJitterNs() {
+        int jitterUs = outboundJitterUs;
+        outboundJitterUs = Packet.NO_JITTER;
+        return jitterUs == Packet.NO_JITTER ? Transport.NO_JITTER : TimeUnit.MICROSECONDS.toNanos(jitterUs);
+    }
+}
