@@ -25,7 +25,7 @@ class DemoScenarioTest {
         assertThat(report.quotable()).isTrue();
         assertThat(report.splits()).isPositive();
         assertThat(report.merges()).isPositive();
-        assertThat(report.faults()).hasSize(3).noneMatch(Report.Fault::outage);
+        assertThat(report.faults()).hasSize(3).noneMatch(fault -> fault.massFailure() || fault.outage());
         assertThat(report.timeSeries().subList(report.warmupSeconds(), (int) scenario.durationSeconds()))
                 .allMatch(second -> second.get("p99Ms").doubleValue() > 0);
     }

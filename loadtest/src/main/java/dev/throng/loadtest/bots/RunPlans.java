@@ -44,7 +44,11 @@ public final class RunPlans {
         return new RunPlan.Fault(
                 toMillis(fault.atSeconds()),
                 toFaultKind(fault.action()),
-                fault.target() == Fault.Target.ALL ? RunPlan.Fault.ALL_NODES : fault.count(),
+                switch (fault.target()) {
+                    case ALL -> RunPlan.Fault.ALL_NODES;
+                    case ZONE -> RunPlan.Fault.WHOLE_ZONE;
+                    default -> fault.count();
+                },
                 toMillis(fault.durationSeconds()));
     }
 

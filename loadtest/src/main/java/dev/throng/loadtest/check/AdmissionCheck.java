@@ -294,7 +294,7 @@ final class AdmissionCheck implements Check {
     private boolean hasRoom(int count, long capacity, Interval wait) {
         return findPeakAvatarCount(wait) + count < MIN_FILLED_FRACTION * capacity
                 && run.plan.timingChecked()
-                && !run.excuses.isOutage(wait);
+                && !run.excuses.isSuspended(wait);
     }
 
     private long findLoginCapacity(long timeUs) {

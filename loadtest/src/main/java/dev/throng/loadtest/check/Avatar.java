@@ -73,6 +73,12 @@ final class Avatar {
     /** For each reset, the time since the client was last up to date. It may have lost the versions of that time. */
     final List<Interval> recentResets = new ArrayList<>();
 
+    /** The intervals of over 2 s in which the client was not up to date. The last may be open. */
+    final List<Interval> stalls = new ArrayList<>(0);
+
+    /** The latest position sample at which the client was up to date, or its login. */
+    long currentUs;
+
     boolean viewAudited = true;
     long groupId;
 
@@ -92,6 +98,21 @@ final class Avatar {
         population = login.population();
         performer = login.identity().performer();
         slowReader = login.slowReader();
+    }
+
+    /** Notes whether the client was up to date at {@code timeUs}. The end of its session counts as up to date. */
+    void learnCurrency(long timeUs, boolean current) {
+        boolean stalled = !stalls.isEmpty() && stalls.getLast().endUs() == Interval.OPEN_US;
+        if (current) {
+            currentUs = Math.max(currentUs, timeUs);
+            if (stalled) {
+                stalls.add(new Interval(stalls.removeLast().startUs(), currentUs));
+            }
+        } else if (!stalled && timeUs - currentUs >= Excuses.RECOVERY_US && wasOnline(timeUs, timeUs)) {
+            stalls.removeIf(stall -> stall.endUs() < timeUs - AvatarRegistry.RETAINED_US);
+            // A client counts as up to date while its oldest unacknowledged input is at most one slot old.
+            stalls.add(new Interval(currentUs - HistoryRecord.Activity.SLOT_US, Interval.OPEN_US));
+        }
     }
 
     /** Returns when the session that was open at {@code timeUs} ended, or {@code timeUs} if none was. */

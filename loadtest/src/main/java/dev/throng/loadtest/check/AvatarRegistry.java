@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The bots' avatars, with their sessions, routes and groups. */
 final class AvatarRegistry {
     /** Routes and absences outlast the longest wait that is judged by them. */
-    private static final long RETAINED_US = 120_000_000;
+    static final long RETAINED_US = 120_000_000;
 
     /** A reconnected client records the end of its absence and then, within this time, its gateway. */
     private static final long MAX_RECORD_GAP_US = 100_000;
@@ -114,6 +114,7 @@ final class AvatarRegistry {
             case HistoryRecord.LoggedIn loggedIn -> {
                 Login login = getLogin(entry, loggedIn.sessionId());
                 login.loggedInUs = timeUs;
+                login.avatar.learnCurrency(timeUs, true);
                 login.firstVersion = loggedIn.state().version();
                 login.avatar.inWorldUntilUs = Avatar.NEVER;
                 setAbsent(login.avatar, false, timeUs);
@@ -159,6 +160,7 @@ final class AvatarRegistry {
         login.audited = ended.reason() == CloseReason.CLOSED_BY_APPLICATION;
         if (login.loggedInUs != Avatar.NEVER) {
             onlineCount--;
+            login.avatar.learnCurrency(timeUs, true);
             if (!login.avatar.wasOnline(timeUs, Avatar.NEVER)) {
                 boolean loggedOut = ended.reason() == CloseReason.LOGGED_OUT || ended.reason() == CloseReason.EXPIRED;
                 login.avatar.inWorldUntilUs =
@@ -168,12 +170,17 @@ final class AvatarRegistry {
     }
 
     private void onActivity(Entry entry, Activity activity) {
+        Avatar avatar = get(activity.avatarId());
+        long startUs = entry.toRunTimeUs(activity.second() * Run.SECOND_US);
+        for (int slot = 0; slot < Activity.SLOTS_PER_SECOND; slot++) {
+            avatar.learnCurrency(startUs + slot * Activity.SLOT_US, (activity.currentSlotMask() >> slot & 1) != 0);
+        }
         if (activity.currentSlotMask() != 0) {
             int lastSlot = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(activity.currentSlotMask());
-            long currentUs = entry.toRunTimeUs(activity.second() * Run.SECOND_US + lastSlot * Activity.SLOT_US);
+            long currentUs = startUs + lastSlot * Activity.SLOT_US;
             // A fenced session that has not learnt of it yet is open too, but only the newest one can be up to date.
             Login newest = null;
-            for (Login login : get(activity.avatarId()).logins) {
+            for (Login login : avatar.logins) {
                 if (login.loggedInUs != Avatar.NEVER && (newest == null || login.firstVersion > newest.firstVersion)) {
                     newest = login;
                 }

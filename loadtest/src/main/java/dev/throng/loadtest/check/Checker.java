@@ -117,6 +117,7 @@ public final class Checker {
         TimeSeries series = run.series;
         Verdict verdict = findings.getVerdict();
         long refusedGroups = series.getTotal(Metric.REFUSED_GROUPS);
+        List<Report.Outage> outages = latency.recovery.listOutages();
         int coreCount = servers.countCores();
         return new Report(
                 Report.FORMAT_VERSION,
@@ -131,7 +132,12 @@ public final class Checker {
                 run.warmupMisses.listKinds(),
                 latency.getGoalMs(),
                 findings.isLatencyGoalMet(),
-                verdict == Verdict.PASS && run.plan.timingChecked() && refusedGroups == 0 && latency.hasSamples(),
+                verdict == Verdict.PASS
+                        && run.plan.timingChecked()
+                        && refusedGroups == 0
+                        && latency.hasSamples()
+                        && latency.findUnsampledSecond().isEmpty()
+                        && outages.isEmpty(),
                 (int) series.getMax(Metric.AVATARS),
                 refusedGroups,
                 latency.getLatency(),
@@ -148,6 +154,7 @@ public final class Checker {
                 run.getJudgedMax(Metric.MAX_TICK_MS),
                 run.getJudgedMax(Metric.MAX_NEIGHBOUR_SKEW_MS),
                 latency.recovery.getWorstDistribution(),
+                outages,
                 admission.getLoginDistribution(),
                 admission.getTeleportDistribution(),
                 arrivals.getLoginToView(),

@@ -89,6 +89,9 @@ final class Coverage implements Check {
         if (!run.plan.timingChecked() || !latency.hasSamples()) {
             reasons.put(Report.LATENCY, "no latency sample was judged");
         }
+        latency.findUnsampledSecond()
+                .ifPresent(second -> reasons.putIfAbsent(
+                        Report.LATENCY, "no latency sample was judged in the 10 s from %d s".formatted(second)));
         if (!evidence.containsKey(ServerCheck.SAMPLE_EVIDENCE)) {
             add("no status sample shows whether replicas diverged", Promise.P1);
         } else if (!unsampledNodeIds.isEmpty()) {

@@ -21,7 +21,8 @@ final class DeadlineCheck implements Check {
         long endUs = entry.timeUs();
         boolean applies = switch (missed.kind()) {
             case UNMARKED_STALENESS -> run.plan.timingChecked(); // Marking must work best when servers fail.
-            case UNENTITLED_RESET -> run.plan.timingChecked() && !run.excuses.isOutage(Interval.at(endUs));
+            case UNENTITLED_RESET ->
+                run.plan.timingChecked() && !run.excuses.isResetExcused(run.avatars.get(missed.observerId()), endUs);
             case SECOND_TIER_RATE -> isOverdue(missed, startUs, endUs, DeadlineKind.MAX_SECOND_TIER_AGE_US);
             case CROWD_SUMMARY_RATE -> isOverdue(missed, startUs, endUs, DeadlineKind.MAX_SUMMARY_AGE_US);
             case INPUT_UNACKNOWLEDGED, ACTION_UNANSWERED -> true; // Nothing excuses a miss at the final audit.

@@ -10,6 +10,7 @@ import dev.throng.protocol.node.Rectangle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -18,18 +19,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every reason for which the checker does not judge a wait, or extends its deadline: an untimed run, a
- * deliberate absence, a failure and an outage. docs/guarantees.md lists them, and {@code ExcusesTest} has a violation
+ * deliberate absence, a failure, a zone loss and a mass failure. docs/guarantees.md lists them, and {@code ExcusesTest} has a violation
  * just outside each. An excuse covers a bounded interval, and the rest of a wait that outlasts it is judged.
  */
 final class Excuses {
     /** How long a failure hits an avatar, and by how much it extends the deadline of an answer. */
-    private static final long RECOVERY_US = 2_000_000;
+    static final long RECOVERY_US = 2_000_000;
 
-    /** Every deadline holds again this long after the cause of an overload or an outage has ended (P6). */
+    /** Every deadline holds again this long after the cause of an overload or a mass failure has ended (P6). */
     static final long SETTLING_US = 10_000_000;
 
     private static final long SLOW_RECOVERY_US = 5_000_000;
-    private static final int TOLERATED_FAILURE_COUNT = 2;
+
+    /** How long a zone loss hits every avatar. */
+    static final long ZONE_RECOVERY_US = 5_000_000;
+
+    /** The latency goal holds again this long after a zone loss has started. */
+    private static final long ZONE_SETTLING_US = 30_000_000;
 
     /** A node reports the maximum of its recent past, so a report may describe this much time before the last one. */
     static final long REPORT_MEMORY_US = 5_000_000;
@@ -46,10 +52,15 @@ final class Excuses {
     private final LongSupplier scenarioEndUs;
     private final List<Fault> failures = new ArrayList<>();
 
-    /** From when more than two nodes are stopped or isolated, until {@link #SETTLING_US} after at most two are. */
-    private final List<Interval> outages = new ArrayList<>();
+    private final MassFailures massFailures;
 
-    Excuses(RunPlan plan, AvatarRegistry avatars, PositionHistory positions, LongSupplier scenarioEndUs) {
+    Excuses(
+            RunPlan plan,
+            AvatarRegistry avatars,
+            PositionHistory positions,
+            ZoneMap zones,
+            LongSupplier scenarioEndUs) {
+        massFailures = new MassFailures(zones, plan.timingChecked());
         this.positions = positions;
         this.plan = plan;
         this.avatars = avatars;
@@ -64,28 +75,60 @@ final class Excuses {
             fault.incidentUs = failures.getLast().incidentUs;
         }
         failures.add(fault);
-        if (!isOutageOpen() && exceedsTolerance(fault.startUs)) {
-            outages.add(new Interval(fault.startUs, Interval.OPEN_US));
-        }
+        massFailures.onFailureStarted(fault);
     }
 
     void onFaultEnded(Fault fault) {
-        if (isOutageOpen() && !exceedsTolerance(fault.endUs)) {
-            outages.add(new Interval(outages.removeLast().startUs(), fault.endUs + SETTLING_US));
+        massFailures.onFailureEnded(fault);
+    }
+
+    boolean isMassFailure(Interval interval) {
+        return interval.overlapsAny(massFailures.getIntervals());
+    }
+
+    /** Returns whether a mass failure suspends the deadlines that may depend on any shard. */
+    boolean isSuspended(Interval interval) {
+        return interval.overlapsAny(massFailures.getSuspensions());
+    }
+
+    boolean isZoneSettling(Interval interval) {
+        for (Fault failure : failures) {
+            if (failure.zoneLoss
+                    && interval.endUs() >= failure.startUs
+                    && interval.startUs() < failure.startUs + ZONE_SETTLING_US) {
+                return true;
+            }
         }
+        return false;
     }
 
-    boolean isOutage(Interval interval) {
-        return interval.overlapsAny(outages);
-    }
-
-    /** Returns the part of {@code wait} that is measured: the longest one outside the outages that affect either avatar. */
+    /** Returns the part of {@code wait} that is measured: the longest one in which no mass failure interrupted either avatar. */
     @Nullable
-    Interval removeOutages(Interval wait, Avatar observer, Avatar subject) {
-        return !isOutage(wait)
+    Interval removeInterruptions(Interval wait, Avatar observer, Avatar subject) {
+        return !isMassFailure(wait)
                 ? wait
                 : wait.findLongestPartOutside(
-                        streamOutages(wait, observer, subject).toList());
+                        streamInterruptions(wait, observer, subject).toList());
+    }
+
+    /** Returns the failure in a mass failure that last started before it interrupted {@code avatar} during {@code wait}. */
+    @Nullable
+    Fault findInterruptingFailure(Avatar avatar, Interval wait) {
+        return !isMassFailure(wait)
+                ? null
+                : streamInterruptions(wait, avatar)
+                        .filter(wait::overlaps)
+                        .min(Comparator.comparingLong(Interval::startUs))
+                        .flatMap(interruption -> failures.reversed().stream()
+                                .filter(failure -> failure.startUs <= interruption.startUs() + Run.SECOND_US)
+                                .findFirst())
+                        .orElse(null);
+    }
+
+    /** The frames that would resume a view can be lost with a region next to the avatar, or with the owner of a member. */
+    boolean isResetExcused(Avatar avatar, long resetUs) {
+        Interval reset = Interval.at(resetUs);
+        return isSuspended(reset) || findInterruptingFailure(avatar, reset) != null;
     }
 
     /** Returns whether views of and by {@code avatar} that take all of {@code interval} to establish are required at its end. */
@@ -93,8 +136,7 @@ final class Excuses {
         return plan.timingChecked()
                 && startsInScenario(interval)
                 && !isHit(avatar, interval)
-                && (!isOutage(interval)
-                        || streamOutages(interval, avatar).findAny().isEmpty());
+                && findInterruptingFailure(avatar, interval) == null;
     }
 
     boolean startsInScenario(Interval wait) {
@@ -103,13 +145,13 @@ final class Excuses {
 
     /** Returns whether a state that takes all of {@code interval} to establish is required at its end. */
     boolean isTimed(Interval interval) {
-        return plan.timingChecked() && startsInScenario(interval) && !isOutage(interval);
+        return plan.timingChecked() && startsInScenario(interval) && !isSuspended(interval);
     }
 
     /** Judges the longest part of a wait for a periodic update in which no failure hit either avatar. */
     boolean isUpdateOverdue(Interval wait, long limitUs, Avatar observer, @Nullable Avatar subject) {
         Stream<Hit> hits = Stream.concat(findHits(observer, wait).stream(), findHits(subject, wait).stream());
-        Stream<Interval> affecting = streamOutages(wait, observer, subject == null ? observer : subject);
+        Stream<Interval> affecting = streamInterruptions(wait, observer, subject == null ? observer : subject);
         return isOverdue(wait, limitUs, Stream.concat(affecting, hits.map(Hit::interval)), _ -> false);
     }
 
@@ -119,7 +161,7 @@ final class Excuses {
                 wait,
                 limitUs,
                 Stream.concat(
-                        streamOutages(wait, actor, target, observer),
+                        streamInterruptions(wait, actor, target, observer),
                         Stream.of(actor, observer).flatMap(Excuses::streamAbsences)),
                 part -> isHit(actor, part) || isHit(target, part));
     }
@@ -129,7 +171,7 @@ final class Excuses {
         return isOverdue(
                 wait,
                 limitUs,
-                Stream.concat(outages.stream(), streamAbsences(actor)),
+                Stream.concat(massFailures.getSuspensions().stream(), streamAbsences(actor)),
                 part -> isPlacementHit(actor, destination, part));
     }
 
@@ -138,7 +180,7 @@ final class Excuses {
         return isOverdue(
                 wait,
                 limitUs,
-                Stream.concat(outages.stream(), streamAbsences(actor)),
+                Stream.concat(massFailures.getSuspensions().stream(), streamAbsences(actor)),
                 part -> isHit(actor, part) || isNodeRecovering(part));
     }
 
@@ -147,7 +189,7 @@ final class Excuses {
         return isOverdue(
                 wait,
                 limitUs,
-                outages.stream(),
+                massFailures.getSuspensions().stream(),
                 part -> isRecovering(part, failure -> failure.handledLogins || !failure.servedAreas.isEmpty()));
     }
 
@@ -185,24 +227,25 @@ final class Excuses {
 
     /** Returns whether two members that stood together throughout {@code interval} may still have two owners. */
     boolean isGatheringExcused(Avatar anchor, Avatar member, Interval interval) {
-        return isOutage(interval)
+        return isSuspended(interval)
                 || (plan.timingChecked() ? isHit(anchor, interval) || isHit(member, interval) : isFailing(interval));
     }
 
     /** Returns whether a teleport that is no new entry may be refused, since its destination may have been lost. */
     boolean isRefusalExcused(Avatar actor, Position destination, Interval wait) {
-        return isOutage(wait)
+        return isSuspended(wait)
                 || (plan.timingChecked()
                         ? isNodeRecovering(wait) && isPlacementHit(actor, destination, wait)
                         : isFailing(wait));
     }
 
-    /** Returns whether the client stayed away, or an outage that included its gateway lasted, for all of the session timeout. */
+    /** Returns whether the client stayed away, or a mass failure that included its gateway lasted, for all of the session timeout. */
     boolean isExpiryExcused(Avatar.Login login, long expiredUs) {
         long minAwayUs = Limits.LOGOUT_TIMEOUT_MS * 1000L - Run.SECOND_US;
         long currentUs = Math.max(login.dueUs, login.currentUs);
         return Stream.concat(
-                        outages.stream().filter(outage -> isGatewayLost(login.avatar, outage)),
+                        massFailures.getIntervals().stream()
+                                .filter(massFailure -> isGatewayLost(login.avatar, massFailure)),
                         streamAbsences(login.avatar))
                 .anyMatch(away -> Math.min(away.endUs(), expiredUs) - Math.max(away.startUs(), currentUs) >= minAwayUs);
     }
@@ -212,7 +255,8 @@ final class Excuses {
      * recovered, and no server any for a client that it does not serve and whose first tier it cannot own.
      */
     boolean isStaleMarkExcused(Avatar observer, Interval interval) {
-        return isOutage(interval)
+        return isSuspended(interval)
+                || isZoneSettling(interval)
                 || failures.stream()
                         .filter(failure -> interval.overlaps(
                                 failure.isStop()
@@ -261,7 +305,7 @@ final class Excuses {
 
     /** Returns whether repartition moves may be due to a node that has just failed or returned. */
     boolean isRepartitionExcused(Interval interval) {
-        return isOutage(interval)
+        return isSuspended(interval)
                 || failures.stream()
                         .filter(failure -> !failure.nodeIds.isEmpty())
                         .flatMap(failure -> Stream.of(failure.startUs, failure.endUs))
@@ -269,22 +313,36 @@ final class Excuses {
                                 Interval.at(timeUs).extendBy(SETTLING_US).overlaps(interval));
     }
 
-    /** Judges the longest unexcused part of {@code wait}. A {@code hit} before its deadline extends that by 2 s. */
+    /** Judges the longest unexcused part of {@code wait}. A {@code hit} before its deadline extends that by 2 s, and a zone loss by 5 s. */
     private boolean isOverdue(Interval wait, long limitUs, Stream<Interval> excused, Predicate<Interval> hit) {
         if (!plan.timingChecked() || wait.getDurationUs() <= limitUs || !startsInScenario(wait)) {
             return false;
         }
         Interval part = wait.findLongestPartOutside(excused.toList());
-        return part != null
-                && part.getDurationUs()
-                        > limitUs + (hit.test(Interval.at(part.startUs()).extendBy(limitUs)) ? RECOVERY_US : 0);
+        if (part == null) {
+            return false;
+        }
+        Interval allowed = Interval.at(part.startUs()).extendBy(limitUs);
+        long extensionUs = isRecovering(allowed, failure -> failure.zoneLoss)
+                ? ZONE_RECOVERY_US
+                : hit.test(allowed) ? RECOVERY_US : 0;
+        return part.getDurationUs() > limitUs + extensionUs;
     }
 
-    /** Returns the outages that affect one of {@code participants} during {@code wait}. */
-    private Stream<Interval> streamOutages(Interval wait, Avatar... participants) {
-        return outages.stream()
-                .filter(outage -> outage.overlaps(wait)
-                        && Arrays.stream(participants).anyMatch(avatar -> isAffected(avatar, outage, wait)));
+    /**
+     * Returns the intervals in which a mass failure that overlaps {@code wait} interrupted one of {@code participants}. That
+     * takes a cause, {@link #isAffected}. Beyond the failover it also takes evidence: a stall that the avatar's own client saw.
+     */
+    private Stream<Interval> streamInterruptions(Interval wait, Avatar... participants) {
+        return massFailures.getIntervals().stream()
+                .filter(wait::overlaps)
+                .flatMap(massFailure -> Arrays.stream(participants)
+                        .filter(avatar -> isAffected(avatar, massFailure, wait))
+                        .flatMap(avatar -> Stream.concat(
+                                failures.stream().map(Excuses::getRecoveryInterval),
+                                avatar.stalls.stream().map(stall -> stall.extendBy(SETTLING_US))))
+                        .filter(massFailure::overlaps)
+                        .map(massFailure::intersect));
     }
 
     private static Stream<Interval> streamAbsences(Avatar avatar) {
@@ -339,26 +397,27 @@ final class Excuses {
         return areas.stream().anyMatch(new Rectangle(x, y, x + 1, y + 1).expand(radius)::intersects);
     }
 
-    /** An outage affects an avatar that lost its gateway, or that is in or next to a region that lost its leader or quorum. */
-    private boolean isAffected(Avatar avatar, Interval outage, Interval wait) {
+    /** A mass failure affects an avatar that lost its gateway, or that is in or next to a region that lost its leader or quorum. */
+    private boolean isAffected(Avatar avatar, Interval massFailure, Interval wait) {
         List<Integer> regionIds =
                 List.of(avatar.findRegionId(wait.startUs()), avatar.findRegionId(wait.endUs() + Run.SECOND_US));
         return failures.stream()
                 .filter(failure ->
-                        failure.startUs <= wait.endUs() && failure.getInterval().overlaps(outage))
-                .anyMatch(failure -> avatar.wasServedBy(failure.serverIds, new Interval(outage.startUs(), wait.endUs()))
-                        || (failure.startUs >= outage.startUs()
-                                && (!failure.intactRegionIds.containsAll(regionIds)
-                                        || isNear(
-                                                failure.impairedAreas,
-                                                avatar,
-                                                ViewCheck.VIEW_RADIUS,
-                                                Interval.at(wait.startUs())))));
+                        failure.startUs <= wait.endUs() && failure.getInterval().overlaps(massFailure))
+                .anyMatch(failure ->
+                        avatar.wasServedBy(failure.serverIds, new Interval(massFailure.startUs(), wait.endUs()))
+                                || (failure.startUs >= massFailure.startUs()
+                                        && (!failure.intactRegionIds.containsAll(regionIds)
+                                                || isNear(
+                                                        failure.impairedAreas,
+                                                        avatar,
+                                                        ViewCheck.VIEW_RADIUS,
+                                                        Interval.at(wait.startUs())))));
     }
 
-    private boolean isGatewayLost(Avatar avatar, Interval interval) {
+    boolean isGatewayLost(Avatar avatar, Interval interval) {
         return failures.stream()
-                .anyMatch(failure -> isStopOrIsolation(failure)
+                .anyMatch(failure -> failure.isStopOrIsolation()
                         && failure.getInterval().overlaps(interval)
                         && avatar.wasServedBy(failure.serverIds, failure.getInterval()));
     }
@@ -398,8 +457,11 @@ final class Excuses {
         return hits;
     }
 
-    /** A failure hits the avatars whose owner or gateway it affects, and those on their way to one of its regions. */
+    /** A failure hits the avatars whose owner or gateway it affects, and those on their way to one of its regions. A zone loss hits all. */
     private static boolean isHitAtStart(Fault failure, List<Route> routes) {
+        if (failure.zoneLoss) {
+            return true;
+        }
         long recoveredUs = getRecoveryInterval(failure).endUs();
         for (Route route : routes.reversed()) {
             boolean affected = failure.regionIds.contains(route.regionId())
@@ -424,7 +486,11 @@ final class Excuses {
     }
 
     static Interval getRecoveryInterval(Fault failure) {
-        return Interval.at(failure.startUs).extendBy(failure.effect == Effect.SLOWED ? SLOW_RECOVERY_US : RECOVERY_US);
+        return Interval.at(failure.startUs)
+                .extendBy(
+                        failure.zoneLoss
+                                ? ZONE_RECOVERY_US
+                                : failure.effect == Effect.SLOWED ? SLOW_RECOVERY_US : RECOVERY_US);
     }
 
     /** A restarted node must catch up before it votes. The ends of a cut link are healthy once they have a relay. */
@@ -434,22 +500,5 @@ final class Excuses {
             case LINK_CUT -> getRecoveryInterval(failure);
             default -> failure.getInterval().extendBy(RECOVERY_US);
         };
-    }
-
-    private static boolean isStopOrIsolation(Fault failure) {
-        return failure.isStop() || failure.effect == Effect.ISOLATED;
-    }
-
-    private boolean exceedsTolerance(long timeUs) {
-        return failures.stream()
-                        .filter(failure -> isStopOrIsolation(failure) && failure.endUs > timeUs)
-                        .flatMap(failure -> failure.nodeIds.stream())
-                        .distinct()
-                        .count()
-                > TOLERATED_FAILURE_COUNT;
-    }
-
-    private boolean isOutageOpen() {
-        return !outages.isEmpty() && outages.getLast().endUs() == Interval.OPEN_US;
     }
 }

@@ -49,6 +49,12 @@ final class Fault {
     /** Whether a server may have taken sessions or led a home shard. */
     boolean handledLogins;
 
+    /** Whether every shard certainly kept a quorum despite this and all concurrent failures. */
+    boolean quorumsKept;
+
+    /** Whether the failure is part of the loss of one zone; see {@link MassFailures}. */
+    boolean zoneLoss;
+
     /** The start of the first failure that is simultaneous with this one. */
     long incidentUs;
 
@@ -77,6 +83,10 @@ final class Fault {
     /** Returns whether the fault's nodes can commit nothing while it lasts. */
     boolean preventsCommits() {
         return isStop() || kind == FaultKind.PARTITION || kind == FaultKind.PARTITION_ONE_WAY;
+    }
+
+    boolean isStopOrIsolation() {
+        return isStop() || effect == Effect.ISOLATED;
     }
 
     boolean isStop() {

@@ -214,6 +214,7 @@ final class FaultSchedule {
                 .filter(other -> other.effect != Fault.Effect.NONE && other.endUs > fault.startUs)
                 .flatMap(other -> other.nodeIds.stream())
                 .toList();
+        fault.quorumsKept = replicas.keepsAllQuorums(failedNodeIds);
         fault.intactRegionIds.addAll(replicas.findIntactShardIds(failedNodeIds));
         fault.impairedAreas.addAll(fault.areas);
         reports.values().stream()

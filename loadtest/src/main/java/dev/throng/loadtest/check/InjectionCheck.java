@@ -78,17 +78,22 @@ final class InjectionCheck implements Check {
                                     "the scenario's fault %s at %.1f s was not injected into %s servers for %.1f s",
                                     listed.kind(),
                                     listed.startMs() / 1e3,
-                                    listed.serverCount() == RunPlan.Fault.ALL_NODES ? "all" : listed.serverCount(),
+                                    switch (listed.serverCount()) {
+                                        case RunPlan.Fault.ALL_NODES -> "all";
+                                        case RunPlan.Fault.WHOLE_ZONE -> "all of a zone's";
+                                        default -> listed.serverCount();
+                                    },
                                     listed.durationMs() / 1e3));
         }
     }
 
-    /** Without status samples a spare node is unknown, so only an outage, which excuses deadlines, needs known servers. */
+    /** Without status samples a spare node is unknown, so only a mass failure, which excuses deadlines, needs known servers. */
     private void checkServersExist(Fault fault) {
         List<Integer> unknownIds = fault.serverIds.stream()
                 .filter(serverId -> !knownServerIds.contains(serverId))
                 .toList();
-        if (!unknownIds.isEmpty() && (!processesByServerId.isEmpty() || run.excuses.isOutage(fault.getInterval()))) {
+        if (!unknownIds.isEmpty()
+                && (!processesByServerId.isEmpty() || run.excuses.isMassFailure(fault.getInterval()))) {
             run.findings.reportLoadMissed(
                     "the fault %s at %.1f s names servers %s, which no status sample or client has seen; check the identifiers and --admin",
                     fault.kind, fault.startUs / 1e6, unknownIds);
@@ -132,9 +137,12 @@ final class InjectionCheck implements Check {
     private boolean isInjectionOf(RunPlan.Fault listed, Fault fault) {
         return fault.kind == listed.kind()
                 && Math.abs(fault.startUs - listed.startMs() * 1000) <= MAX_START_ERROR_US
-                && (listed.serverCount() == RunPlan.Fault.ALL_NODES
-                        ? coversAllNodes(fault)
-                        : fault.serverIds.stream().distinct().count() >= listed.serverCount())
+                && switch (listed.serverCount()) {
+                    case RunPlan.Fault.ALL_NODES -> coversAllNodes(fault);
+                    case RunPlan.Fault.WHOLE_ZONE ->
+                        run.zones.isEmpty() || run.zones.countCoveredZones(fault.serverIds) > 0;
+                    default -> fault.serverIds.stream().distinct().count() >= listed.serverCount();
+                }
                 && fault.getInterval().getDurationUs() >= (long) (MIN_DURATION_FRACTION * listed.durationMs() * 1000);
     }
 

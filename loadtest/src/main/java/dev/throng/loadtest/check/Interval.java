@@ -25,6 +25,11 @@ record Interval(long startUs, long endUs) {
         return startUs <= other.endUs && endUs >= other.startUs;
     }
 
+    /** Returns the common part of two intervals that overlap. */
+    Interval intersect(Interval other) {
+        return new Interval(Math.max(startUs, other.startUs), Math.min(endUs, other.endUs));
+    }
+
     boolean overlapsAny(List<Interval> others) {
         for (Interval other : others) {
             if (overlaps(other)) {

@@ -5,6 +5,7 @@ import dev.throng.loadtest.history.HistoryRecord.Activity;
 import dev.throng.loadtest.history.HistoryRecord.LatencySample;
 import dev.throng.loadtest.history.Promise;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 import org.agrona.collections.Int2IntCounterMap;
@@ -52,6 +53,11 @@ final class LatencyCheck implements Check {
 
     boolean hasSamples() {
         return overall.hasSamples();
+    }
+
+    /** Returns the start of the first judged 10 s without a sample, if there is one. */
+    OptionalInt findUnsampledSecond() {
+        return overall.findUnsampledSecond();
     }
 
     Report.Latency getLatency() {
@@ -109,6 +115,8 @@ final class LatencyCheck implements Check {
                 recordUnlessHit(
                         handoff, avatar, avatar, entry.timeUs() - route.handoffDelayUs(), route.handoffDelayUs());
             }
+            case HistoryRecord.SessionEnded ended ->
+                onSessionEnded(run.avatars.getLogin(entry, ended.sessionId()).avatar, entry.timeUs());
             default -> {}
         }
     }
@@ -147,12 +155,12 @@ final class LatencyCheck implements Check {
         Avatar observer = run.avatars.get(sample.observerId());
         Avatar subject = run.avatars.get(sample.subjectId());
         long endUs = dueUs + sample.latencyUs();
-        Interval wait = run.excuses.removeOutages(new Interval(dueUs, endUs), observer, subject);
+        Interval wait = run.excuses.removeInterruptions(new Interval(dueUs, endUs), observer, subject);
         if (wait == null || !(sample.related() || isRequired(observer, subject, sample.pinned(), dueUs, endUs))) {
             return;
         }
-        boolean subjectHit = recovery.tryRecord(subject, wait);
-        if (recovery.tryRecord(observer, wait) || subjectHit) {
+        boolean subjectHit = recovery.tryRecord(subject, observer, wait);
+        if (recovery.tryRecord(observer, subject, wait) || subjectHit) {
             return;
         }
         run.countEvidence("latencySamples", 1);
@@ -187,8 +195,10 @@ final class LatencyCheck implements Check {
 
     /** A bot records only the oldest input of a stall, so its wait also stands for those of the later inputs. */
     private void onInputDelay(Avatar avatar, long dueUs, long delayUs) {
-        Interval wait = run.excuses.removeOutages(new Interval(dueUs, dueUs + delayUs), avatar, avatar);
-        if (wait == null || recovery.tryRecord(avatar, wait)) {
+        var wholeWait = new Interval(dueUs, dueUs + delayUs);
+        recovery.recordInputWait(avatar, wholeWait);
+        Interval wait = run.excuses.removeInterruptions(wholeWait, avatar, avatar);
+        if (wait == null || recovery.tryRecord(avatar, avatar, wait)) {
             return;
         }
         run.series.raise(Metric.MAX_INPUT_DELAY_MS, wait.startUs(), wait.getDurationUs() / 1e3);
@@ -210,8 +220,17 @@ final class LatencyCheck implements Check {
         }
     }
 
+    /** An input that is never acknowledged has waited since its client was last up to date. */
+    private void onSessionEnded(Avatar avatar, long endUs) {
+        avatar.stalls.stream()
+                .filter(stall -> stall.endUs() == endUs
+                        && !run.excuses.isAbsent(avatar, Interval.at(stall.startUs() + Run.SECOND_US)))
+                .forEach(stall ->
+                        recovery.recordInputWait(avatar, new Interval(stall.startUs() + Activity.SLOT_US, endUs)));
+    }
+
     private void recordUnlessHit(WindowedLatency latency, Avatar observer, Avatar subject, long dueUs, long latencyUs) {
-        Interval wait = run.excuses.removeOutages(new Interval(dueUs, dueUs + latencyUs), observer, subject);
+        Interval wait = run.excuses.removeInterruptions(new Interval(dueUs, dueUs + latencyUs), observer, subject);
         if (wait != null && !run.excuses.isHit(observer, wait) && !run.excuses.isHit(subject, wait)) {
             latency.record(wait.startUs(), wait.getDurationUs(), 1);
         }

@@ -38,7 +38,7 @@ final class OverloadCheck implements Check {
         var aftermath = new Interval(fault.endUs + 1, fault.endUs + 2 * Excuses.SETTLING_US);
         int endedSecond = (int) Math.ceilDiv(fault.endUs, Run.SECOND_US);
         return run.faults.getAll().stream().noneMatch(other -> aftermath.overlaps(Interval.at(other.startUs)))
-                && (run.excuses.isOutage(Interval.at(fault.endUs)) || hasMiss(endedSecond))
+                && (run.excuses.isSuspended(Interval.at(fault.endUs)) || hasMiss(endedSecond))
                 && hasMiss(endedSecond + SETTLING_SECONDS);
     }
 
@@ -47,6 +47,8 @@ final class OverloadCheck implements Check {
         int endSecond = startSecond + WindowedLatency.WINDOW_SECONDS;
         return run.series.sum(Metric.VIOLATIONS, startSecond, Math.min(endSecond, run.endSecond)) > 0
                 || (endSecond <= run.endSecond
+                        && !run.excuses.isZoneSettling(
+                                new Interval(startSecond * Run.SECOND_US, endSecond * Run.SECOND_US))
                         && run.series.findMax(Metric.WINDOW_P99_MS, endSecond - 1, endSecond) > latency.getGoalMs());
     }
 }

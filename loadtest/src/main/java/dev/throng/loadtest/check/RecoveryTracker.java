@@ -1,6 +1,7 @@
 package dev.throng.loadtest.check;
 
 import dev.throng.loadtest.history.Promise;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -10,50 +11,90 @@ import org.HdrHistogram.Histogram;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Checks recovery (P5). A hit avatar's recovery time is its longest wait that overlaps the hit: for an
- * acknowledgement, as an observer, or as seen by others. Each set of simultaneous faults is judged by itself.
+ * Checks recovery (P5, zones) and lists the outages. A hit avatar's recovery time is its longest wait that overlaps the
+ * hit: for an acknowledgement, as an observer, or as seen by others. Each set of simultaneous faults is judged by itself.
  */
 final class RecoveryTracker {
-    private static final double MAX_P99_MS = 500;
-    private static final double MAX_MS = 2_000;
+    private static final long MAX_P99_US = 500_000;
+    private static final long MAX_ZONE_P99_US = 2_000_000;
+
+    /** The waits that one set of simultaneous faults caused. Each map has an avatar's longest one. */
+    private static final class Incident {
+        final Long2LongHashMap waitsUs = new Long2LongHashMap(-1);
+
+        /** The waits, or their parts, that no mass failure exempts from the limits. */
+        final Long2LongHashMap limitedWaitsUs = new Long2LongHashMap(-1);
+
+        /** The limited waits in which neither the observer nor the subject lost its gateway. */
+        final Long2LongHashMap survivorWaitsUs = new Long2LongHashMap(-1);
+
+        /** The waits for an acknowledgement that outlasted a failover. */
+        final Long2LongHashMap outageWaitsUs = new Long2LongHashMap(-1);
+
+        boolean zoneLoss;
+
+        long getMaxRecoveryUs() {
+            return zoneLoss ? Excuses.ZONE_RECOVERY_US : Excuses.RECOVERY_US;
+        }
+    }
 
     private final Run run;
-
-    /** By the start of an incident, the longest wait of each hit avatar. */
-    private final Map<Long, Long2LongHashMap> waitsUs = new TreeMap<>();
+    private final Map<Long, Incident> incidentsByStartUs = new TreeMap<>();
 
     RecoveryTracker(Run run) {
         this.run = run;
     }
 
-    /** Records a wait and returns true if a fault hit the avatar. */
-    boolean tryRecord(Avatar avatar, Interval wait) {
+    /** Records a wait that no mass failure interrupted, and returns true if a fault hit the avatar. */
+    boolean tryRecord(Avatar avatar, Avatar otherParty, Interval wait) {
         Fault failure = run.excuses.findRecoveringFailure(avatar, wait);
         if (failure == null) {
             return false;
         }
-        run.series.raise(Metric.MAX_RECOVERY_MS, wait.startUs(), wait.getDurationUs() / 1e3);
+        Incident incident = recordWait(failure, avatar, wait);
         if (run.excuses.startsInScenario(wait)) {
-            Long2LongHashMap waits = waitsUs.computeIfAbsent(failure.incidentUs, _ -> new Long2LongHashMap(-1));
-            waits.put(avatar.id, Math.max(wait.getDurationUs(), waits.get(avatar.id)));
+            raiseWait(incident.limitedWaitsUs, avatar, wait);
+            Interval recovery = Excuses.getRecoveryInterval(failure);
+            if (failure.zoneLoss
+                    && !run.excuses.isGatewayLost(avatar, recovery)
+                    && !run.excuses.isGatewayLost(otherParty, recovery)) {
+                raiseWait(incident.survivorWaitsUs, avatar, wait);
+            }
         }
         return true;
     }
 
+    /** Records the whole of a wait for an acknowledgement, if a failure caused it. One that outlasts a failover is an outage. */
+    void recordInputWait(Avatar avatar, Interval wait) {
+        Fault failure = run.excuses.findInterruptingFailure(avatar, wait);
+        failure = failure != null ? failure : run.excuses.findRecoveringFailure(avatar, wait);
+        if (failure != null) {
+            Incident incident = recordWait(failure, avatar, wait);
+            if (run.plan.timingChecked() && wait.getDurationUs() > incident.getMaxRecoveryUs() + run.getRoundTripUs()) {
+                raiseWait(incident.outageWaitsUs, avatar, wait);
+            }
+        }
+    }
+
     void checkLimits() {
-        waitsUs.forEach((incidentUs, waits) -> {
+        incidentsByStartUs.forEach((startUs, incident) -> {
+            Long2LongHashMap waits = incident.limitedWaitsUs;
             Report.Distribution recovery = getDistribution(waits);
-            int allowanceMs = run.plan.clientRoundTripMs();
-            if (run.plan.timingChecked()
-                    && (recovery.p99() > MAX_P99_MS + allowanceMs || recovery.max() > MAX_MS + allowanceMs)) {
+            double p99Ms = incident.zoneLoss
+                    ? getDistribution(incident.survivorWaitsUs).p99()
+                    : recovery.p99();
+            if (p99Ms > ((incident.zoneLoss ? MAX_ZONE_P99_US : MAX_P99_US) + run.getRoundTripUs()) / 1e3
+                    || recovery.max() > (incident.getMaxRecoveryUs() + run.getRoundTripUs()) / 1e3) {
                 long slowestId = Collections.max(
                         waits.keySet(), Comparator.comparingLong((Long id) -> waits.get(id.longValue())));
                 run.findings.reportTiming(
                         Promise.P5,
-                        incidentUs,
-                        "the %d avatars that a fault hit resumed in %.0f ms (p99), avatar %d in %.0f ms; the limits are 500 ms and 2 s",
+                        startUs,
+                        incident.zoneLoss
+                                ? "of the %d avatars that a zone loss hit, those of surviving gateways resumed in %.0f ms (p99), and avatar %d in %.0f ms; the limits are 2 s and 5 s"
+                                : "the %d avatars that a fault hit resumed in %.0f ms (p99), avatar %d in %.0f ms; the limits are 500 ms and 2 s",
                         waits.size(),
-                        recovery.p99(),
+                        p99Ms,
                         slowestId,
                         recovery.max());
             }
@@ -61,8 +102,8 @@ final class RecoveryTracker {
     }
 
     Report.Distribution getWorstDistribution() {
-        return waitsUs.values().stream()
-                .map(RecoveryTracker::getDistribution)
+        return incidentsByStartUs.values().stream()
+                .map(incident -> getDistribution(incident.waitsUs))
                 .reduce(
                         new Report.Distribution(0, 0, 0),
                         (first, second) -> new Report.Distribution(
@@ -71,20 +112,46 @@ final class RecoveryTracker {
                                 Math.max(first.max(), second.max())));
     }
 
+    List<Report.Outage> listOutages() {
+        var outages = new ArrayList<Report.Outage>();
+        incidentsByStartUs.forEach((startUs, incident) -> {
+            if (!incident.outageWaitsUs.isEmpty()) {
+                outages.add(new Report.Outage(
+                        startUs / 1e6, incident.outageWaitsUs.size(), incident.outageWaitsUs.maxValue() / 1e6));
+            }
+        });
+        return outages;
+    }
+
     List<Report.Fault> getFaults() {
         return run.faults.getAll().stream()
-                .map(fault -> new Report.Fault(
-                        fault.startUs / 1e6,
-                        fault.kind,
-                        fault.serverIds,
-                        run.excuses.isOutage(Interval.at(fault.startUs)),
-                        getWaitsUs(fault.incidentUs).size(),
-                        getDistribution(getWaitsUs(fault.incidentUs))))
+                .map(fault -> {
+                    Incident incident = incidentsByStartUs.getOrDefault(fault.incidentUs, new Incident());
+                    return new Report.Fault(
+                            fault.startUs / 1e6,
+                            fault.kind,
+                            fault.serverIds,
+                            fault.zoneLoss,
+                            run.excuses.isMassFailure(Interval.at(fault.startUs)),
+                            !incident.outageWaitsUs.isEmpty(),
+                            incident.waitsUs.size(),
+                            getDistribution(incident.waitsUs));
+                })
                 .toList();
     }
 
-    private Long2LongHashMap getWaitsUs(long incidentUs) {
-        return waitsUs.getOrDefault(incidentUs, new Long2LongHashMap(-1));
+    private Incident recordWait(Fault failure, Avatar avatar, Interval wait) {
+        run.series.raise(Metric.MAX_RECOVERY_MS, wait.startUs(), wait.getDurationUs() / 1e3);
+        Incident incident = incidentsByStartUs.computeIfAbsent(failure.incidentUs, _ -> new Incident());
+        incident.zoneLoss |= failure.zoneLoss;
+        if (run.excuses.startsInScenario(wait)) {
+            raiseWait(incident.waitsUs, avatar, wait);
+        }
+        return incident;
+    }
+
+    private static void raiseWait(Long2LongHashMap waitsUs, Avatar avatar, Interval wait) {
+        waitsUs.put(avatar.id, Math.max(wait.getDurationUs(), waitsUs.get(avatar.id)));
     }
 
     private static Report.Distribution getDistribution(Long2LongHashMap waits) {

@@ -39,12 +39,22 @@ final class ReplicaMap {
         return shardsById.values().stream()
                 .filter(shard -> !failedNodeIds.contains(shard.leaderNodeId))
                 .map(Shard::replicas)
-                .filter(replicas -> replicas.healthyNodeIds().stream()
-                                .filter(nodeId -> !failedNodeIds.contains(nodeId))
-                                .count()
-                        >= QUORUM_SIZE)
+                .filter(replicas -> hasQuorum(replicas, failedNodeIds))
                 .map(ReplicaSet::shardId)
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns whether every shard certainly keeps a quorum without {@code failedNodeIds}. */
+    boolean keepsAllQuorums(Collection<Integer> failedNodeIds) {
+        return sampledNodeIds.containsAll(failedNodeIds)
+                && shardsById.values().stream().allMatch(shard -> hasQuorum(shard.replicas, failedNodeIds));
+    }
+
+    private static boolean hasQuorum(ReplicaSet replicas, Collection<Integer> failedNodeIds) {
+        return replicas.healthyNodeIds().stream()
+                        .filter(nodeId -> !failedNodeIds.contains(nodeId))
+                        .count()
+                >= QUORUM_SIZE;
     }
 
     /** Returns the nodes that certainly share no shard with {@code failedNodeIds}. */

@@ -45,6 +45,7 @@ public record Report(
         double maxTickMs,
         double maxNeighbourSkewMs,
         Distribution recoveryMs,
+        List<Outage> outages,
         Distribution loginMs,
         Distribution teleportMs,
         Distribution loginToViewMs,
@@ -130,11 +131,16 @@ public record Report(
     /** A leaf of the split tree, and the avatars that stood in it, as their clients knew it. */
     public record Leaf(int nodeId, Rectangle bounds, int avatars) {}
 
+    /** The avatars that the faults at {@code atSeconds} froze for longer than a failover, and their longest wait. */
+    public record Outage(double atSeconds, int avatarCount, double seconds) {}
+
     /** An injected fault. Faults that start within 2 s of each other share their recovery figures. */
     public record Fault(
             double atSeconds,
             FaultKind kind,
             List<Integer> nodeIds,
+            boolean zoneLoss,
+            boolean massFailure,
             boolean outage,
             int hitAvatars,
             Distribution recoveryMs) {}
@@ -218,12 +224,18 @@ public record Report(
                     recoveryMs.max,
                     faults.size()));
         }
+        outages.forEach(outage -> lines.add(String.format(
+                Locale.ROOT,
+                "outage      the faults at %.1f s froze %d avatars for up to %.1f s; the latency may not be quoted",
+                outage.atSeconds,
+                outage.avatarCount,
+                outage.seconds)));
         faults.stream()
-                .filter(Fault::outage)
+                .filter(Fault::massFailure)
                 .findFirst()
                 .ifPresent(fault -> lines.add(String.format(
                         Locale.ROOT,
-                        "outage      more than two nodes had failed at %.1f s, so deadlines were suspended for a time",
+                        "failures    more than two nodes had failed at %.1f s, so recovery had no deadline",
                         fault.atSeconds())));
         unchecked.keySet().stream()
                 .collect(Collectors.groupingBy(

@@ -23,6 +23,7 @@ final class Run {
     final AvatarRegistry avatars = new AvatarRegistry(series);
     final GroundObjects objects = new GroundObjects();
     final PositionHistory positions = new PositionHistory(avatars);
+    final ZoneMap zones = new ZoneMap();
     final Excuses excuses;
     final FaultSchedule faults;
 
@@ -41,7 +42,7 @@ final class Run {
         this.plan = plan;
         firstJudgedSecond = (int) Math.ceilDiv(plan.warmupMs(), 1000);
         endSecond = (int) Math.ceilDiv(plan.durationMs(), 1000);
-        excuses = new Excuses(plan, avatars, positions, () -> endSecond * SECOND_US);
+        excuses = new Excuses(plan, avatars, positions, zones, () -> endSecond * SECOND_US);
         faults = new FaultSchedule(avatars, excuses);
     }
 
@@ -53,6 +54,9 @@ final class Run {
         if (entry.record() instanceof HistoryRecord.StopScheduled(long endUs) && endUs < plan.durationMs() * 1000) {
             endSecond = Math.min(endSecond, toSecond(entry.toRunTimeUs(endUs)));
             stopped = true;
+        }
+        if (entry.record() instanceof HistoryRecord.NodeZone node) {
+            zones.learn(node);
         }
         avatars.learn(entry);
         objects.learn(entry);
@@ -85,6 +89,12 @@ final class Run {
 
     boolean isJudgedSecond(int second) {
         return second >= firstJudgedSecond && second < endSecond;
+    }
+
+    /** Returns whether the latency of the inputs that were due in {@code second} counts toward the goal. */
+    boolean isLatencyJudged(int second) {
+        return isJudgedSecond(second)
+                && !excuses.isZoneSettling(new Interval(second * SECOND_US, (second + 1) * SECOND_US - 1));
     }
 
     /** Returns the allowance for the two client network legs. */

@@ -94,7 +94,7 @@ final class VenueTracker {
             return;
         }
 
-        boolean overdue = !run.excuses.isOutage(Interval.at(timeUs))
+        boolean overdue = !run.excuses.isSuspended(Interval.at(timeUs))
                 && emptySecondCount++ >= MAX_RELEASE_SECONDS
                 && run.excuses.isTimed(Interval.at(timeUs));
         if (overdue) {

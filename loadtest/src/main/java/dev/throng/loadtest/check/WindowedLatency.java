@@ -1,5 +1,7 @@
 package dev.throng.loadtest.check;
 
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -14,6 +16,10 @@ final class WindowedLatency {
     private int closedSecond = -1;
     private double worstWindowP99Ms;
     private int worstWindowStartSecond;
+    private OptionalInt unsampledSecond = OptionalInt.empty();
+
+    /** The judged seconds in a row that end with {@link #closedSecond}. */
+    private int judgedSecondCount;
 
     WindowedLatency(Run run) {
         this.run = run;
@@ -35,9 +41,9 @@ final class WindowedLatency {
     void record(long dueUs, long latencyUs, long weight) {
         int dueSecond = Run.toSecond(dueUs);
         int second = Math.max(closedSecond + 1, dueSecond);
-        if (run.isJudgedSecond(second) == run.isJudgedSecond(dueSecond)) {
+        if (run.isLatencyJudged(second) == run.isLatencyJudged(dueSecond)) {
             getSecond(second).recordValueWithCount(Math.max(0, latencyUs), weight);
-        } else if (run.isJudgedSecond(dueSecond)) {
+        } else if (run.isLatencyJudged(dueSecond)) {
             totalUs.recordValueWithCount(Math.max(0, latencyUs), weight);
         }
     }
@@ -55,15 +61,12 @@ final class WindowedLatency {
             windowUs.subtract(expired);
         }
         windowUs.add(histogram);
-        if (run.isJudgedSecond(second)) {
+        judgedSecondCount = run.isLatencyJudged(second) ? judgedSecondCount + 1 : 0;
+        if (judgedSecondCount > 0) {
             totalUs.add(histogram);
-            boolean wholeWindow = second - WINDOW_SECONDS + 1 >= run.firstJudgedSecond;
-            if (wholeWindow || second == run.endSecond - 1) {
-                double p99Ms = wholeWindow ? getWindowP99Ms() : getPercentileMs(99);
-                if (p99Ms > worstWindowP99Ms) {
-                    worstWindowP99Ms = p99Ms;
-                    worstWindowStartSecond = Math.max(run.firstJudgedSecond, second - WINDOW_SECONDS + 1);
-                }
+            // A judged interval that is shorter than a window is one window.
+            if (judgedSecondCount >= WINDOW_SECONDS || !run.isLatencyJudged(second + 1)) {
+                judgeWindow(second + 1 - Math.min(judgedSecondCount, WINDOW_SECONDS), second + 1);
             }
         }
         return histogram;
@@ -87,6 +90,25 @@ final class WindowedLatency {
 
     boolean hasSamples() {
         return totalUs.getTotalCount() > 0;
+    }
+
+    OptionalInt findUnsampledSecond() {
+        return unsampledSecond;
+    }
+
+    private void judgeWindow(int startSecond, int endSecond) {
+        Histogram samples = windowUs;
+        if (endSecond - startSecond < WINDOW_SECONDS) {
+            samples = new Histogram(3);
+            IntStream.range(startSecond, endSecond).mapToObj(this::getSecond).forEach(samples::add);
+        } else if (samples.getTotalCount() == 0 && unsampledSecond.isEmpty()) {
+            unsampledSecond = OptionalInt.of(startSecond);
+        }
+        double p99Ms = getPercentileMs(samples, 99);
+        if (p99Ms > worstWindowP99Ms) {
+            worstWindowP99Ms = p99Ms;
+            worstWindowStartSecond = startSecond;
+        }
     }
 
     private Histogram getSecond(int second) {

@@ -94,6 +94,10 @@ public sealed interface HistoryRecord {
     @Tag(152)
     record ServerFanOut(int serverId, long mirroredAvatarCount, long bytesAcrossZones) implements HistoryRecord {}
 
+    /** The availability zone of a node that has one. */
+    @Tag(153)
+    record NodeZone(int nodeId, String zone) implements HistoryRecord {}
+
     /** The CPUs of a server. Servers with one {@code host} share a machine. */
     @Tag(52)
     record ServerCpus(int serverId, String host, CpuAllocation cpus) implements HistoryRecord {}

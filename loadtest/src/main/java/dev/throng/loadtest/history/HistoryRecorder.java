@@ -95,6 +95,10 @@ public final class HistoryRecorder implements AutoCloseable {
 
     /** Records a node's status; {@code cpuSeconds} is the total of its current process. Call it about every second. */
     public void recordServerStatus(WorldStatus status, double cpuSeconds, long residentBytes) {
+        if (status.node().hasZone()) {
+            append(new HistoryRecord.NodeZone(
+                    status.node().nodeId(), status.node().zone()));
+        }
         Map<String, Long> totals = status.counters();
         append(new ServerSample(
                 status.node().nodeId(),

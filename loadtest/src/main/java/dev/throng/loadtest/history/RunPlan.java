@@ -38,6 +38,9 @@ public record RunPlan(
     public record Fault(long startMs, FaultKind kind, int serverCount, long durationMs) {
         /** The {@code serverCount} of a fault of every node. */
         public static final int ALL_NODES = 0;
+
+        /** The {@code serverCount} of a fault of every node in a zone. */
+        public static final int WHOLE_ZONE = -1;
     }
 
     /** An area that a crowd may fill and leave. */

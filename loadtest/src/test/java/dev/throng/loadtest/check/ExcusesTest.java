@@ -39,7 +39,7 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     @Test
-    void rejectsClusterThatHangsAfterBriefOutage() {
+    void rejectsClusterThatHangsAfterBriefMassFailure() {
         run.durationSeconds = 95;
         run.injectFault(FaultKind.KILL, 10_000, 500_000, 5);
         run.injectFault(FaultKind.PAUSE, 42_000, 42_100, 3, 4);
@@ -51,7 +51,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void outageExcusesNothingAtFinalAudit(boolean timingChecked) {
+    void massFailureExcusesNothingAtFinalAudit(boolean timingChecked) {
         run.timingChecked = timingChecked;
         run.injectFault(FaultKind.POWER_CUT, 10_000, 500_000, 1, 2, 3, 4, 5);
         run.doctor = (delivery, version) -> delivery.tick() >= 200 ? null : version;
@@ -76,7 +76,7 @@ class ExcusesTest extends SyntheticRunTestBase {
     @ParameterizedTest
     @CsvSource({"5000, 16450, false", "5000, 16550, true", "16050, 16650, true", "4550, 9000, false", "4450, 9000, true"
     })
-    void outageLastsUntilTenSecondsAfterAtMostTwoNodesAreFailed(int startMs, int endMs, boolean violated) {
+    void massFailureLastsUntilTenSecondsAfterAtMostTwoNodesAreFailed(int startMs, int endMs, boolean violated) {
         run.injectFault(FaultKind.KILL, 3_000, 500_000, 4, 5);
         run.injectFault(FaultKind.KILL, 5_000, 6_000, 3);
         stallAvatar(1, startMs, endMs);
@@ -85,7 +85,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"KILL, 3900, false", "KILL, 4100, true", "PAUSE, 3900, false", "PAUSE, 4100, true"})
-    void returnedNodesDoNotCountTowardOutage(FaultKind kind, int thirdFailureMs, boolean violated) {
+    void returnedNodesDoNotCountTowardMassFailure(FaultKind kind, int thirdFailureMs, boolean violated) {
         run.injectFault(kind, 3_000, 4_000, 4, 5);
         run.injectFault(FaultKind.KILL, thirdFailureMs, 500_000, 3);
         stallAvatar(1, thirdFailureMs, thirdFailureMs + 3_000);
@@ -94,7 +94,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @EnumSource(names = {"CUT_LINK", "SLOW_CPU", "SLOW_NETWORK", "CLOCK_SKEW", "DRAIN", "RESTART"})
-    void onlyStoppedOrIsolatedNodesCountTowardOutage(FaultKind kind) {
+    void onlyStoppedOrIsolatedNodesCountTowardMassFailure(FaultKind kind) {
         run.injectFault(FaultKind.PARTITION, 5_000, 9_000, 4, 5);
         run.injectFault(kind, 5_000, 9_000, 2, 3);
         stallAvatar(1, 5_000, 5_600);
@@ -103,7 +103,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void stoppedGatewaysDoNotCountTowardOutage(boolean statusSampled) {
+    void stoppedGatewaysDoNotCountTowardMassFailure(boolean statusSampled) {
         run.gatewayByAvatar = avatarId -> statusSampled ? 1 : 10 + avatarId;
         run.sampledGatewayIds = statusSampled ? List.of(12, 13, 14) : List.of();
         run.injectFault(FaultKind.KILL, 5_000, 9_000, 12, 13, 14);
@@ -335,8 +335,8 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"15900, false", "16100, true"})
-    void onlyOutageExcusesResetOfReadingClient(int resetMs, boolean violated) {
-        injectOutage(5_000, 6_000);
+    void onlyMassFailureExcusesResetOfReadingClient(int resetMs, boolean violated) {
+        injectMassFailure(5_000, 6_000);
         run.schedule(resetMs, 3, FakeClient::reset);
         assertFinding(violated, Promise.P3, "was reset although");
     }
@@ -380,10 +380,10 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"true, 55000, false", "true, 53000, true", "false, 55000, false", "false, 53000, true"})
-    void outageExcusesExpiryOnlyIfItLastsForTimeout(boolean timingChecked, int endMs, boolean violated) {
+    void massFailureExcusesExpiryOnlyIfItLastsForTimeout(boolean timingChecked, int endMs, boolean violated) {
         run.timingChecked = timingChecked;
         run.gatewayByAvatar = _ -> 3;
-        injectOutage(5_000, endMs);
+        injectMassFailure(5_000, endMs);
         assertExpiry(violated);
     }
 
@@ -482,8 +482,8 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"15, false", "17, true"})
-    void outageExcusesSplitMergeSplit(int splitSecond, boolean violated) {
-        injectOutage(5_000, 6_000);
+    void massFailureExcusesSplitMergeSplit(int splitSecond, boolean violated) {
+        injectMassFailure(5_000, 6_000);
         run.statusDoctorBySecond = (second, status) -> {
             int index = second - splitSecond;
             if (status.nodeId == 1 && index >= 0 && index < 3) {
@@ -646,8 +646,8 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     @Test
-    void outageExcusesNoExpiryOfClientWhoseGatewayIsUp() {
-        injectOutage(5_000, 66_000);
+    void massFailureExcusesNoExpiryOfClientWhoseGatewayIsUp() {
+        injectMassFailure(5_000, 66_000);
 
         assertExpiry(true);
     }
@@ -765,14 +765,21 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"2, 6, 1, true", "3, 6, 1, true", "3, 4, 1, false", "2, 6, 5, false"})
-    void outageExcusesInputsOnlyOfAvatarWithoutQuorumOrGateway(
+    void massFailureExcusesInputsOnlyOfAvatarWithoutQuorumOrGateway(
             int secondMemberId, int thirdMemberId, int gatewayId, boolean violated) {
         run.gatewayByAvatar = _ -> gatewayId;
         run.statusDoctorBySecond =
                 (_, status) -> status.memberNodeIds = List.of(status.nodeId, secondMemberId, thirdMemberId, 5, 7);
-        injectOutage(5_000, 20_000);
-        stallAvatar(1, 10_000, 10_600);
+        injectMassFailure(5_000, 20_000);
+        stallAvatar(1, 10_000, 13_000);
         assertFinding(violated, Promise.P5, LATE_INPUT);
+    }
+
+    @Test
+    void massFailureExcusesNoLateInputOfAvatarThatItDidNotStall() {
+        injectMassFailure(5_000, 20_000);
+        stallAvatar(1, 10_000, 10_600);
+        assertViolates(Promise.P5, LATE_INPUT);
     }
 
     @Test
@@ -787,7 +794,7 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     @Test
-    void outageExcusesNoActionInIntactRegion() {
+    void massFailureExcusesNoActionInIntactRegion() {
         run.statusDoctorBySecond = (_, status) -> status.memberNodeIds = List.of(status.nodeId, 6, 7, 8, 9);
         run.injectFault(FaultKind.POWER_CUT, 3_000, 12_000, 3, 4, 5);
         run.send(3, 160, new Action.Push(1, 10, 0), ActionStatus.OK);
@@ -796,10 +803,14 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, false", "6, true"})
-    void outageExcusesMissingAvatarAndSummaryOnlyWithoutQuorum(int memberId, boolean violated) {
+    @CsvSource({"3, true, false", "3, false, true", "6, true, true"})
+    void massFailureExcusesMissingAvatarAndSummaryOnlyAfterStallWithoutQuorum(
+            int memberId, boolean stalled, boolean violated) {
+        if (stalled) {
+            run.stall(_ -> true, 5_000, 8_000, true);
+        }
         run.statusDoctorBySecond = (_, status) -> status.memberNodeIds = List.of(status.nodeId, memberId, 4, 5, 7);
-        injectOutage(5_000, 20_000);
+        injectMassFailure(5_000, 20_000);
         run.tier = delivery ->
                 matchPair(3, 1).test(delivery) && delivery.tick() > 200 && delivery.tick() < 300 ? null : Tier.FIRST;
         run.crowdTotalByTick = tick -> tick > 200 && tick < 300 ? null : 4;
@@ -813,13 +824,13 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"50, false", "110, true"})
-    void outageExcusesInputsNextToStoppedRegion(int distanceMetres, boolean violated) {
+    void massFailureExcusesInputsNextToStoppedRegion(int distanceMetres, boolean violated) {
         run.statusDoctorBySecond = (_, status) -> {
             status.memberNodeIds = List.of(status.nodeId, 6, 7, 8, 9);
             status.area = status.nodeId == 5 ? List.of(createAreaAt(distanceMetres)) : List.of();
         };
-        injectOutage(5_000, 20_000);
-        stallAvatar(1, 10_000, 10_600);
+        injectMassFailure(5_000, 20_000);
+        stallAvatar(1, 10_000, 13_000);
         assertFinding(violated, Promise.P5, LATE_INPUT);
     }
 
@@ -862,7 +873,7 @@ class ExcusesTest extends SyntheticRunTestBase {
         }
     }
 
-    private void injectOutage(int startMs, int endMs) {
+    private void injectMassFailure(int startMs, int endMs) {
         run.injectFault(FaultKind.POWER_CUT, startMs, endMs, 3, 4, 5);
     }
 

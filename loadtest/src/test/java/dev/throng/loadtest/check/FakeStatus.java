@@ -19,6 +19,7 @@ final class FakeStatus {
     int capacity = 100;
     boolean draining;
     long bootNonce = 1;
+    String zone = NodeDescriptor.NO_ZONE;
     List<Integer> memberNodeIds = List.of();
     long skewMicros = 300;
 
@@ -29,7 +30,7 @@ final class FakeStatus {
     }
 
     WorldStatus toWorldStatus() {
-        var node = new NodeDescriptor(nodeId, bootNonce, "domain", "peer", "client", "admin", capacity);
+        var node = new NodeDescriptor(nodeId, bootNonce, "domain", zone, "peer", "client", "admin", capacity);
         var region = new WorldStatus.ShardStatus(
                 regionId, false, List.of(), area, List.of(), 0, 0, memberNodeIds, memberNodeIds);
         return new WorldStatus(
