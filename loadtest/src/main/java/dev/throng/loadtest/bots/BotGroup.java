@@ -17,7 +17,7 @@ import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Takes one group through its planned steps, and coordinates its teleports. */
+/** Takes the members of a group that stand together through their planned steps, and coordinates their teleports. */
 final class BotGroup {
     private final BotContext context;
     private final PlannedGroup planned;
@@ -38,15 +38,14 @@ final class BotGroup {
 
     private long earliestTeleportTick;
 
-    BotGroup(BotContext context, PlannedGroup planned) {
+    BotGroup(BotContext context, PlannedGroup planned, Roster party) {
         this.context = context;
         this.planned = planned;
         random = Plan.createRandom(context.seed(), planned.firstAvatarId(), planned.size());
         path = new GroupPath(planned.spawn(), random);
         joinTick = planned.joinNs() / Limits.TICK_NS;
         rates = context.population().actionsPerMinute();
-        Roster party = planned.createParty();
-        for (int index = 0; index < planned.size(); index++) {
+        for (int index = 0; index < planned.size() - planned.distantMembers().size(); index++) {
             var identity = new Identity(
                     planned.firstAvatarId() + index, context.population().performer(), party);
             members.add(new Bot(context, this, identity, new Steering(path, index, random)));

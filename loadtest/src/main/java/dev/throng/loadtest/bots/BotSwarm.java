@@ -5,6 +5,7 @@ import dev.throng.loadtest.scenario.Plan;
 import dev.throng.loadtest.scenario.PlannedGroup;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.telemetry.Stage;
 import dev.throng.protocol.telemetry.StageRecorder;
 import java.util.ArrayList;
@@ -62,7 +63,10 @@ public final class BotSwarm {
             slots.add(new ArrayList<>());
         }
         for (PlannedGroup group : groups) {
-            bots.addAll(new BotGroup(contexts.get(group.populationIndex()), group).getMembers());
+            BotContext context = contexts.get(group.populationIndex());
+            Roster party = group.createParty();
+            bots.addAll(new BotGroup(context, group, party).getMembers());
+            group.distantMembers().forEach(member -> bots.addAll(new BotGroup(context, member, party).getMembers()));
         }
         for (Bot bot : bots) {
             slots.get(bot.drawPhase(SLOT_COUNT)).add(bot);

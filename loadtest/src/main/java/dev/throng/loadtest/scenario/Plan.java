@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The groups of a scenario, with every random choice that does not depend on the cluster. Equal scenarios give equal
- * plans in every process. Avatar identifiers run from 1, by population and then by group.
+ * plans in every process. Avatar identifiers run from 1, by population and then by group; those of offline members follow.
  */
 public final class Plan {
     private final Scenario scenario;
@@ -26,17 +28,49 @@ public final class Plan {
         var areas = new AreaSampler(scenario.seed());
         List<PlannedGroup> groups = new ArrayList<>();
         long nextAvatarId = 1;
+        long nextOfflineId = scenario.getAvatarCount() + 1L;
         for (int populationIndex = 0; populationIndex < scenario.populations().size(); populationIndex++) {
             Population population = scenario.populations().get(populationIndex);
             RandomGenerator random = createRandom(scenario.seed(), populationIndex);
             for (int size : drawGroupSizes(population, random)) {
+                long joinNs = drawTimeNs(population.joinStartSeconds(), population.joinDurationSeconds(), random);
+                Position spawn = areas.drawPosition(population.spawn(), random);
+                List<PlannedStep> steps = drawSteps(population, areas, random);
+                // The members have a generator of their own, so that the two fractions change no other choice.
+                RandomGenerator memberRandom = createRandom(scenario.seed(), populationIndex, nextAvatarId, -1);
+                List<PlannedGroup> distantMembers = new ArrayList<>();
+                int distantCount = drawCount((size - 1) * population.distantMemberFraction(), memberRandom);
+                for (long id = nextAvatarId + size - distantCount; id < nextAvatarId + size; id++) {
+                    distantMembers.add(new PlannedGroup(
+                            populationIndex,
+                            id,
+                            1,
+                            joinNs,
+                            areas.drawPosition(population.spawn(), memberRandom),
+                            steps.stream()
+                                    .map(step -> new PlannedStep(
+                                            step.startNs(),
+                                            step.step(),
+                                            drawDestination(step.step(), areas, memberRandom)))
+                                    .toList(),
+                            List.of(),
+                            List.of()));
+                }
+                int offlineCount = Math.min(
+                        Limits.MAX_GROUP_SIZE - size,
+                        drawCount(size * population.offlineMemberFraction(), memberRandom));
                 groups.add(new PlannedGroup(
                         populationIndex,
                         nextAvatarId,
                         size,
-                        drawTimeNs(population.joinStartSeconds(), population.joinDurationSeconds(), random),
-                        areas.drawPosition(population.spawn(), random),
-                        drawSteps(population, areas, random)));
+                        joinNs,
+                        spawn,
+                        steps,
+                        List.copyOf(distantMembers),
+                        LongStream.range(nextOfflineId, nextOfflineId + offlineCount)
+                                .boxed()
+                                .toList()));
+                nextOfflineId += offlineCount;
                 nextAvatarId += size;
             }
         }
@@ -107,15 +141,24 @@ public final class Plan {
     private static List<PlannedStep> drawSteps(Population population, AreaSampler areas, RandomGenerator random) {
         List<PlannedStep> steps = new ArrayList<>();
         for (Step step : population.steps()) {
-            Position destination = switch (step.command()) {
-                case Step.Teleport teleport -> areas.drawPosition(teleport.area(), random);
-                case Step.Walk walk -> areas.drawPosition(walk.area(), random);
-                default -> null;
-            };
+            Position destination = drawDestination(step, areas, random);
             steps.add(new PlannedStep(drawTimeNs(step.atSeconds(), step.spreadSeconds(), random), step, destination));
         }
         steps.sort(Comparator.comparingLong(PlannedStep::startNs));
         return List.copyOf(steps);
+    }
+
+    private static @Nullable Position drawDestination(Step step, AreaSampler areas, RandomGenerator random) {
+        return switch (step.command()) {
+            case Step.Teleport teleport -> areas.drawPosition(teleport.area(), random);
+            case Step.Walk walk -> areas.drawPosition(walk.area(), random);
+            default -> null;
+        };
+    }
+
+    /** Rounds {@code mean} up or down at random, so that it is the result's mean. */
+    private static int drawCount(double mean, RandomGenerator random) {
+        return (int) mean + (random.nextDouble() < mean % 1 ? 1 : 0);
     }
 
     private static long drawTimeNs(double startSeconds, double spreadSeconds, RandomGenerator random) {

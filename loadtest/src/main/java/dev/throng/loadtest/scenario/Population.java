@@ -6,6 +6,8 @@ import java.util.List;
  * Avatars that share a behaviour.
  *
  * @param voiceFraction the share of avatars that speak at any moment
+ * @param offlineMemberFraction a party's further members that never log in, as a share of its size
+ * @param distantMemberFraction the share of the members, after each group's first, that draw their own positions
  * @param steps in order of {@link Step#atSeconds}
  */
 public record Population(
@@ -20,6 +22,8 @@ public record Population(
         double voiceFraction,
         double reconnectsPerHour,
         double slowReaderFraction,
+        double offlineMemberFraction,
+        double distantMemberFraction,
         boolean performer,
         List<Step> steps) {
     /** A group size, and its relative share of the groups. */
@@ -28,5 +32,38 @@ public record Population(
     public Population {
         groupSizes = List.copyOf(groupSizes);
         steps = List.copyOf(steps);
+    }
+
+    /** Creates a population whose members are all online and together. */
+    public Population(
+            String name,
+            int count,
+            Area spawn,
+            double joinStartSeconds,
+            double joinDurationSeconds,
+            List<GroupSize> groupSizes,
+            ActionRates actionsPerMinute,
+            double targetZipfExponent,
+            double voiceFraction,
+            double reconnectsPerHour,
+            double slowReaderFraction,
+            boolean performer,
+            List<Step> steps) {
+        this(
+                name,
+                count,
+                spawn,
+                joinStartSeconds,
+                joinDurationSeconds,
+                groupSizes,
+                actionsPerMinute,
+                targetZipfExponent,
+                voiceFraction,
+                reconnectsPerHour,
+                slowReaderFraction,
+                0,
+                0,
+                performer,
+                steps);
     }
 }

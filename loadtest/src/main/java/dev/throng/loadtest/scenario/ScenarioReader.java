@@ -112,6 +112,8 @@ public final class ScenarioReader {
                 fields.getNumber("voiceFraction", 0, 1, 0),
                 fields.getNumber("reconnectsPerHour", 0, 3600, 0),
                 fields.getNumber("slowReaderFraction", 0, 1, 0),
+                fields.getNumber("offlineMemberFraction", 0, Limits.MAX_GROUP_SIZE - 1, 0),
+                fields.getNumber("distantMemberFraction", 0, 1, 0),
                 fields.getFlag("performer"),
                 steps);
     }

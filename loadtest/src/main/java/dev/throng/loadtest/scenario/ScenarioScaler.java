@@ -100,6 +100,8 @@ public final class ScenarioScaler {
                 population.voiceFraction(),
                 population.reconnectsPerHour(),
                 population.slowReaderFraction(),
+                population.offlineMemberFraction(),
+                population.distantMemberFraction(),
                 population.performer(),
                 population.steps().stream()
                         .map(step -> new Step(step.atSeconds(), step.spreadSeconds(), scaleCommand(step.command())))

@@ -66,6 +66,36 @@ class PlanTest {
     }
 
     @Test
+    void addsOfflineAndDistantMembersInProportion() {
+        Plan plan = Plan.create(ScenarioReader.parse("""
+                {"name": "a", "seed": 1, "durationSeconds": 9, "populations": [{"name": "a", "count": 10000,
+                  "spawn": {"shape": "gaussian", "x": 9000, "y": 9000, "sigma": 900}, "groupSizes": [{"size": 5, "weight": 1}],
+                  "offlineMemberFraction": 0.3, "distantMemberFraction": 0.1,
+                  "steps": [{"atSeconds": 1, "spreadSeconds": 5, "action": "teleport",
+                    "area": {"shape": "gaussian", "x": 30000, "y": 9000, "sigma": 900}}]}]}
+                """));
+
+        List<Long> memberIds = plan.getGroups().stream()
+                .flatMap(group -> group.createParty().memberIds().stream())
+                .toList();
+        assertThat(Set.copyOf(memberIds)).hasSize(memberIds.size()).hasSizeBetween(12_900, 13_100);
+        assertThat(plan.getGroups().stream()
+                        .mapToInt(group -> group.distantMembers().size())
+                        .sum())
+                .isBetween(720, 880);
+        for (PlannedGroup group : plan.getGroups()) {
+            for (PlannedGroup member : group.distantMembers()) {
+                assertThat(member.firstAvatarId()).isEqualTo(group.firstAvatarId() + 4);
+                assertThat(member.spawn()).isNotEqualTo(group.spawn());
+                assertThat(member.steps().getFirst().startNs())
+                        .isEqualTo(group.steps().getFirst().startNs());
+                assertThat(member.steps().getFirst().destination())
+                        .isNotEqualTo(group.steps().getFirst().destination());
+            }
+        }
+    }
+
+    @Test
     void treatsWeightAsShareOfGroups() {
         List<PlannedGroup> groups = Plan.create(FIELD).getGroups();
 
