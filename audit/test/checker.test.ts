@@ -180,7 +180,11 @@ const scriptEdits: { [rule: string]: (script: Script) => unknown } = {
   "doubled-effect": (script) => script.getStep(3, 31).events.push(...script.getStep(3, 30).events),
   "lost-effect": (script) => script.getStep(3, 30).events.pop(),
   "rejected-action-took-effect": (script) => script.setStatus(1, 30, "BUSY"),
-  "chat-out-of-order": (script) => script.getStep(1, 81).events.push(script.getStep(1, 10).events.shift()!),
+  "chat-out-of-order": (script) => {
+    const chat = { type: "Chatted", sequence: 70, groupId: 0, text: "c" } as const;
+    script.addAction(1, 70, { type: "Chat", groupOnly: false, text: "c" }, "OK", chat);
+    script.getStep(1, 81).events.push(script.getStep(1, 10).events.shift()!);
+  },
   "online-target-not-found": (script) =>
     script.addAction(2, 60, { type: "Push", targetId: 3, dx: 1, dy: 1 }, "NOT_FOUND"),
   "near-target-out-of-reach": (script) =>
@@ -239,8 +243,19 @@ const recordEdits: { [rule: string]: (record: EditableRecord) => unknown } = {
   "slow-second-tier": (record) => record.delay(1000, (entry) => entry.session === 3 && isUpdateOf(entry, 4)),
   "version-out-of-order": (record) =>
     record.remove((entry) => entry.session === 3 && isUpdateOf(entry, 1) && entry.timeMs === 1000 + DELIVERY_MS),
-  "private-event-leaked": (record) => (record.findUpdates(1, 3)[80].events = record.findUpdates(1, 2)[80].events),
-  "group-chat-missing": (record) => (record.findUpdates(1, 2)[80].events = []),
+  "private-event-leaked": (record) => (record.findUpdates(1, 3)[80].events = record.findUpdates(1, 1)[80].events),
+  "group-chat-missing": (record) =>
+    record.remove(
+      ({ session, observation }) =>
+        session === 2 && observation.type === "received" && observation.message.type === "GroupChat",
+    ),
+  "group-chat-leaked": (record) =>
+    record.add(4100, 3, { type: "received", message: record.findMessage(2, "GroupChat") }),
+  "group-chat-out-of-order": (record) =>
+    record.add(4100, 2, { type: "received", message: record.findMessage(2, "GroupChat") }),
+  "conflicting-group-chat": (record) => (record.findMessage(2, "GroupChat").text = "c"),
+  "needless-chat-gap": (record) =>
+    record.add(4100, 2, { type: "received", message: { type: "GroupEnded", groupId: GROUP_ID, gap: true } }),
   "needless-reset": (record) => record.add(4000, 1, { type: "received", message: { type: "ResetRequired" } }),
   "missing-neighbour": (record) => record.remove((entry) => entry.session === 3 && isUpdateOf(entry, 1)),
   "missing-member": (record) => record.findUpdates(1, 2).forEach((update) => (update.tier = 2)),

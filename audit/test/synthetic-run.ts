@@ -46,12 +46,7 @@ export class Script {
       groupId: 0,
       text: "a",
     });
-    this.addAction(1, 80, { type: "Chat", groupOnly: true, text: "b" }, "OK", {
-      type: "Chatted",
-      sequence: 80,
-      groupId: GROUP_ID,
-      text: "b",
-    });
+    this.addAction(1, 80, { type: "Chat", groupOnly: true, text: "b" }, "OK");
     this.addAction(1, 30, { type: "Push", targetId: 3, dx: 5, dy: 6 }, "OK");
     this.getStep(3, 30).events.push({ type: "Pushed", actorId: 1, actorSequence: 30, dx: 5, dy: 6 });
     const closure: EntityEvent = { type: "TradeClosed", offererId: 1, offerSequence: 40, status: "OK" };
@@ -167,6 +162,11 @@ export function generateRun(script: Script): Entry[] {
       add(timeMs, own.id, { type: "frameEnd", header: { ageMs: 0, sendTimeMs: timeMs } });
     }
     if (tick % 20 === 0) add(timeMs, 0, createStatus());
+    for (const memberId of tick === 80 ? [1, 2] : [])
+      add(timeMs, memberId, {
+        type: "received",
+        message: { type: "GroupChat", groupId: GROUP_ID, sequence: 5, speakerId: 1, inputSequence: 80, text: "b" },
+      });
     if (tick !== 90) continue;
     add(timeMs, 1, { type: "sent", message: { type: "Voice", sequence: 1, frame: "ab" } });
     add(timeMs, 2, {
@@ -218,7 +218,7 @@ function advanceState(state: EntityState, events: EntityEvent[]): void {
 
 function isVisible(event: EntityEvent, subject: EntityState, observer: EntityState): boolean {
   if (subject === observer || event.type === "Pushed" || event.type === "Teleported") return true;
-  return event.type === "Chatted" && [0, observer.groupId].includes(event.groupId);
+  return event.type === "Chatted" && event.groupId === 0;
 }
 
 function createAttached(

@@ -149,6 +149,7 @@ test("a silent gateway is replaced by a standby that answers, which gets the cur
       acknowledgedSequence: 11,
       pinnedIds: [9],
       cursor: Uint8Array.of(4, 1, 14, 6, 0x82, 1, 0),
+      groupCursors: [],
     },
   ]);
   assert.deepEqual(
@@ -161,6 +162,32 @@ test("a silent gateway is replaced by a standby that answers, which gets the cur
   active.deliverOwnVersion(5, 12);
   assert.equal(gateways.client.getState()!.version, 3);
   assert.equal(gateways.client.getPredictedPose()!.x, 100 + 131 * 5);
+});
+
+test("group chat moves the cursor of the next resume, and reaches onUpdate unless a listener has onGroupChat", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  const calls: string[] = [];
+  gateways.client.addListener({
+    onUpdate: ({ id, version }, events) => calls.push(`update ${id}@${version} ${JSON.stringify(events)}`),
+  });
+  gateways.client.addListener({
+    onUpdate: () => calls.push("unexpected"),
+    onGroupChat: ({ id }, { text }) => calls.push(`chat ${id} ${text}`),
+    onGroupChatGap: (groupId) => calls.push(`gap ${groupId}`),
+  });
+  active.deliver({ type: "GroupPosition", cursor: { groupId: 4, sequence: 1, joinRosterVersion: 0 }, gap: false });
+  active.deliver({ type: "GroupPosition", cursor: { groupId: 5, sequence: 70, joinRosterVersion: 51 }, gap: true });
+  active.deliver({ type: "GroupChat", groupId: 5, sequence: 72, speakerId: 8, inputSequence: 900, text: "hi" });
+  active.deliver({ type: "GroupEnded", groupId: 4, gap: false });
+  active.deliver({ type: "ResetRequired" });
+  assert.deepEqual(calls, [
+    "gap 5",
+    'update 8@0 [{"type":"Chatted","sequence":900,"groupId":5,"text":"hi"}]',
+    "chat 8 hi",
+  ]);
+  assert.deepEqual(active.listReceived("Resume")[0]!.groupCursors, [
+    { groupId: 5, sequence: 72, joinRosterVersion: 51 },
+  ]);
 });
 
 test("a gateway is kept without acknowledgements until it reports a disconnection", async (context) => {

@@ -62,7 +62,7 @@ function isEffectOf(
 ): boolean {
   switch (action.type) {
     case "Chat":
-      return event.type === "Chatted" && event.text === action.text && (event.groupId !== 0) === action.groupOnly;
+      return event.type === "Chatted" && event.text === action.text && event.groupId === 0 && !action.groupOnly;
     case "Push":
       return (
         event.type === "Pushed" && avatarId === action.targetId && event.dx === action.dx && event.dy === action.dy
@@ -90,6 +90,7 @@ function checkEffectCount(context: Context, outcome: ActionOutcome, effects: Eff
   if (action.type !== "Chat" && action.type !== "Push" && action.type !== "Teleport") return;
   if (status && status !== "OK" && effects.length > 0)
     findings.reportSafety("P2", "rejected-action-took-effect", input.dueMs, describe());
+  if (action.type === "Chat" && action.groupOnly) return;
   const subjectId = action.type === "Push" ? action.targetId : outcome.avatarId;
   if (
     status === "OK" &&

@@ -2,6 +2,7 @@ import type { Fault } from "../record/notes";
 import type { Replay } from "../record/replay";
 import { checkActions } from "./action-rules";
 import { createAvatarLogs } from "./avatar-log";
+import { checkGroupChats } from "./chat-rules";
 import { checkCluster } from "./cluster-rules";
 import type { Context } from "./context";
 import { checkCustomRules } from "./custom-rules";
@@ -42,6 +43,7 @@ export function checkRun(
   for (const check of [
     checkInputs,
     checkActions,
+    checkGroupChats,
     checkItems,
     checkCustomRules,
     checkSessions,

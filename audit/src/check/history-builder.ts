@@ -118,6 +118,8 @@ export class HistoryBuilder {
       acknowledgedCount: 0,
       absences: [],
       gateways: [],
+      groupChats: [],
+      groupChatGaps: [],
       sentVoice: new Map(),
     };
     this.history.sessions.set(index, session);
@@ -127,6 +129,10 @@ export class HistoryBuilder {
   private addMessage(timeMs: number, session: SessionHistory, message: GatewayMessage): void {
     if (message.type === "LoginPending" || message.type === "Attached")
       session.firstAnswerMs = Math.min(session.firstAnswerMs, timeMs);
+    if (message.type === "GroupChat") session.groupChats.push({ timeMs, chat: message });
+    if (message.type === "GroupPosition" && message.gap)
+      session.groupChatGaps.push({ timeMs, groupId: message.cursor.groupId });
+    if (message.type === "GroupEnded" && message.gap) session.groupChatGaps.push({ timeMs, groupId: message.groupId });
     if (message.type !== "Attached") return;
     session.attachedMs = Math.min(session.attachedMs, timeMs);
     session.epoch ||= message.sessionEpoch;

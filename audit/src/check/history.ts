@@ -1,5 +1,11 @@
 /** What the first pass over a record collects for the rules. */
-import { type AvatarState, type EntityEvent, type Input, type Position } from "../protocol/messages";
+import {
+  type AvatarState,
+  type EntityEvent,
+  type GatewayMessage,
+  type Input,
+  type Position,
+} from "../protocol/messages";
 import type { EntityState } from "../protocol/view-decoder";
 import type { Note } from "../record/notes";
 
@@ -18,6 +24,8 @@ export interface SentInput extends Input {
   acknowledgedMs: number;
   session: SessionHistory;
 }
+
+export type ReceivedChat = Extract<GatewayMessage, { type: "GroupChat" }>;
 
 /** All times are Infinity until the event has happened. */
 export interface SessionHistory {
@@ -42,6 +50,8 @@ export interface SessionHistory {
   acknowledgedCount: number;
   absences: Interval[];
   gateways: { timeMs: number; nodeId: number }[];
+  groupChats: { timeMs: number; chat: ReceivedChat }[];
+  groupChatGaps: { timeMs: number; groupId: number }[];
   sentVoice: Map<number, { timeMs: number; frame: string; receivedMs: Map<number, number> }>;
 }
 

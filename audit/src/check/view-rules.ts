@@ -11,7 +11,6 @@ import type { FrameHeader } from "../protocol/view-decoder";
 import type { EntityObservation, Observation } from "../record/replay";
 import type { Context } from "./context";
 import { type DisplayedEntity, DisplayedView } from "./displayed-view";
-import { MEMBERSHIP_LAG_MS } from "./group-rules";
 import { describeSession, getOrCreate, isAbsent, isPresent, isPublicEvent } from "./history";
 import { LatencyRules } from "./latency-rules";
 import { TierRules } from "./tier-rules";
@@ -204,7 +203,7 @@ export class ViewRules {
       findings.reportDeadline("P3", "slow-second-tier", timeMs, detail);
   }
 
-  /** Public events are compared in the first pass. This covers group chat and private events. */
+  /** Public events are compared in the first pass. This covers the others. */
   private checkEventAudience(
     timeMs: number,
     view: DisplayedView,
@@ -212,32 +211,10 @@ export class ViewRules {
     versionNumber: number,
     events: readonly EntityEvent[],
   ): void {
-    const version = entity.versions[versionNumber]!;
-    if (!events.length && !version.ownEvents?.length) return;
-    const { history, findings } = this.context;
-    const getOwnGroupIds = () =>
-      history
-        .getEntity(view.session.avatarId)
-        .getVersionsBetween(version.firstSeenMs - MEMBERSHIP_LAG_MS, timeMs + MEMBERSHIP_LAG_MS)
-        .map(({ groupId }) => groupId);
-    const describe = (event: EntityEvent) =>
-      `${describeSession(view.session)}, entity=${version.id} version=${versionNumber}, ${JSON.stringify(event)}`;
-    for (const event of events) {
-      if (isPublicEvent(event) || (event.type === "Chatted" && getOwnGroupIds().includes(event.groupId))) continue;
-      findings.reportSafety("P3", "private-event-leaked", timeMs, describe(event));
-    }
-    for (const event of version.ownEvents ?? []) {
-      if (
-        event.type !== "Chatted" ||
-        event.groupId === 0 ||
-        !getOwnGroupIds().every((groupId) => groupId === event.groupId)
-      )
-        continue;
-      findings.addEvidence("groupChatDeliveries");
-      const copies = events.filter(
-        (other) => other.type === "Chatted" && other.sequence === event.sequence && other.text === event.text,
-      );
-      if (copies.length !== 1) findings.reportSafety("P3", "group-chat-missing", timeMs, describe(event));
+    for (const event of events.filter((event) => !isPublicEvent(event))) {
+      const { id } = entity.versions[versionNumber]!;
+      const detail = `${describeSession(view.session)}, entity=${id} version=${versionNumber}, ${JSON.stringify(event)}`;
+      this.context.findings.reportSafety("P3", "private-event-leaked", timeMs, detail);
     }
   }
 

@@ -9,6 +9,7 @@ import {
   CloseCode,
   type EntityEvent,
   type GatewayMessage,
+  type GroupCursor,
   type Input,
   type Position,
 } from "../protocol/messages";
@@ -44,6 +45,7 @@ export class Session {
   private readonly pendingInputs: Input[] = [];
   /** The sum of the steps of `pendingInputs`. */
   private readonly pendingOffset = { x: 0, y: 0, z: 0 };
+  private readonly cursorsByGroupId = new Map<number, GroupCursor>();
   private readonly index: number;
   private readonly sessionId = randomInt(1, 2 ** 48);
   private readonly startMs = performance.now();
@@ -162,6 +164,7 @@ export class Session {
   private attachSession(): void {
     const { sessionId, sessionEpoch, regionId, acknowledgedSequence, pendingInputs, state } = this;
     if (!state) {
+      this.cursorsByGroupId.clear();
       const ageMs = Math.floor(performance.now() - this.startMs);
       return this.sendAttachRequest({
         type: "Login",
@@ -181,6 +184,7 @@ export class Session {
       acknowledgedSequence,
       pinnedIds: [...this.pinnedIds],
       cursor,
+      groupCursors: [...this.cursorsByGroupId.values()],
     });
     for (let offset = 0; offset < pendingInputs.length; offset += MAX_INPUTS_PER_MESSAGE) {
       const inputs = pendingInputs.slice(offset, offset + MAX_INPUTS_PER_MESSAGE);
@@ -211,6 +215,13 @@ export class Session {
     } else if (message.type === "ResetRequired") {
       this.needsReset = true;
       this.attachSession();
+    } else if (message.type === "GroupPosition") {
+      this.cursorsByGroupId.set(message.cursor.groupId, message.cursor);
+    } else if (message.type === "GroupChat") {
+      const cursor = this.cursorsByGroupId.get(message.groupId);
+      if (cursor) cursor.sequence = message.sequence;
+    } else if (message.type === "GroupEnded") {
+      this.cursorsByGroupId.delete(message.groupId);
     }
   }
 

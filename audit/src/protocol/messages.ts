@@ -17,7 +17,7 @@ import {
 } from "./codec";
 
 export const TICK_MS = 50;
-export const PROTOCOL_VERSION = 3;
+export const PROTOCOL_VERSION = 4;
 export const VIEW_FRAME_TAG = 0;
 export const WELCOME_TAG = 1;
 export const FIRST_OBJECT_ID = 2 ** 52;
@@ -117,6 +117,8 @@ const input = createStruct({
   action: createNullable(action),
 });
 
+const groupCursor = createStruct({ groupId: int, sequence: int, joinRosterVersion: int });
+
 export const clientMessage = createUnion({
   Inputs: [1, { firstSequence: varint, inputs: createTrailingArray(input) }],
   Hello: [2, { version: int, token: string }],
@@ -131,6 +133,7 @@ export const clientMessage = createUnion({
       acknowledgedSequence: int,
       pinnedIds: ints,
       cursor: bytes,
+      groupCursors: createArray(groupCursor),
     },
   ],
   Release: [5, {}],
@@ -153,6 +156,9 @@ export const gatewayMessage = createUnion({
   Health: [9, { connected: bool, padding: bytes }],
   Voice: [10, { speakerId: int, sessionEpoch: int, sequence: int, frame: bytes }],
   ClockReply: [11, { clientTimeMs: int, gatewayTimeMs: int }],
+  GroupPosition: [100, { cursor: groupCursor, gap: bool }],
+  GroupChat: [101, { groupId: int, sequence: int, speakerId: int, inputSequence: int, text: string }],
+  GroupEnded: [102, { groupId: int, gap: bool }],
 });
 
 export type Status = Decoded<typeof status>;
@@ -163,6 +169,7 @@ export type AvatarState = Decoded<typeof avatarState>;
 export type Action = Decoded<typeof action>;
 export type EntityEvent = Decoded<typeof entityEvent>;
 export type Input = Decoded<typeof input>;
+export type GroupCursor = Decoded<typeof groupCursor>;
 export type ClientMessage = Decoded<typeof clientMessage>;
 export type GatewayMessage = Decoded<typeof gatewayMessage>;
 

@@ -1,6 +1,6 @@
-import type { ActionStatus, AvatarState } from "./game.js";
+import type { ActionStatus, AvatarState, EntityEvent } from "./game.js";
 import type { CloseReason } from "./messages.js";
-import type { ViewListener } from "./view.js";
+import type { EntityView, ViewListener } from "./view.js";
 
 /** Receives a session's events. */
 export interface ClientListener extends ViewListener {
@@ -11,6 +11,14 @@ export interface ClientListener extends ViewListener {
   onStateReset?(state: AvatarState): void;
   /** Reports an action's final status exactly once, also across a reset, and before it at most one `PENDING`. */
   onActionResult?(sequence: number, status: ActionStatus): void;
+  /**
+   * Reports a chat to the avatar's group, its own ones too. All members get them in the same order, also across a reset.
+   * A listener without this method gets the chat in `onUpdate`, with the version that the speaker already has.
+   * A `speaker` that is not in the view, as after its logout, has version 0 and no position.
+   */
+  onGroupChat?(speaker: EntityView, chat: EntityEvent & { type: "Chatted" }): void;
+  /** Reports that chats to the group may have been missed, for example in an absence of over 30 s. */
+  onGroupChatGap?(groupId: number): void;
   onVoice?(speakerId: number, frame: Uint8Array): void;
   /** Reports the gateway that serves the session from now on: after login, a migration, a failover or a reconnect. */
   onGatewayChange?(nodeId: number): void;
@@ -21,6 +29,12 @@ export interface ClientListener extends ViewListener {
 }
 
 type Callbacks = Required<ClientListener>;
+
+const DEFAULT_CALLBACKS: ClientListener = {
+  onGroupChat(speaker, chat) {
+    this.onUpdate?.(speaker, [chat]);
+  },
+};
 
 /**
  * Calls every listener that was added before the event and has not been removed. A listener's exception is rethrown
@@ -33,7 +47,8 @@ export class ListenerSet {
     for (const listener of [...this.listeners]) {
       if (!this.listeners.has(listener)) continue;
       try {
-        (listener[name] as ((...values: unknown[]) => void) | undefined)?.apply(listener, parameters);
+        const callback = listener[name] ?? DEFAULT_CALLBACKS[name];
+        (callback as ((...values: unknown[]) => void) | undefined)?.apply(listener, parameters);
       } catch (error) {
         queueMicrotask(() => {
           throw error;

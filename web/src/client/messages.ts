@@ -4,11 +4,14 @@ import { boolean, bytes, type Codec, type Decoded, int, listOf, long, recordOf, 
 import { avatarStateCodec, type Input, inputCodec, positionCodec } from "./game.js";
 import { MAX_VOICE_BYTES } from "./limits.js";
 
-export const PROTOCOL_VERSION = 3;
+export const PROTOCOL_VERSION = 4;
 export const VIEW_FRAME_TAG = 0;
 
 const endpointCodec = recordOf({ nodeId: int, failureDomain: string(), address: string() });
 export type Endpoint = Decoded<typeof endpointCodec>;
+
+const groupCursorCodec = recordOf({ groupId: long, sequence: long, joinRosterVersion: long });
+export type GroupCursor = Decoded<typeof groupCursorCodec>;
 
 const varint: Codec<number> = {
   write: (writer, value) => writer.writeVarint(value),
@@ -39,6 +42,7 @@ export const clientMessageCodec = unionOf("ClientMessage", {
       acknowledgedSequence: long,
       pinnedIds: listOf(long),
       cursor: bytes(),
+      groupCursors: listOf(groupCursorCodec),
     },
   ],
   Release: [5, {}],
@@ -62,6 +66,9 @@ export const gatewayMessageCodec = unionOf("GatewayMessage", {
   Health: [9, { connected: boolean, padding: bytes() }],
   Voice: [10, { speakerId: long, sessionEpoch: long, sequence: long, frame: bytes() }],
   ClockReply: [11, { clientTimeMs: long, gatewayTimeMs: long }],
+  GroupPosition: [100, { cursor: groupCursorCodec, gap: boolean }],
+  GroupChat: [101, { groupId: long, sequence: long, speakerId: long, inputSequence: long, text: string() }],
+  GroupEnded: [102, { groupId: long, gap: boolean }],
 });
 export type GatewayMessage = Decoded<typeof gatewayMessageCodec>;
 

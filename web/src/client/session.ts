@@ -2,6 +2,7 @@ import { MalformedMessageError } from "./bytes.js";
 import { encode } from "./codec.js";
 import type { Connection, ConnectionOptions } from "./connection.js";
 import { type AvatarState, type EntityEvent, type Input, type Position, positionCodec } from "./game.js";
+import { GroupCursors } from "./group-cursors.js";
 import { TICK_MS } from "./limits.js";
 import type { ListenerSet } from "./listener.js";
 import type { CloseReason, GatewayMessage } from "./messages.js";
@@ -34,6 +35,7 @@ export class Session implements RoutedSession {
   avatar: OwnAvatar | undefined;
   view: ViewDecoder | undefined;
   readonly pinnedIds = new Set<number>();
+  private readonly groupCursors: GroupCursors;
   private readonly router: Router;
   private readonly stopTimer: () => void;
   private readonly sessionId = createSessionId();
@@ -73,6 +75,7 @@ export class Session implements RoutedSession {
     encode(positionCodec, options.spawn);
     this.spawn = { ...options.spawn };
     this.preferSavedPosition = options.preferSavedPosition ?? false;
+    this.groupCursors = new GroupCursors(events, (id) => this.view?.findEntity(id));
     this.router = new Router([...options.gatewayAddresses], options, () => this.runningMs, this);
     this.stopTimer = startUnthrottledTimer(() => this.poll(), POLL_INTERVAL_MS);
     this.router.poll();
@@ -135,6 +138,7 @@ export class Session implements RoutedSession {
     const { avatar, view, sessionId, sessionEpoch } = this;
     if (!avatar || !view) {
       this.pendingAttached = undefined;
+      this.groupCursors.clear();
       const ageMs = Math.min(Math.floor(performance.now() - this.startMs), 2 ** 31 - 1);
       const { spawn, preferSavedPosition } = this;
       return connection.send({ type: "Login", sessionId, spawn, ageMs, preferSavedPosition });
@@ -148,6 +152,7 @@ export class Session implements RoutedSession {
       acknowledgedSequence: avatar.state.lastInputSequence,
       pinnedIds: [...this.pinnedIds],
       cursor: this.resetRequired ? new Uint8Array() : view.exportCursor(),
+      groupCursors: this.groupCursors.listCursors(),
     });
     avatar.createResendMessages().forEach((message) => connection.send(message));
   }
@@ -177,6 +182,8 @@ export class Session implements RoutedSession {
       if (this.router.active) this.attach(this.router.active);
     } else if (message.type === "Voice") {
       this.onVoice(message);
+    } else if (message.type === "GroupPosition" || message.type === "GroupChat" || message.type === "GroupEnded") {
+      this.groupCursors.onMessage(message);
     }
   }
 

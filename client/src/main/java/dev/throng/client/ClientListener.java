@@ -1,8 +1,11 @@
 package dev.throng.client;
 
+import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.client.ViewListener;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.EntityEvent;
+import java.util.List;
 
 /** Receives a session's events, on the client's thread. */
 public interface ClientListener extends ViewListener {
@@ -30,6 +33,19 @@ public interface ClientListener extends ViewListener {
 
     /** Reports an action's final status exactly once, also across a reset, and before it at most one PENDING. */
     default void onActionResult(long sequence, ActionStatus status) {}
+
+    /**
+     * Reports a chat to the avatar's group, its own ones too. All members get them in the same order, also across a reset. By default it
+     * passes the chat to {@link #onUpdate}, with the version that the speaker already has.
+     *
+     * @param speaker has version 0 and no position if it is not in the view, as after its logout
+     */
+    default void onGroupChat(EntityView speaker, EntityEvent.Chatted chat) {
+        onUpdate(speaker, List.of(chat));
+    }
+
+    /** Reports that chats to the group may have been missed, for example in an absence of over 30 s. Later ones are complete again. */
+    default void onGroupChatGap(long groupId) {}
 
     default void onVoice(long speakerId, byte[] frame) {}
 

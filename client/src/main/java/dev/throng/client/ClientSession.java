@@ -51,6 +51,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
 
     private final UnresolvedActions actions = new UnresolvedActions();
     private final VoiceFilter voiceFilter = new VoiceFilter();
+    private final GroupCursors groupCursors;
     private final Set<Long> pinnedIds = new LinkedHashSet<>();
     private final ByteWriter writer = new ByteWriter();
     private @Nullable OwnAvatar avatar;
@@ -78,6 +79,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             ClientListener listener) {
         this.loop = loop;
         this.listener = listener;
+        groupCursors = new GroupCursors(listener);
         spawn = options.spawn();
         preferSavedPosition = options.preferSavedPosition();
         startNs = loop.nanoTime();
@@ -186,6 +188,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     public void onActivated(GatewayLink link) {
         if (avatar == null || decoder == null) {
             pendingAttached = null;
+            groupCursors.clear();
             long ageMs = Math.min(TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNs), Integer.MAX_VALUE);
             attachRequestNs = loop.nanoTime();
             link.sendMessage(new ClientMessage.Login(sessionId, spawn, ageMs, preferSavedPosition));
@@ -266,6 +269,9 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             }
             case GatewayMessage.Voice voice
             when voiceFilter.accept(voice) -> listener.onVoice(voice.speakerId(), voice.frame());
+            case GatewayMessage.GroupPosition position -> groupCursors.onPosition(position);
+            case GatewayMessage.GroupChat chat -> groupCursors.onChat(chat, findEntity(chat.speakerId()));
+            case GatewayMessage.GroupEnded ended -> groupCursors.onEnded(ended);
             default -> {}
         }
     }
@@ -428,7 +434,8 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
                 own.getVersion(),
                 inputs.getAcknowledgedSequence(),
                 List.copyOf(pinnedIds),
-                cursor));
+                cursor,
+                groupCursors.listCursors()));
         sendInputsFrom(inputs.getAcknowledgedSequence() + 1);
     }
 

@@ -70,7 +70,7 @@ class MigrationTest implements LinkSelector.Owner {
         link.sendMessage(
                 activationCount++ == 0
                         ? new ClientMessage.Login(1, ScriptedGateways.SPAWN, 0, false)
-                        : new ClientMessage.Resume(1, 1, 65, 1, 0, List.of(), new byte[0]));
+                        : new ClientMessage.Resume(1, 1, 65, 1, 0, List.of(), new byte[0], List.of()));
     }
 
     @Override

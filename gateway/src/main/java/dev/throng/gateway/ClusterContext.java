@@ -1,6 +1,7 @@
 package dev.throng.gateway;
 
 import dev.throng.gateway.area.AreaBalancer;
+import dev.throng.gateway.group.GroupSubscriptions;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.protocol.node.Directory;
@@ -17,6 +18,7 @@ record ClusterContext(
         Mirror mirror,
         InputBatcher batcher,
         VoiceRelay voice,
+        GroupSubscriptions groups,
         EvidenceQueries evidenceQueries,
         StandbyCandidates standbys,
         ClusterHealth health,
@@ -38,6 +40,7 @@ record ClusterContext(
                 mirror,
                 new InputBatcher(environment, new InputTargets(mirror), counters),
                 new VoiceRelay(environment, directory, link, counters),
+                new GroupSubscriptions(environment, directory),
                 new EvidenceQueries(descriptor.nodeId(), directory, link),
                 new StandbyCandidates(descriptor, directory, environment.clock().nanoTime()),
                 new ClusterHealth(descriptor, environment.transport(), directory),

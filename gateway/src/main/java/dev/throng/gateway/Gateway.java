@@ -136,6 +136,7 @@ public final class Gateway implements Component {
         long dueNs = context.lateness().getDueNs();
         dueNs = Math.min(dueNs, feed.poll(nowNs));
         if (!shardIdsWithNewLeader.isEmpty()) {
+            context.groups().onLeaderChange(shardIdsWithNewLeader);
             workers.forEach(worker -> worker.notifyLeaderChange(shardIdsWithNewLeader));
             shardIdsWithNewLeader = new IntHashSet();
             shared.directoryComplete = shared.directoryComplete || isDirectoryComplete();
@@ -156,6 +157,7 @@ public final class Gateway implements Component {
         }
         dueNs = Math.min(dueNs, context.evidenceQueries().poll(nowNs));
         context.link().flush();
+        dueNs = Math.min(dueNs, context.groups().poll(nowNs));
         dueNs = Math.min(dueNs, context.voice().poll(nowNs, context.mirror().getTickTimeNs()));
         dueNs = Math.min(dueNs, context.mirror().poll());
         context.batcher().getTargets().refresh(nowNs);
@@ -243,6 +245,7 @@ public final class Gateway implements Component {
                 context.mirror().onLocated(located);
                 avatars.notifySessions(located.avatarId(), session -> session.onLocated(located));
             }
+            case WorldNotice.GroupUpdates batch -> context.groups().onUpdates(batch);
             case WorldNotice.LoggedOut logout -> context.mirror().onLoggedOut(logout);
             case WorldNotice.LoginChallenged challenged ->
                 avatars.notifySessions(challenged.avatarId(), session -> session.onLoginChallenged(challenged));

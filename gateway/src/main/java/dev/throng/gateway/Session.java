@@ -1,12 +1,14 @@
 package dev.throng.gateway;
 
 import dev.throng.gateway.PeerMessage.SessionKey;
+import dev.throng.gateway.group.SessionGroups;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.view.ClientView;
 import dev.throng.gateway.view.ViewOwner;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.GatewayMessage;
+import dev.throng.protocol.client.GroupCursor;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.MalformedMessageException;
@@ -22,6 +24,7 @@ import dev.throng.protocol.node.InputRecords;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntHashSet;
@@ -81,6 +84,7 @@ final class Session implements ViewOwner {
     private final long startRunningNs;
     private final InputRelay relay;
     private final SessionVoice voice;
+    private final SessionGroups groups;
     private final SessionPlacement placement;
     private final SessionHeartbeat heartbeat;
     private final Set<Long> pinnedIds = new LinkedHashSet<>();
@@ -109,6 +113,7 @@ final class Session implements ViewOwner {
     private long sessionConfirmedNs;
 
     private byte[] cursor = {};
+    private List<GroupCursor> groupCursors = List.of();
 
     /** Up to this time, each frame may postpone {@link #checkTimeouts} for as long as inputs are acknowledged. */
     private long settledUntilNs = Long.MIN_VALUE;
@@ -134,6 +139,12 @@ final class Session implements ViewOwner {
         ownerHeardNs = startRunningNs;
         relay = new InputRelay(context, identity.avatarId(), this::findHint);
         voice = new SessionVoice(context, channel, identity.avatarId());
+        groups = new SessionGroups(
+                identity.avatarId(),
+                context.cluster().groups(),
+                context.cluster().tasks(),
+                context.tasks(),
+                new GroupClient());
         placement = new SessionPlacement(context, channel);
         heartbeat = new SessionHeartbeat(context.cluster().health(), channel, startNs);
         inputSampler = context.shared().inputEvidence.createSampler(createKey(), 0, startNs);
@@ -181,6 +192,7 @@ final class Session implements ViewOwner {
         sessionEpoch = resume.sessionEpoch();
         minVersion = resume.version();
         cursor = resume.cursor();
+        groupCursors = resume.groupCursors();
         pinnedIds.addAll(resume.pinnedIds());
         relay.acknowledge(resume.acknowledgedSequence());
         inputSampler = context.shared().inputEvidence.createSampler(createKey(), relay.getLastSequence(), startNs);
@@ -427,6 +439,7 @@ final class Session implements ViewOwner {
         placement.close();
         search = null;
         voice.setRoster(Roster.NONE);
+        groups.close();
         if (view != null) {
             view.close();
             view = null;
@@ -461,6 +474,7 @@ final class Session implements ViewOwner {
             channel.postponeSessionCheck(Math.min(settledUntilNs, relay.getNextCheckNs(context.getLatestNs())));
             voice.queueFrames();
             channel.sendBytes(bytes, offset, length);
+            groups.onFrameSent();
         }
     }
 
@@ -486,10 +500,28 @@ final class Session implements ViewOwner {
     }
 
     @Override
-    public void onRosterChange(Roster roster) {
+    public boolean canStartView() {
+        return groups.canStartView();
+    }
+
+    @Override
+    public void onRosterEvent(Roster roster) {
         if (state == State.STREAMING) {
-            voice.setRoster(roster);
+            groups.onRosterEvent(roster);
         }
+    }
+
+    @Override
+    public void onRosterSent(Roster roster) {
+        if (state == State.STREAMING) {
+            voice.setRoster(logoutConfirmed ? Roster.NONE : roster);
+            groups.onRosterSent(roster);
+        }
+    }
+
+    @Override
+    public boolean tryFinishGroupChat(boolean timedOut) {
+        return groups.tryFinishStreams(timedOut);
     }
 
     @Override
@@ -514,6 +546,7 @@ final class Session implements ViewOwner {
             view = null;
             // Without a view, the session would not learn that it has left the group.
             voice.setRoster(Roster.NONE);
+            groups.close();
             context.counters().increment(Counter.RESETS);
             sendAttached();
             channel.sendMessage(new GatewayMessage.ResetRequired());
@@ -582,6 +615,11 @@ final class Session implements ViewOwner {
         }
         voice.start(logoutConfirmed ? Roster.NONE : attached.state().roster(), resumed);
         relay.start(attached);
+        if (resumed) {
+            groups.startResume(attached, groupCursors);
+        } else {
+            groups.startLogin(attached.state().roster());
+        }
         placement.start(attached.state());
         try {
             ClientView opened = context.views().openView(attached, cursor, this);
@@ -666,6 +704,25 @@ final class Session implements ViewOwner {
     private void requireLoggedIn() {
         if (state == State.LOGGING_IN) {
             throw new MalformedMessageException("message needs a completed login");
+        }
+    }
+
+    private final class GroupClient implements SessionGroups.Client {
+        @Override
+        public boolean isWritable() {
+            return frameSent && channel.isWritable();
+        }
+
+        @Override
+        public void sendMessage(GatewayMessage message) {
+            channel.sendMessage(message);
+        }
+
+        @Override
+        public void onPresenceChange(List<Long> onlineMemberIds) {
+            if (view != null) {
+                view.setOnlineMembers(onlineMemberIds);
+            }
         }
     }
 }

@@ -106,10 +106,10 @@ class ConnectionLimitsTest {
 
     @Test
     void unsupportedVersionIsNamedWhateverFollowsIt() {
-        new RawClient().send(new byte[] {2, 8, -1, -1}).assertClosed(CloseCode.UNSUPPORTED_VERSION, "version=4");
+        new RawClient().send(new byte[] {2, 10, -1, -1}).assertClosed(CloseCode.UNSUPPORTED_VERSION, "version=5");
         new RawClient()
                 .send(new ClientMessage.Hello(2, "1:0"))
-                .assertClosed(CloseCode.UNSUPPORTED_VERSION, "version=2 differs from supportedVersion=3");
+                .assertClosed(CloseCode.UNSUPPORTED_VERSION, "version=2 differs from supportedVersion=4");
     }
 
     @Test
@@ -155,7 +155,7 @@ class ConnectionLimitsTest {
 
         var resume = new ByteWriter();
         resume.writeByte(4);
-        LongStream.of(1, 1, 0, Ids.MAX_ID + 1, 0, 0, 0).forEach(resume::writeSigned);
+        LongStream.of(1, 1, 0, Ids.MAX_ID + 1, 0, 0, 0, 0).forEach(resume::writeSigned);
         new RawClient().sendHello(2).send(resume.toByteArray()).assertClosed(CloseCode.PROTOCOL_ERROR, "version=");
     }
 
@@ -332,7 +332,7 @@ class ConnectionLimitsTest {
         RawClient client = new RawClient().login(1);
         for (int count = 0; count < 25; count++) {
             client.send(new ClientMessage.Release())
-                    .send(new ClientMessage.Resume(1, 1, 0, 0, 0, List.of(), new byte[0]));
+                    .send(new ClientMessage.Resume(1, 1, 0, 0, 0, List.of(), new byte[0], List.of()));
         }
         client.assertClosed(CloseCode.UNAVAILABLE, "exceeds the rate limit");
     }
@@ -403,7 +403,7 @@ class ConnectionLimitsTest {
                     ClientMessage.CODEC.encode(new ClientMessage.Pin(1, true)),
                     ClientMessage.CODEC.encode(new ClientMessage.Release()),
                     ClientMessage.CODEC.encode(
-                            new ClientMessage.Resume(1, 1, FakeWorld.WEST_ID, 0, 0, List.of(2L), cursor)));
+                            new ClientMessage.Resume(1, 1, FakeWorld.WEST_ID, 0, 0, List.of(2L), cursor, List.of())));
             long startNs = cluster.nanoTime();
             for (int index = 0; index < messages.size(); index++) {
                 byte[] bytes = messages.get(index);

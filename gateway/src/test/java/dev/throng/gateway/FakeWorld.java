@@ -5,18 +5,19 @@ import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.DirectoryRequest;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.GatewayRequest;
+import dev.throng.protocol.node.GroupUpdate;
 import dev.throng.protocol.node.Leaf;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.RegionStreams;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.ShardIds;
-import dev.throng.protocol.node.TrackedChatNotices;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -79,6 +80,7 @@ final class FakeWorld {
     private static final int SUSPICION_TICKS = 40;
     private final Map<Integer, Advertisement.Node> lastNodeAdvertisements = new TreeMap<>();
     private final Map<Integer, Advertisement.Gateway> gateways = new TreeMap<>();
+    private final Map<Long, Long> batchCountsByLeaseId = new HashMap<>();
     private long tickCount;
 
     FakeWorld(FakeCluster cluster, ClusterDefinition definition) {
@@ -138,8 +140,26 @@ final class FakeWorld {
                     }
                 }
             }
-            case GatewayRequest.Gather _, GatewayRequest.TrackChatNotices _ -> {}
+            case GatewayRequest.SubscribeGroups subscribe -> answerGroupReads(shard, gatewayId, subscribe);
+            case GatewayRequest.Gather _ -> {}
         }
+    }
+
+    /** No stream has an event, and every member counts as online. */
+    private void answerGroupReads(Shard home, int gatewayId, GatewayRequest.SubscribeGroups request) {
+        List<GroupUpdate> updates = new ArrayList<>();
+        for (GatewayRequest.GroupRead read : request.reads()) {
+            List<Long> memberIds = avatars.values().stream()
+                    .map(avatar -> avatar.getState().roster())
+                    .filter(roster -> roster.groupId() == read.groupId())
+                    .flatMap(roster -> roster.memberIds().stream())
+                    .distinct()
+                    .toList();
+            var head = new GroupUpdate.Head(0, new Roster(read.groupId(), 1, memberIds), memberIds, 0, 0);
+            updates.add(new GroupUpdate(head, 0, 0, List.of(), true));
+        }
+        long batchNumber = batchCountsByLeaseId.merge(request.leaseId(), 1L, Long::sum) - 1;
+        sendNotice(home, gatewayId, new WorldNotice.GroupUpdates(homeId, request.leaseId(), batchNumber, updates));
     }
 
     private void onLogin(int gatewayId, Shard home, GatewayRequest.Login login) {
@@ -267,8 +287,7 @@ final class FakeWorld {
                             avatar.sessionId,
                             avatar.sessionEpoch,
                             avatar.getState(),
-                            List.of(),
-                            TrackedChatNotices.NONE));
+                            List.of()));
         } else {
             sendNotice(region, gatewayId, new WorldNotice.Fenced(avatar.id, avatar.sessionId, avatar.sessionEpoch));
         }

@@ -2,140 +2,46 @@ package dev.throng.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.throng.client.ClientListener;
 import dev.throng.client.ClientListener.CloseReason;
-import dev.throng.client.LoginOptions;
-import dev.throng.client.ThrongClient;
-import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.game.Action;
-import dev.throng.protocol.game.AvatarState;
-import dev.throng.protocol.game.EntityEvent;
-import dev.throng.protocol.game.Identity;
-import dev.throng.protocol.game.Input;
-import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.HomeRange;
+import dev.throng.simulation.ChatCluster.Member;
+import dev.throng.simulation.ChatCluster.SentChat;
 import dev.throng.simulation.cluster.ClusterProfile;
-import dev.throng.simulation.cluster.SimulatedCluster;
 import dev.throng.simulation.cluster.SimulatedNode;
-import dev.throng.simulation.runtime.EventLoop;
-import java.util.ArrayList;
+import dev.throng.world.shard.WorldTiming;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Each online member gets each group chat once, while members log in and out all over the world, teleport and reconnect. */
+/**
+ * Each session gets each chat between its login and its logout once, and all in one order, while members log in and out all over the
+ * world, teleport and reconnect, and while home shards fail or split.
+ */
 class GroupChatTest {
     private static final int NODE_COUNT = 7;
     private static final int MEMBER_COUNT = 8;
-    private static final Roster PARTY =
-            new Roster(1_000, 1, LongStream.rangeClosed(1, MEMBER_COUNT).boxed().toList());
+    /** The first split moves this party. */
+    private static final Roster PARTY = new Roster(
+            LongStream.iterate(1_000, id -> id + 1)
+                    .filter(new HomeRange(0, 1).getMovedHalf()::contains)
+                    .findFirst()
+                    .orElseThrow(),
+            1,
+            LongStream.rangeClosed(1, MEMBER_COUNT).boxed().toList());
 
-    /** A session that logs out is owed only older chats. It covers a reconnect and a failover. */
-    private static final long MAX_DELIVERY_NS = TimeUnit.SECONDS.toNanos(7);
+    /** By session, when it first had its party. */
+    private final Map<Member, Long> joinTimesMs = new HashMap<>();
 
-    private final EventLoop loop = new EventLoop();
-    private final List<Login> logins = new ArrayList<>();
-    private final Map<String, Long> sendTimesNsByText = new HashMap<>();
-    private SplittableRandom random;
-    private SimulatedCluster cluster;
+    private ChatCluster world;
     private boolean acting = true;
-
-    /** The lower half of the members listen and reconnect. The others have short sessions. */
-    private final class Login implements ClientListener {
-        final long avatarId;
-        final ThrongClient client;
-        final Set<String> owedTexts = new HashSet<>();
-        final Set<String> receivedTexts = new HashSet<>();
-        long loginNs = Long.MAX_VALUE;
-        long logoutNs = Long.MAX_VALUE;
-        long nextReconnectNs;
-
-        Login(long avatarId) {
-            this.avatarId = avatarId;
-            String token = cluster.getTokens().issueToken(new Identity(avatarId, false, PARTY));
-            client = cluster.getClientNetwork()
-                    .login(new LoginOptions(cluster.listClientAddresses(), () -> token, drawPosition()), this);
-            logins.add(this);
-        }
-
-        @Override
-        public void onLoggedIn(AvatarState state) {
-            loginNs = loop.nanoTime();
-        }
-
-        @Override
-        public void onUpdate(EntityView entity, List<EntityEvent> events) {
-            for (EntityEvent event : events) {
-                if (event instanceof EntityEvent.Chatted(long _, long _, String text)) {
-                    assertThat(receivedTexts.add(text))
-                            .as("avatarId=%d got text=%s once", avatarId, text)
-                            .isTrue();
-                    if (entity.id() == avatarId) {
-                        logins.stream()
-                                .filter(other -> other.loginNs < sendTimesNsByText.get(text)
-                                        && client.getState()
-                                                .roster()
-                                                .memberIds()
-                                                .contains(other.avatarId))
-                                .forEach(other -> other.owedTexts.add(text));
-                    }
-                }
-            }
-        }
-
-        @Override
-        public void onViewReset() {
-            throw new AssertionError("avatarId=%d was reset at timeNs=%d".formatted(avatarId, loop.nanoTime()));
-        }
-
-        @Override
-        public void onClosed(CloseReason reason, String detail) {
-            assertThat(reason).isEqualTo(CloseReason.LOGGED_OUT);
-            loop.scheduleAfter(TimeUnit.MILLISECONDS.toNanos(random.nextInt(4_000)), () -> new Login(avatarId));
-        }
-
-        void sendInput() {
-            if (loginNs != Long.MAX_VALUE && logoutNs == Long.MAX_VALUE && client.canSendInput()) {
-                client.sendInput(new Input(1, 0, 0, 0, acting && client.canSendAction() ? drawAction() : null));
-            }
-        }
-
-        private Action drawAction() {
-            int choice = random.nextInt(40);
-            boolean listener = avatarId <= MEMBER_COUNT / 2;
-            if (choice < 8) {
-                String text = "chat %d of %d".formatted(sendTimesNsByText.size(), avatarId);
-                sendTimesNsByText.put(text, loop.nanoTime());
-                return new Action.Chat(true, text);
-            } else if (choice == 8) {
-                return new Action.Teleport(drawPosition(), false);
-            } else if (choice < 11 && !listener) {
-                logoutNs = loop.nanoTime();
-                return new Action.Logout();
-            } else if (choice < 11 && loop.nanoTime() > nextReconnectNs) {
-                int absenceMs = random.nextInt(4_000);
-                nextReconnectNs = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(absenceMs + 2_000);
-                client.reconnect(absenceMs);
-            }
-            return null;
-        }
-
-        List<String> listMissedTexts() {
-            return owedTexts.stream()
-                    .filter(text ->
-                            !receivedTexts.contains(text) && sendTimesNsByText.get(text) < logoutNs - MAX_DELIVERY_NS)
-                    .map(text -> "%s at timeNs=%d".formatted(text, sendTimesNsByText.get(text)))
-                    .toList();
-        }
-    }
 
     static LongStream listSeeds() {
         return LongStream.rangeClosed(1, Long.getLong("groupChatSeedCount", 4));
@@ -144,32 +50,93 @@ class GroupChatTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void deliversEveryChatToEveryOnlineMember(long seed) {
-        random = new SplittableRandom(seed);
-        cluster = new SimulatedCluster(loop, ClusterProfile.createDataCentre(NODE_COUNT, 100), random.split());
-        runForMs(5_000);
-        PARTY.memberIds().forEach(Login::new);
-        loop.schedulePeriodically(Limits.TICK_NS, () -> List.copyOf(logins).forEach(Login::sendInput));
-        runForMs(10_000 + random.nextInt(2_000));
+        boolean splits = seed % 4 == 3;
+        ClusterProfile profile = ClusterProfile.createDataCentre(NODE_COUNT, 100);
+        world = new ChatCluster(
+                seed, splits ? profile.withWorldTiming(WorldTiming.DEFAULT.withHomeSplits(1, 200)) : profile);
+        PARTY.memberIds().forEach(this::logIn);
+        world.runForMs(10_000 + world.random.nextInt(2_000));
         if (seed % 2 == 0) {
-            SimulatedNode node = List.copyOf(cluster.getNodes()).get(random.nextInt(NODE_COUNT));
+            SimulatedNode node = seed % 4 == 0
+                    ? world.findHomeLeader(PARTY.groupId())
+                    : world.cluster.getNodes().get(world.random.nextInt(NODE_COUNT));
             node.stop(true);
-            loop.scheduleAfter(TimeUnit.SECONDS.toNanos(5), node::start);
+            world.loop.scheduleAfter(TimeUnit.SECONDS.toNanos(5), node::start);
         }
-        runForMs(20_000);
+        world.runForMs(20_000);
         acting = false;
-        runForMs(8_000);
+        world.runForMs(8_000);
 
-        assertThat(logins.getFirst().owedTexts).hasSizeGreaterThan(200);
-        logins.forEach(login -> assertThat(login.listMissedTexts())
-                .as("missed by avatarId=%d", login.avatarId)
-                .isEmpty());
+        assertThat(world.cluster.sumCounters().getOrDefault("homeSplits", 0L) > 0)
+                .isEqualTo(splits);
+        List<String> allTexts = world.members.getFirst().listTexts();
+        assertThat(allTexts).hasSizeGreaterThan(200);
+        world.members.forEach(member -> assertCompleteAndOrdered(member, allTexts));
     }
 
-    private Position drawPosition() {
-        return new Position(random.nextInt(Limits.WORLD_SIZE), random.nextInt(Limits.WORLD_SIZE), 0);
+    private void assertCompleteAndOrdered(Member member, List<String> firstMemberTexts) {
+        assertThat(List.of(member.resetCount, member.gapCount))
+                .as("resetCount and gapCount of avatarId=%d", member.avatarId)
+                .containsOnly(0);
+        assertThat(member.closeReason).isIn(null, CloseReason.LOGGED_OUT);
+        List<String> owedTexts = world.sentChats.stream()
+                .filter(chat -> chat.speaker().statusesBySequence.get(chat.sequence()) == ActionStatus.OK
+                        && chat.sendMs() > joinTimesMs.getOrDefault(member, Long.MAX_VALUE)
+                        && (chat.speaker() == member
+                                || chat.speaker().resultTimesMsBySequence.get(chat.sequence()) < member.logoutMs))
+                .map(SentChat::text)
+                .toList();
+        assertThat(member.receiveTimesMsByText.keySet().containsAll(owedTexts))
+                .withFailMessage(() -> "avatarId=%d missed some of texts=%s".formatted(member.avatarId, owedTexts))
+                .isTrue();
+        assertThat(member.listTexts().stream()
+                        .filter(firstMemberTexts::contains)
+                        .map(firstMemberTexts::indexOf)
+                        .toList())
+                .as("order of avatarId=%d", member.avatarId)
+                .isSortedAccordingTo(Comparator.naturalOrder());
+        assertThat(world.sentChats.stream()
+                        .filter(chat -> chat.speaker() == member)
+                        .map(chat -> member.listTexts().indexOf(chat.text()))
+                        .toList())
+                .as("own chats of avatarId=%d", member.avatarId)
+                .doesNotContain(-1)
+                .isSorted();
     }
 
-    private void runForMs(int durationMs) {
-        loop.runFor(TimeUnit.MILLISECONDS.toNanos(durationMs));
+    /** The lower half of the members listen and reconnect. The others have short sessions. */
+    private void logIn(long avatarId) {
+        Member member = world.logIn(avatarId, PARTY);
+        long[] nextReconnectMs = {0};
+        member.actionSupplier = () -> {
+            if (member.getGroupId() == 0 || !acting) {
+                return null;
+            }
+            joinTimesMs.putIfAbsent(member, world.getNowMs() - 1);
+            int choice = world.random.nextInt(40);
+            if (choice < 8) {
+                return world.createChat();
+            } else if (choice == 8) {
+                return new Action.Teleport(world.drawPosition(), false);
+            } else if (choice < 11 && avatarId > MEMBER_COUNT / 2) {
+                logInAfterClose(member);
+                return new Action.Logout();
+            } else if (choice < 11 && world.getNowMs() > nextReconnectMs[0]) {
+                int absenceMs = world.random.nextInt(4_000);
+                nextReconnectMs[0] = world.getNowMs() + absenceMs + 2_000;
+                member.client.reconnect(absenceMs);
+            }
+            return null;
+        };
+    }
+
+    private void logInAfterClose(Member member) {
+        world.loop.scheduleAfter(TimeUnit.MILLISECONDS.toNanos(world.random.nextInt(3_000)), () -> {
+            if (member.closeReason == null) {
+                logInAfterClose(member);
+            } else {
+                logIn(member.avatarId);
+            }
+        });
     }
 }

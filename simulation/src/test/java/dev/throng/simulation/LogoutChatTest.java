@@ -36,7 +36,6 @@ class LogoutChatTest implements ClientListener {
     private int voiceFrameCount;
     private int maxX;
 
-    /** After 2 s the chat has its notice. */
     @ParameterizedTest
     @CsvSource({"true, 100", "true, 2000", "false, 100", "false, 2000"})
     void deliversChatOfFormerMember(boolean listenerLeaves, int delayMs) {
@@ -96,7 +95,9 @@ class LogoutChatTest implements ClientListener {
         assertThat(closeReason).isEqualTo(CloseReason.LOGGED_OUT);
         assertThat(resetCount).as("resetCount").isZero();
         assertThat(texts).containsExactly("before");
-        assertThat(List.of(voiceFrameCount, maxX)).as("voiceFrameCount, maxX").containsExactly(0, 3_000_000);
+        assertThat(List.of(voiceFrameCount, maxX))
+                .as("voiceFrameCount, maxX")
+                .containsExactly(0, speakerVisible ? 3_000_000 : 100_000);
     }
 
     @Override

@@ -126,8 +126,11 @@ class PartyAdmissionTest {
         logInOtherMembers(parties);
 
         assertPartiesAreWhole(parties);
+        // The regions' own counts lack the avatars that are in a handoff.
+        assertThat(parties.stream().flatMap(List::stream).filter(Player::isOnline))
+                .hasSize(NODE_COUNT * NODE_CAPACITY * 90 / 100);
         assertThat(listAvatarCounts().stream().mapToInt(Integer::intValue).sum())
-                .isEqualTo(NODE_COUNT * NODE_CAPACITY * 90 / 100);
+                .isLessThanOrEqualTo(NODE_COUNT * NODE_CAPACITY * 90 / 100);
         if (failureCount == 0) {
             assertThat(listAvatarCounts()).allMatch(count -> count <= NODE_CAPACITY);
         }

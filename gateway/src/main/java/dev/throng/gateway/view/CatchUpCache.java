@@ -2,7 +2,6 @@ package dev.throng.gateway.view;
 
 import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.mirror.HistoryReader;
-import dev.throng.gateway.mirror.RecentEvents;
 import dev.throng.gateway.mirror.StepCodes;
 import dev.throng.gateway.stream.EntityState;
 import dev.throng.gateway.stream.PackedPosition;
@@ -33,8 +32,7 @@ final class CatchUpCache {
     private static final int SPARE_VERSION_COUNT = 8;
 
     /** A version with a state or with events for other clients. */
-    private record Detail(
-            long version, @Nullable EntityState state, boolean teleport, RecentEvents.@Nullable Entry events) {}
+    private record Detail(long version, @Nullable EntityState state, boolean teleport, byte @Nullable [] events) {}
 
     /** A ring of one entity's consecutive versions. */
     private static final class History {
@@ -118,7 +116,7 @@ final class CatchUpCache {
      * Writes the last {@code gap} versions of the context's snapshot, which is another live entity, if they fit {@code maxBytes} and
      * all are near {@code ownPosition}.
      */
-    boolean tryWriteEntry(FirstTierList list, int index, int gap, int maxBytes, long ownPosition, Interests interests) {
+    boolean tryWriteEntry(FirstTierList list, int index, int gap, int maxBytes, long ownPosition) {
         EntitySnapshot latest = context.snapshot;
         if (gap > HistoryReader.MAX_VERSION_COUNT
                 || gap * MAX_STEP_BYTES > maxBytes
@@ -134,13 +132,8 @@ final class CatchUpCache {
         if (!areDetailsAllowed(details, maxBytes - gap * MAX_STEP_BYTES, ownPosition)) {
             return false;
         }
-        for (Detail detail : details) {
-            if (VersionWriter.hasUndecidedChat(context, detail.events, interests.chatFilter)) {
-                return false;
-            }
-        }
         context.entries.writeVersionCount(gap);
-        writeVersions(history, firstVersion, details, interests);
+        writeVersions(history, firstVersion, details);
         list.setFlag(index, FirstTierList.PREDICTED, history.stepCount > 0);
         list.addSentVersions(index, gap);
         return true;
@@ -180,13 +173,11 @@ final class CatchUpCache {
         if (events == null) {
             return record.state == null ? null : new Detail(version, record.state, false, null);
         }
-        var entry =
-                new RecentEvents.Entry(0, record.step, events, record.groupChat, context.history.getPublishTimeNs(age));
         boolean teleport = record.state != null
                 && !Objects.requireNonNull(context.history.findRecord(age))
                         .readEvents(EntityEvent.Teleported.class)
                         .isEmpty();
-        return new Detail(version, record.state, teleport, entry);
+        return new Detail(version, record.state, teleport, events);
     }
 
     private static boolean areDetailsAllowed(List<Detail> details, int maxBytes, long ownPosition) {
@@ -197,20 +188,19 @@ final class CatchUpCache {
                             && !PackedPosition.isWithin(packPosition(detail.state), ownPosition, MAX_DISTANCE))) {
                 return false;
             }
-            byteCount += VersionWriter.MAX_STATE_BYTES + (detail.events == null ? 0 : detail.events.events().length);
+            byteCount += VersionWriter.MAX_STATE_BYTES + (detail.events == null ? 0 : detail.events.length);
         }
         return byteCount <= maxBytes;
     }
 
-    private void writeVersions(History history, long firstVersion, List<Detail> details, Interests interests) {
+    private void writeVersions(History history, long firstVersion, List<Detail> details) {
         long nextVersion = firstVersion;
         for (Detail detail : details) {
             writeSteps(history, firstVersion, nextVersion, detail.version);
             nextVersion = detail.version;
             if (detail.events != null) {
-                reader.wrap(detail.events.events(), 0, detail.events.events().length);
-                VersionWriter.writeSharedEvents(
-                        context, reader, detail.events, context.snapshot.base.id, detail.version, interests);
+                reader.wrap(detail.events, 0, detail.events.length);
+                VersionWriter.writeEvents(context, reader, false);
             }
             if (detail.state != null) {
                 context.entries.writeHeader(ViewFormat.STATE);

@@ -48,8 +48,6 @@ public final class ClientView {
     private final ViewLists lists;
     private final FirstTierSender firstTier;
     private final OwnHistory ownHistory;
-    private final OwedChats owedChats;
-    private final MemberEntries memberEntries;
     private final LastVersionGate lastVersionGate;
     private final FirstTierMarks marks;
     private final SecondTierSchedule secondTier;
@@ -73,7 +71,6 @@ public final class ClientView {
     private boolean started;
     private boolean resuming;
     private boolean resumeSelected;
-    private boolean membershipDated;
     private boolean closed;
     /** When the view last sent a frame or found its client unwritable. Any time since then is the gateway's own delay. */
     private long servedMs;
@@ -108,19 +105,16 @@ public final class ClientView {
         unsentOwnState = resumed ? null : attached;
         writableNs = context.runningClock.getLatestNs();
         epoch = context.mirror.getEpoch();
-        interests = new Interests(context, attached, cursor, nowMs);
+        interests = new Interests(context, attached, resumed, owner::onRosterEvent);
         lists = new ViewLists(context, interests);
-        ownHistory =
-                new OwnHistory(context, interests, resumed ? cursor.getFirst().version() : attachedVersion, nowMs);
-        owedChats = new OwedChats(context, lists.first, interests, ownHistory, attached, cursor, nowMs);
-        lastVersionGate = new LastVersionGate(lists.first, interests, owedChats, resumed);
-        firstTier = new FirstTierSender(context, lists.first, interests, ownHistory, owedChats, lastVersionGate);
-        memberEntries =
-                new MemberEntries(context, lists, interests, ownHistory, owedChats, resumed, sessionStartMs, nowMs);
+        ownHistory = new OwnHistory(
+                context, interests.membership, resumed ? cursor.getFirst().version() : attachedVersion, nowMs);
+        lastVersionGate = new LastVersionGate(lists.first, owner, resumed);
+        firstTier = new FirstTierSender(context, lists.first, interests, ownHistory, lastVersionGate);
         servedMs = nowMs;
         schedulerIndex = context.scheduler.addView(this, nowMs);
         marks = new FirstTierMarks(context, lists.first, schedulerIndex, nowMs);
-        selection = new TierSelection(context, lists, interests, owedChats);
+        selection = new TierSelection(context, lists, interests);
         secondTier = new SecondTierSchedule(context.secondTierPhase);
         for (ViewCursor.Entry entry : cursor) {
             boolean stranger = entry.entityId() != avatarId && !interests.isRelated(entry.entityId());
@@ -152,6 +146,11 @@ public final class ClientView {
      */
     public void retainMembers(Roster currentRoster) {
         interests.retainMembers(currentRoster);
+    }
+
+    /** Only these members are looked up while the mirror lacks them. Before the first call, all are. */
+    public void setOnlineMembers(List<Long> onlineMemberIds) {
+        interests.setOnlineMembers(onlineMemberIds);
     }
 
     /** Returns whether another online member of the group stands within {@code distance} of the point. */
@@ -204,7 +203,7 @@ public final class ClientView {
     long prefetchObjects() {
         return position
                 + nextDemandMs
-                + interests.getGroupId()
+                + (interests.isChanged() ? 1 : 0)
                 + (firstTier.isResetRequired() ? 1 : 0)
                 + marks.getRegions().length
                 + selection.getArrivedMs()
@@ -258,7 +257,7 @@ public final class ClientView {
             return 0;
         }
         writableNs = context.runningClock.getLatestNs();
-        if (unsentOwnState != null && !isOwnAvatarMirrored()) {
+        if (unsentOwnState != null && !(isOwnAvatarMirrored() && owner.canStartView())) {
             context.scheduler.awaitRepair(schedulerIndex);
             return 0;
         }
@@ -316,11 +315,11 @@ public final class ClientView {
         if (firstTier.isTruncated()) {
             context.scheduler.scheduleFrame(schedulerIndex, nowMs, 1);
         }
-        if (firstTier.hasFlaggedEntry() || memberEntries.isWaiting()) {
+        if (firstTier.hasFlaggedEntry()) {
             context.scheduler.awaitRepair(schedulerIndex);
         }
-        if (interests.takeRosterChanged()) {
-            owner.onRosterChange(interests.getRoster());
+        if (lists.first.getSentVersion(0) - (int) attachedVersion >= 0 && interests.takeRosterChanged()) {
+            owner.onRosterSent(interests.getRoster());
         }
         if (own.status == EntityStatus.GONE
                 && own.version > reportedVersion
@@ -358,7 +357,7 @@ public final class ClientView {
         for (ObservedRegion region : marks.getRegions()) {
             context.demand.renewRegion(region.regionId);
         }
-        interests.searchAbsentAvatars();
+        interests.searchAbsentAvatars(false);
         if (marks.getRegions().length > 1 || !owner.isWritable()) {
             interests.members.requestGathering();
         }
@@ -387,38 +386,16 @@ public final class ClientView {
             writeStart();
         }
         interests.setViewerPosition(position);
-        if (resumed && !membershipDated && interests.getGroupId() != 0 && isOwnAvatarMirrored()) {
-            membershipDated = true;
-            interests.chatFilter.extendMembership(ownHistory.findRosterUnchangedSinceMs());
-        }
         if (resumed && interests.membership.hasChanges() && isOwnAvatarMirrored()) {
             ownHistory.tryLoad();
         }
-        if (resumed && isOwnAvatarMirrored()) {
-            owedChats.readPassedNotices(nowMs);
-        }
         writeFirstTier(lateTickCount, nowMs);
-        if (lastVersionGate.isBlocking()) {
-            memberEntries.requestHomeAnswers();
-        }
-        if (isOwnAvatarMirrored()
-                && (memberEntries.isDue(nowMs) || lastVersionGate.isBlocking() || selection.isDue(index, nowMs))
-                && !firstTier.isResetRequired()
-                && !marks.isInResumeGrace(nowMs)
-                && memberEntries.enterMembers(nowMs)) {
+        if (lastVersionGate.tryUnblock(firstTier.isTruncated(), nowMs)) {
             writeFirstTier(lateTickCount, nowMs);
         }
-        if (lastVersionGate.tryUnblock(memberEntries, firstTier.isTruncated(), nowMs)) {
-            writeFirstTier(lateTickCount, nowMs);
-        }
-        if (firstTier.isResetRequired()
-                || memberEntries.isResetRequired()
-                || owedChats.isResetRequired()
-                || lastVersionGate.checkTimeout(firstTier.isTruncated(), nowMs)) {
+        if (firstTier.isResetRequired()) {
             return false;
         }
-        owedChats.sendDueRequest(nowMs);
-        lists.pendingJoin.updateSpeakers(context, interests, lists.first.getSentVersion(0));
         secondTier.writeDueLists(lists, lateTickCount, nowMs);
         if (isOwnAvatarMirrored()) {
             if (selection.isTeleport(position)) {
@@ -436,13 +413,11 @@ public final class ClientView {
     }
 
     private void writeFirstTier(long lateTickCount, long nowMs) {
-        do {
-            firstTier.writeUpdate(own, lateTickCount, nowMs);
-            lists.hasUnresolvedEntry = firstTier.hasUnresolvedEntry();
-            if (firstTier.hasFlaggedEntry()) {
-                lists.removeEndedEntries();
-            }
-        } while (owedChats.checkNotices(nowMs) && !firstTier.isTruncated());
+        firstTier.writeUpdate(own, lateTickCount, nowMs);
+        lists.hasUnresolvedEntry = firstTier.hasUnresolvedEntry();
+        if (firstTier.hasFlaggedEntry()) {
+            lists.removeEndedEntries();
+        }
     }
 
     private void writeStart() {

@@ -76,7 +76,7 @@ final class CursorVerifier {
 
     /**
      * Returns how many of the snapshot's {@code gap} found versions, oldest first, precede one in which it was out of range, and neither a
-     * member nor a trade partner. The viewer's roster decides until a chat or a roster in those versions does.
+     * member nor a trade partner. The viewer's roster decides until a roster in those versions does.
      *
      * @param verified whether this view has sent the version before them
      * @param toleratedCount an entity that has left the group may walk on for this many versions, until the viewer's roster drops it
@@ -93,9 +93,7 @@ final class CursorVerifier {
         int strangerCount = 0;
         for (int age = gap - 1; age >= 0; age--) {
             long timeMs = history.getTimeMs(age);
-            boolean hasChat = VersionWriter.findChatGroupId(interests.chatFilter, history, age) != 0;
-            decided |= hasChat;
-            member = hasChat || (decided ? member : interests.membership.findGroupIdAt(entityId, timeMs) != 0);
+            member = decided ? member : interests.membership.wasMemberAt(entityId, timeMs);
             boolean allowed = member || timeMs >= tradeStartMs || isInRange(positions[age], viewerPositions);
             boolean tolerated = decided;
             VersionRecord record = history.findRecord(age);

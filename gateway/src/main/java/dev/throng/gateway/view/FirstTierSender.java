@@ -55,7 +55,6 @@ final class FirstTierSender {
     private final CursorVerifier verifier;
 
     private final OwnHistory ownHistory;
-    private final OwedChats owedChats;
     private final LastVersionGate lastVersionGate;
     private final Map<Long, Absence> absencesById = new HashMap<>(0);
 
@@ -78,7 +77,6 @@ final class FirstTierSender {
             FirstTierList list,
             Interests interests,
             OwnHistory ownHistory,
-            OwedChats owedChats,
             LastVersionGate lastVersionGate) {
         this.context = context;
         this.list = list;
@@ -88,7 +86,6 @@ final class FirstTierSender {
         bits = context.bits;
         entity = context.snapshot;
         this.ownHistory = ownHistory;
-        this.owedChats = owedChats;
         this.lastVersionGate = lastVersionGate;
     }
 
@@ -132,17 +129,13 @@ final class FirstTierSender {
         if (!tryWriteOwnStep(own)) {
             writeEntry(0, nowMs);
         }
-        interests.chatFilter.onOwnEntryWritten(
-                own.base.groupId,
-                !list.hasFlag(0, FirstTierList.BEHIND) && context.regions.isFresh(own, nowMs),
-                own.isInWorld() ? context.regions.getRegion(own.getNextShardId()).freshMs : Mirror.NEVER_MS);
         EntryWriter entries = context.entries;
         entries.encodeSteps(list, maxFrameBytes - writer.size());
         for (int index; (index = entries.writeUntilDeferred()) >= 0; ) {
             int maxVersionCount = EntryWriter.getMaxRunLength(maxFrameBytes - writer.size());
             if (writer.size() > HARD_FRAME_LIMIT_BYTES) {
                 postponeEntry(index);
-            } else if (!context.recentSteps.tryWriteEntry(list, index, maxVersionCount, interests)) {
+            } else if (!context.recentSteps.tryWriteEntry(list, index, maxVersionCount)) {
                 writeEntry(index, nowMs);
             }
         }
@@ -245,9 +238,7 @@ final class FirstTierSender {
      */
     private void rejectClaim(int index, boolean checkedFormerMember, long nowMs) {
         boolean searched = verifier.searchOwnAreas(nowMs);
-        boolean leadsToChat = (owedChats.hasUnreadPassedNotices() && list.hasFlag(index, FirstTierList.MARKED))
-                || owedChats.tryDeferPassedNotices(list.entityIds[index]);
-        if (verifier.hasOwnPositions() && ownHistory.tryLoad() && searched && !leadsToChat) {
+        if (verifier.hasOwnPositions() && ownHistory.tryLoad() && searched) {
             resetRequired |= !checkedFormerMember && !ownHistory.isCursorRecent();
             flagEntry(index, FirstTierList.ENDED);
         } else {
@@ -284,8 +275,7 @@ final class FirstTierSender {
                 && handle == list.getHandle(index)
                 && entity.status == EntityStatus.LIVE
                 && !list.hasFlag(index, FirstTierList.UNVERIFIED)
-                && context.catchUps.tryWriteEntry(
-                        list, index, gap, maxFrameBytes - writer.size(), ownPosition, interests)) {
+                && context.catchUps.tryWriteEntry(list, index, gap, maxFrameBytes - writer.size(), ownPosition)) {
             return;
         }
         switch (gap <= 0 ? HistoryReader.Result.COMPLETE : context.history.findVersions(entity, gap)) {
@@ -337,9 +327,7 @@ final class FirstTierSender {
         boolean stranger = isClaimedStranger(index);
         if (index == 0) {
             verifier.recordOwnPositions(gap, nowMs);
-        } else if ((stranger && !verifier.hasOwnPositions())
-                || isOwnHistoryAwaited(gap)
-                || (owedChats.hasUnreadPassedNotices() && list.hasFlag(index, FirstTierList.MARKED))) {
+        } else if ((stranger && !verifier.hasOwnPositions()) || isOwnHistoryAwaited(gap)) {
             flagEntry(index, FirstTierList.BEHIND);
             return;
         }
@@ -349,8 +337,8 @@ final class FirstTierSender {
             return;
         }
         setRegion(index, entity.getNextShardId());
-        boolean written = writeVersions(index, gap, Math.max(0, allowedCount));
-        if (written && (!stranger || !list.hasFlag(index, FirstTierList.BEHIND))) {
+        writeVersions(index, gap, Math.max(0, allowedCount));
+        if (!stranger || !list.hasFlag(index, FirstTierList.BEHIND)) {
             list.setFlag(index, FirstTierList.UNVERIFIED, false);
             list.setHandle(index, handle);
         }
@@ -376,99 +364,65 @@ final class FirstTierSender {
 
     /** Returns {@code gap}, unless a later membership or trade would show where the entity was as a stranger, out of range. */
     private int countBeforeStranger(int index, int gap) {
-        boolean hasChat = countThroughGroupChat(gap) > 0;
-        if (!interests.isRelated(entity.base.id) && !hasChat && interests.countVersionsBeforeLogout(gap) == 0) {
+        if (!interests.isRelated(entity.base.id) && interests.countVersionsBeforeLogout(gap) == 0) {
             return gap;
         }
         boolean verified = !list.hasFlag(index, FirstTierList.UNVERIFIED);
         long[] viewerPositions = verified || !verifier.hasOwnPositions()
                 ? new long[] {completeOwnPosition, ownPosition}
                 : verifier.getOwnPositions();
-        int count =
-                verifier.countBeforeStranger(gap, interests, verified, MAX_UNCHECKED_VERSION_COUNT, viewerPositions);
-        if (count < gap && hasChat) {
-            interests.addFormerMember(entity.base.id);
-        }
-        return count;
+        return verifier.countBeforeStranger(gap, interests, verified, MAX_UNCHECKED_VERSION_COUNT, viewerPositions);
     }
 
     /** Returns how many versions a former member or trade partner owes the client, of which {@code inRangeCount} need no such claim. */
     private int countOwedVersions(int gap, int inRangeCount) {
         return Math.max(
-                Math.max(countThroughGroupChat(gap), interests.countVersionsBeforeLogout(gap)),
+                interests.countVersionsBeforeLogout(gap),
                 interests.closedTrades.countThroughClose(context.history, gap, inRangeCount));
     }
 
-    private int countThroughGroupChat(int gap) {
-        return VersionWriter.countThroughGroupChat(context.history, Math.max(0, gap), interests.chatFilter);
-    }
-
-    /** Stops before a version with the notice of an unsent chat. The view takes its interests from the later versions all the same. */
     private void writeOwnVersions(int gap) {
-        int sendableCount = owedChats.countSendableVersions(entity.version, gap);
-        if (entity.status == EntityStatus.GONE) {
-            sendableCount = lastVersionGate.limitVersionCount(gap, sendableCount);
-        }
+        int sendableCount = entity.status == EntityStatus.GONE ? lastVersionGate.limitVersionCount(gap) : gap;
         int count = Math.min(
                 sendableCount, VersionWriter.countFitting(context.history, gap, maxFrameBytes - writer.size()));
         if (count > 0) {
-            list.setFlag(0, FirstTierList.PREDICTED, VersionWriter.writeVersions(context, gap, count, interests, true));
+            list.setFlag(0, FirstTierList.PREDICTED, VersionWriter.writeVersions(context, gap, count, true));
         }
         list.addSentVersions(0, count);
         truncated |= count < sendableCount;
-        interests.applyOwnVersions(entity.version, gap, truncated ? count : gap);
+        interests.applyOwnVersions(entity.version, gap, count);
         if (count < gap) {
             flagEntry(0, FirstTierList.BEHIND);
         }
     }
 
     /**
-     * Writes up to {@code allowedCount} of the {@code gap} found versions, and ends the entry before one that is not allowed. A former
-     * member is allowed at any distance up to its last chat to the client. Neither it nor a member is shown there as a stranger.
-     *
-     * @return false if nothing was written because the entry's end must wait
+     * Writes up to {@code allowedCount} of the {@code gap} found versions, and ends the entry before one that is not allowed. A member
+     * or trade partner is not shown at a distance in the versions in which it was a stranger.
      */
-    private boolean writeVersions(int index, int gap, int allowedCount) {
+    private void writeVersions(int index, int gap, int allowedCount) {
         if (index == 0) {
             writeOwnVersions(Math.max(0, gap));
-            return true;
+            return;
         }
         int endCount = gap <= 1 ? Math.max(0, gap) : countBeforeStranger(index, gap);
         int fittingCount = gap <= 1
                 ? endCount
                 : Math.min(endCount, VersionWriter.countFitting(context.history, gap, maxFrameBytes - writer.size()));
-        int decidedCount = VersionWriter.countDecided(context.history, gap, fittingCount, interests.chatFilter);
-        int count = VersionWriter.countVisible(context.history, gap, Math.min(decidedCount, allowedCount), interests);
-        if (count < decidedCount) {
-            count = Math.clamp(countOwedVersions(gap, count), count, decidedCount);
-        }
-        boolean ends = count < gap
-                ? count < decidedCount || count == endCount
-                : entity.status == EntityStatus.GONE && gap >= 0;
-        if (ends && owedChats.tryDeferEntryEnd(entity.base.id, entity.version - gap + count)) {
-            flagEntry(index, FirstTierList.BEHIND);
-            return false;
+        int count = VersionWriter.countVisible(context.history, gap, Math.min(fittingCount, allowedCount), interests);
+        if (count < fittingCount) {
+            count = Math.clamp(countOwedVersions(gap, count), count, fittingCount);
         }
         if (count > 0) {
-            boolean endsWithStep = VersionWriter.writeVersions(context, gap, count, interests, false);
-            list.setFlag(index, FirstTierList.PREDICTED, endsWithStep);
+            list.setFlag(index, FirstTierList.PREDICTED, VersionWriter.writeVersions(context, gap, count, false));
         }
         list.addSentVersions(index, count);
-        if (ends) {
+        if (count < gap ? count < fittingCount || count == endCount : entity.status == EntityStatus.GONE && gap >= 0) {
             flagEntry(index, FirstTierList.ENDED);
-        } else if (decidedCount < fittingCount) {
-            // The entry is current up to the undecided version, so the wait alone causes no stale mark.
-            long freshMs = Math.min(
-                    context.history.getTimeMs(gap - 1 - count),
-                    context.regions.getRegion(list.getRegionId(index)).freshMs);
-            list.applyCommonFreshMs();
-            list.freshTimesMs[index] = Math.max(list.freshTimesMs[index], freshMs);
-            flagEntry(index, FirstTierList.BEHIND);
         } else if (count < gap) {
             truncated = true;
             flagEntry(index, FirstTierList.BEHIND);
         }
-        return true;
     }
 
     /** The region of an older version than the client's says nothing about its next one, and neither does a home shard. */

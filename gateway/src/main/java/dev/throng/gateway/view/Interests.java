@@ -1,14 +1,12 @@
 package dev.throng.gateway.view;
 
 import dev.throng.gateway.mirror.EntityAttributes;
-import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.mirror.EntityTable;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.mirror.SpatialIndex;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.gateway.stream.VersionRecord;
 import dev.throng.protocol.client.SessionLimits;
-import dev.throng.protocol.client.ViewCursor;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
@@ -23,9 +21,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /** The avatars that one view has in its first tier whatever their rank: its group, trade partners, pins and performers. */
 final class Interests {
@@ -34,17 +33,16 @@ final class Interests {
     /** The promised 1 km, and the distance that two avatars cover between selections. */
     private static final int PERFORMER_RANGE = 105_000;
 
-    /** A former member's last chats are awaited for this long, if its region is not heard. */
+    /** A former member's versions are checked for their range for this long, which exceeds the retained frames. */
     private static final long FORMER_MEMBER_RETENTION_MS = 60_000;
 
     final GroupMembers members;
-    final GroupChatFilter chatFilter;
     final MembershipHistory membership;
-    final SentChats sentChats;
     final ClosedTrades closedTrades = new ClosedTrades();
 
     private final ViewContext context;
     private final long avatarId;
+    private final Consumer<Roster> rosterListener;
 
     /** The version as of which the initial roster and trades are current. */
     private final long attachedVersion;
@@ -57,12 +55,6 @@ final class Interests {
     /** The members and trade partners that were not in the world at the latest selection, or have left it since. */
     private final LongHashSet absentIds = new LongHashSet();
 
-    /** The entry candidates whose search has not ended. No selection may show them, since it could pass a chat. */
-    private final LongHashSet searchedIds = new LongHashSet();
-
-    /** The avatars that {@link MemberEntries} has yet to learn of, each with the last version that its entry had, or 0. */
-    private final Map<Long, Long> entryCandidates = new LinkedHashMap<>(0);
-
     /** By former member, when the view learned that its roster has dropped that avatar. */
     private final Map<Long, Long> membershipEndTimesMsById = new HashMap<>(0);
 
@@ -72,29 +64,27 @@ final class Interests {
     /** The time of {@link #endMemberships}, or {@link Mirror#NEVER_MS}. */
     private long logoutMs = Mirror.NEVER_MS;
 
+    /** The online members by the group's stream, or null before its first update. */
+    private @Nullable List<Long> onlineMemberIds;
+
     private long appliedVersion;
     private long viewerPosition;
-    private boolean rosterChanged;
+    private boolean rosterChanged = true;
     private int startedSessionEpoch;
     private boolean changed = true;
 
-    Interests(ViewContext context, WorldNotice.Attached attached, List<ViewCursor.Entry> cursor, long nowMs) {
+    /** {@code rosterListener} gets each roster in the own versions that are sent. */
+    Interests(ViewContext context, WorldNotice.Attached attached, boolean resumed, Consumer<Roster> rosterListener) {
         this.context = context;
+        this.rosterListener = rosterListener;
         AvatarState state = attached.state();
         avatarId = state.avatarId();
         attachedVersion = state.version();
-        Roster roster = state.roster();
-        roster.memberIds().forEach(this::addEntryCandidate);
-        members = new GroupMembers(context, avatarId, roster);
+        members = new GroupMembers(context, avatarId, state.roster());
         state.openTrades().forEach(trade -> openingTimesMsByTrade.put(trade, Mirror.NEVER_MS));
-        sentChats = new SentChats(cursor);
-        List<MembershipChange> changes = cursor.isEmpty() ? List.of() : attached.membershipChanges();
-        membership = new MembershipHistory(roster, changes, nowMs - OwnHistory.LOOKBACK_MS);
-        chatFilter = new GroupChatFilter(avatarId, membership, nowMs);
-        for (MembershipChange change : changes) {
-            addFormerMember(change.memberId());
-            addEntryCandidate(change.memberId());
-        }
+        List<MembershipChange> changes = resumed ? attached.membershipChanges() : List.of();
+        membership = new MembershipHistory(state.roster(), changes);
+        changes.forEach(change -> addFormerMember(change.memberId()));
     }
 
     long getAvatarId() {
@@ -105,29 +95,13 @@ final class Interests {
         return membership.getRoster();
     }
 
-    long getGroupId() {
-        return chatFilter.getGroupId();
-    }
-
-    /** Returns whether the roster lists the entity, or its own version names the group, which can come first. */
-    boolean isGroupMember(EntityAttributes entity) {
-        return getGroupId() != 0 && (entity.groupId == getGroupId() || members.contains(entity.id));
-    }
-
-    /** Returns when the view learned that the avatar is no longer a member, or {@link Mirror#NEVER_MS} if it is no recent former member. */
-    private long findMembershipEndMs(long entityId) {
-        long endMs = membershipEndTimesMsById.getOrDefault(entityId, Mirror.NEVER_MS);
-        return endMs > context.mirror.getNowMs() - FORMER_MEMBER_RETENTION_MS ? endMs : Mirror.NEVER_MS;
-    }
-
-    /** Makes {@link MemberEntries} search the versions after the avatar's entry, although the view may never have had it in its roster. */
-    void addFormerMember(long entityId) {
+    private void addFormerMember(long entityId) {
         if (!members.contains(entityId)) {
             membershipEndTimesMsById.put(entityId, context.mirror.getNowMs());
         }
     }
 
-    /** Ends each membership that {@code currentRoster} lacks. The session's own roster still decides which chats it is owed. */
+    /** Ends each membership that {@code currentRoster} lacks.   */
     void retainMembers(Roster currentRoster) {
         Roster roster = getRoster();
         List<Long> retainedIds = roster.memberIds().stream()
@@ -169,42 +143,9 @@ final class Interests {
     }
 
     boolean isFormerMember(long entityId) {
-        return !membershipEndTimesMsById.isEmpty() && findMembershipEndMs(entityId) != Mirror.NEVER_MS;
-    }
-
-    /** Returns whether the entity is a former member whose region may have a chat to the client that the mirror lacks. */
-    boolean isLastChatAwaited(EntitySnapshot entity) {
-        return entity.isInWorld()
-                && isFormerMember(entity.base.id)
-                && context.regions.getRegion(entity.getNextShardId()).confirmedMs < findMembershipEndMs(entity.base.id);
-    }
-
-    void addEntryCandidate(long entityId) {
-        entryCandidates.putIfAbsent(entityId, 0L);
-        searchedIds.add(entityId);
-    }
-
-    void endSearch(long entityId) {
-        searchedIds.remove(entityId);
-    }
-
-    /** Returns whether only {@link MemberEntries} may choose the entity's next version. */
-    boolean isLeftToMemberEntries(EntityAttributes entity) {
-        return isGroupMember(entity) || (!searchedIds.isEmpty() && searchedIds.contains(entity.id));
-    }
-
-    boolean hasEntryCandidate() {
-        return !entryCandidates.isEmpty();
-    }
-
-    void drainEntryCandidates(BiConsumer<Long, Long> consumer) {
-        entryCandidates.forEach(consumer);
-        entryCandidates.clear();
-    }
-
-    /** Returns whether an own version of the current frame has changed the roster. */
-    boolean isRosterChanged() {
-        return rosterChanged;
+        return !membershipEndTimesMsById.isEmpty()
+                && membershipEndTimesMsById.getOrDefault(entityId, Mirror.NEVER_MS)
+                        > context.mirror.getNowMs() - FORMER_MEMBER_RETENTION_MS;
     }
 
     boolean takeRosterChanged() {
@@ -239,8 +180,10 @@ final class Interests {
     }
 
     private void onOwnEvent(long version, EntityEvent event, long committedMs) {
-        if (event instanceof EntityEvent.GroupChanged) {
+        if (event instanceof EntityEvent.GroupChanged groupChanged) {
             membership.setChangeTime(version, committedMs);
+            rosterListener.accept(groupChanged.roster());
+            rosterChanged = true;
         } else if (event instanceof EntityEvent.TradeOpened opened) {
             openingTimesMsByTrade.replace(opened.trade(), committedMs);
         } else if (event instanceof EntityEvent.TradeClosed closed) {
@@ -254,16 +197,10 @@ final class Interests {
                 recordFormerMembers(groupChanged.roster());
                 Roster roster = groupChanged.roster();
                 membership.setRoster(roster, version);
-                roster.memberIds().forEach(this::addEntryCandidate);
-                if (roster.groupId() != getGroupId()) {
-                    chatFilter.setGroup(roster.groupId(), committedMs);
-                }
-                chatFilter.setRosterVersion(roster.version());
                 members.setRoster(roster);
                 if (hasEndedMemberships()) {
                     endMemberships(logoutMs);
                 }
-                rosterChanged = true;
                 changed = true;
             }
             case EntityEvent.SessionStarted started -> startedSessionEpoch = started.sessionEpoch();
@@ -307,14 +244,13 @@ final class Interests {
         return startMs;
     }
 
-    /** {@code sentVersion} is the last version that the client has had. */
-    void onEntryEnded(long entityId, long sentVersion) {
-        if (members.contains(entityId) || isFormerMember(entityId)) {
-            sentChats.recordEntryEnd(entityId, sentVersion);
-            entryCandidates.put(entityId, sentVersion);
-            searchedIds.add(entityId);
-        }
+    void onEntryEnded(long entityId) {
         changed |= isRelated(entityId);
+    }
+
+    void setOnlineMembers(List<Long> memberIds) {
+        onlineMemberIds = memberIds;
+        searchAbsentAvatars(true);
     }
 
     void setViewerPosition(long position) {
@@ -354,14 +290,22 @@ final class Interests {
     }
 
     /** Asks where the absent avatars are, and makes a selection due once one has appeared. */
-    void searchAbsentAvatars() {
+    void searchAbsentAvatars(boolean urgent) {
         if (!absentIds.isEmpty()) {
             absentIds.forEachLong(absentId -> {
-                readAvatar(absentId);
-                changed |= context.snapshot.isInWorld();
-                context.demand.addAbsentAvatar(absentId, false);
+                if (mayBeOnline(absentId)) {
+                    readAvatar(absentId);
+                    changed |= context.snapshot.isInWorld();
+                    context.demand.addAbsentAvatar(absentId, urgent);
+                }
             });
         }
+    }
+
+    private boolean mayBeOnline(long entityId) {
+        return onlineMemberIds == null
+                || onlineMemberIds.contains(entityId)
+                || findTradeStartMs(entityId) != Long.MAX_VALUE;
     }
 
     private long getPartnerId(Trade trade) {
@@ -379,7 +323,9 @@ final class Interests {
             context.demand.addRegion(context.snapshot.getNextShardId());
         } else {
             absentIds.add(entityId);
-            context.demand.addAbsentAvatar(entityId, firstRequest);
+            if (mayBeOnline(entityId)) {
+                context.demand.addAbsentAvatar(entityId, firstRequest);
+            }
         }
     }
 

@@ -21,15 +21,14 @@ final class RecentStepWriter {
     }
 
     /** Writes another entity's entry if the heads lead to all the versions that the client lacks, and each is a step. */
-    boolean tryWriteEntry(FirstTierList list, int index, int maxVersionCount, Interests interests) {
+    boolean tryWriteEntry(FirstTierList list, int index, int maxVersionCount) {
         long[] rows = context.table.getRows();
         int gap = EntityRows.getHeadGap(EntityRows.getHead(rows, list.getHandle(index)), list.getSentVersion(index));
         if (gap == 0 || gap > maxVersionCount) {
             return false;
         }
         for (int offset = 0; offset < gap; offset++) {
-            if (!tryFindStep(rows, list.entries[index], gap, offset)
-                    || VersionWriter.hasUndecidedChat(context, events[offset], interests.chatFilter)) {
+            if (!tryFindStep(rows, list.entries[index], gap, offset)) {
                 return false;
             }
         }
@@ -38,13 +37,7 @@ final class RecentStepWriter {
             RecentEvents.Entry found = events[offset];
             if (found != null) {
                 reader.wrap(found.events(), 0, found.events().length);
-                VersionWriter.writeSharedEvents(
-                        context,
-                        reader,
-                        found,
-                        list.entityIds[index],
-                        list.getSentVersion(index) + offset + 1L,
-                        interests);
+                VersionWriter.writeEvents(context, reader, false);
             }
             context.entries.writeStep(codes[offset]);
         }

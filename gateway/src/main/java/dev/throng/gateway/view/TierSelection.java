@@ -28,7 +28,6 @@ final class TierSelection {
     private final ViewContext context;
     private final ViewLists lists;
     private final Interests interests;
-    private final OwedChats owedChats;
     private long selectedPosition;
     private int radius;
     private long arrivedMs;
@@ -36,8 +35,7 @@ final class TierSelection {
     private long keyframeCount;
     private boolean followingUp;
 
-    TierSelection(ViewContext context, ViewLists lists, Interests interests, OwedChats owedChats) {
-        this.owedChats = owedChats;
+    TierSelection(ViewContext context, ViewLists lists, Interests interests) {
         this.context = context;
         this.lists = lists;
         this.interests = interests;
@@ -75,7 +73,6 @@ final class TierSelection {
         selectedPosition = position;
         keyframeCount = index.keyframeCount;
         IntArrayList requiredHandles = interests.listRequiredHandles(index, ownHandle, position);
-        owedChats.retainFormerMembers(requiredHandles);
         // Ranks are exact for one moment if the viewer's position is as old as the others'.
         long centre = index.findPosition(ownHandle);
         if (centre == SpatialIndex.NO_POSITION || !PackedPosition.isWithin(centre, position, MAX_INDEX_LAG)) {

@@ -2,10 +2,8 @@ package dev.throng.gateway.view;
 
 import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.mirror.HistoryReader;
-import dev.throng.gateway.mirror.RecentEvents;
 import dev.throng.gateway.mirror.StepCodes;
 import dev.throng.gateway.stream.EntityState;
-import dev.throng.gateway.stream.GroupChat;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.gateway.stream.VersionRecord;
 import dev.throng.protocol.client.ViewFormat;
@@ -51,7 +49,7 @@ final class VersionWriter {
      *
      * @return whether the last of them is a step
      */
-    static boolean writeVersions(ViewContext context, int versionCount, int count, Interests interests, boolean own) {
+    static boolean writeVersions(ViewContext context, int versionCount, int count, boolean own) {
         BitWriter bits = context.bits;
         HistoryReader history = context.history;
         EntitySnapshot latest = context.snapshot;
@@ -63,15 +61,7 @@ final class VersionWriter {
         for (int age = versionCount - 1; age >= versionCount - count; age--) {
             VersionRecord record = history.findRecord(age);
             if (record != null) {
-                writeEvents(
-                        context,
-                        record.reader,
-                        record.groupChat,
-                        history.getTimeMs(age),
-                        latest.base.id,
-                        latest.version - age,
-                        interests,
-                        own);
+                writeEvents(context, record.reader, own);
             }
             EntityState state = record == null ? null : record.state;
             if (state == null) {
@@ -106,105 +96,12 @@ final class VersionWriter {
         context.states.writeState(latest.base, latest.position, latest.heading, !latest.hasSameAttributes(1));
     }
 
-    /** Writes the events of another entity's version that the client may see. */
-    static void writeSharedEvents(
-            ViewContext context,
-            ByteReader events,
-            RecentEvents.Entry entry,
-            long entityId,
-            long version,
-            Interests interests) {
-        writeEvents(
-                context,
-                events,
-                entry.groupChat(),
-                context.mirror.toMs(entry.publishTimeNs()),
-                entityId,
-                version,
-                interests,
-                false);
-    }
-
-    /** Returns the group of a found version's chat that {@code filter} lets through, or 0. */
-    static long findChatGroupId(GroupChatFilter filter, HistoryReader history, int age) {
-        VersionRecord record = history.findRecord(age);
-        if (record == null || record.groupChat == null) {
-            return 0;
-        }
-        return record.readEvents(EntityEvent.Chatted.class).stream()
-                .mapToLong(EntityEvent.Chatted::groupId)
-                .filter(groupId -> groupId != 0
-                        && filter.isAddressee(history.getEntityId(), groupId, record.groupChat, history.getTimeMs(age)))
-                .findFirst()
-                .orElse(0);
-    }
-
-    /** Returns how many of the found versions, oldest first, lead up to and include the last group chat for the client. */
-    static int countThroughGroupChat(HistoryReader history, int versionCount, GroupChatFilter filter) {
-        int age = 0;
-        while (age < versionCount && findChatGroupId(filter, history, age) == 0) {
-            age++;
-        }
-        return versionCount - age;
-    }
-
-    /** Returns how many of the oldest {@code maxCount} found versions precede a group chat that {@code filter} cannot decide yet. */
-    static int countDecided(HistoryReader history, int versionCount, int maxCount, GroupChatFilter filter) {
-        for (int count = 0; count < maxCount; count++) {
-            int age = versionCount - 1 - count;
-            VersionRecord record = history.findRecord(age);
-            if (record != null
-                    && record.groupChat != null
-                    && hasUndecidedChat(filter, record.reader, record.groupChat, history.getTimeMs(age))) {
-                return count;
-            }
-        }
-        return maxCount;
-    }
-
-    static boolean hasUndecidedChat(ViewContext context, RecentEvents.@Nullable Entry entry, GroupChatFilter filter) {
-        GroupChat chat = entry == null ? null : entry.groupChat();
-        return entry != null
-                && chat != null
-                && hasUndecidedChat(
-                        filter, new ByteReader(entry.events()), chat, context.mirror.toMs(entry.publishTimeNs()));
-    }
-
-    private static boolean hasUndecidedChat(
-            GroupChatFilter filter, ByteReader events, GroupChat chat, long committedMs) {
-        for (int remaining = events.readLength(); remaining > 0; remaining--) {
-            long audience = events.readSigned();
-            if (audience > 0 && filter.isUndecided(audience, chat, committedMs)) {
-                return true;
-            }
-            events.skip(events.readLength());
-        }
-        return false;
-    }
-
-    private static void writeEvents(
-            ViewContext context,
-            ByteReader events,
-            @Nullable GroupChat groupChat,
-            long committedMs,
-            long entityId,
-            long version,
-            Interests interests,
-            boolean own) {
-        if (!own && groupChat != null && groupChat.memberIds().contains(interests.getAvatarId())) {
-            interests.sentChats.addVersion(entityId, version);
-        }
+    /** Writes the events of one version that the client may see: all of its {@code own} avatar, and otherwise the public ones. */
+    static void writeEvents(ViewContext context, ByteReader events, boolean own) {
         for (int remaining = events.readLength(); remaining > 0; remaining--) {
             long audience = events.readSigned();
             int length = events.readLength();
-            boolean addressee = !own
-                    && audience > 0
-                    && interests.chatFilter.isAddressee(entityId, audience, groupChat, committedMs);
-            if (addressee) {
-                // The speaker's roster can lack the client.
-                interests.sentChats.addVersion(entityId, version);
-            }
-            if (own || audience == VersionRecord.AUDIENCE_ALL || addressee) {
+            if (own || audience == VersionRecord.AUDIENCE_ALL) {
                 context.entries.writeHeader(ViewFormat.EVENT);
                 context.bits.alignToByte().writeRaw(events.array(), events.position(), length);
             }

@@ -39,7 +39,6 @@ final class ViewContext {
     final StateEncoder states = new StateEncoder(bits);
     final EntitySnapshot snapshot = new EntitySnapshot();
     final EntitySnapshot ownSnapshot = new EntitySnapshot();
-    final EntitySnapshot memberSnapshot = new EntitySnapshot();
 
     /** When the thread last noticed a pause of the process or a forward step of its clock. */
     long stallEndMs = Mirror.NEVER_MS;

@@ -1,7 +1,6 @@
 package dev.throng.gateway.view;
 
 import dev.throng.gateway.mirror.EntitySnapshot;
-import dev.throng.gateway.mirror.EntityTable;
 import dev.throng.gateway.mirror.SpatialIndex;
 import dev.throng.gateway.stream.EntityState;
 import dev.throng.gateway.stream.PackedPosition;
@@ -25,7 +24,6 @@ final class ViewLists {
     private static final int MAX_SIZE_FOR_OBJECT = ViewCursor.MAX_ENTRY_COUNT - 200;
 
     final FirstTierList first = new FirstTierList();
-    final PendingJoinFilter pendingJoin = new PendingJoinFilter();
 
     private final EntryList[] lists = new EntryList[1 + SecondTierSchedule.LIST_COUNT];
     private final ViewContext context;
@@ -36,9 +34,6 @@ final class ViewLists {
 
     /** Whether a first-tier entry has no handle, so that only its identifier shows that a selected entity is already listed. */
     boolean hasUnresolvedEntry;
-
-    /** Whether {@link MemberEntries} has an unfinished search of a second-tier entry. A sample could pass the version of its chat. */
-    boolean hasSearchedSecondTierEntry;
 
     /** The entities that are selected for the second tier and wait for the {@link EntryPacer}. */
     private int[] waitingHandles = NO_HANDLES;
@@ -87,53 +82,14 @@ final class ViewLists {
         writeEnter(FIRST, entity);
     }
 
-    /** Enters or promotes a member at the version of {@code member}, or returns false if the first tier is full. */
-    boolean tryEnterMember(EntitySnapshot member, int handle, int flags) {
-        if (first.size >= ViewCursor.MAX_ENTRY_COUNT) {
-            return false;
-        }
-        // A member that leaves the group must not enter a second time.
-        waitingMayBeListed = true;
-        // Without a handle, a former member's next versions come from the retained frames, and are checked for their
-        // range.
-        boolean rangeChecked = (flags & FirstTierList.BEHIND) != 0 && interests.isFormerMember(member.base.id);
-        first.addEntry(
-                member.base.id,
-                rangeChecked ? EntityTable.NO_HANDLE : handle,
-                member.version,
-                member.getNextShardId(),
-                flags);
-        int listIndex = SecondTierSchedule.getListIndex(handle);
-        int index = lists[listIndex].findIndex(handle);
-        if (index < 0) {
-            writeEnter(FIRST, member);
-        } else {
-            writePromote(listIndex, index, member);
-        }
-        return true;
-    }
-
-    /** Returns the version of {@code latest}'s entity that the client has in its second tier, or 0. */
-    long findSecondTierVersion(EntitySnapshot latest, int handle) {
-        EntryList list = lists[SecondTierSchedule.getListIndex(handle)];
-        int index = list.findIndex(handle);
-        return index < 0 ? 0 : latest.version - ((int) latest.version - list.getSentVersion(index));
-    }
-
     /** Removes the first-tier entries that have ended. */
     void removeEndedEntries() {
         for (int index = first.size - 1; index > 0; index--) {
             if (first.hasFlag(index, FirstTierList.ENDED)) {
-                reportEndedEntry(index);
+                interests.onEntryEnded(first.entityIds[index]);
                 leaveList(FIRST, index);
             }
         }
-    }
-
-    private void reportEndedEntry(int index) {
-        context.table.readEntity(first.entityIds[index], first.getHandle(index), entity);
-        long sentVersion = entity.version - ((int) entity.version - first.getSentVersion(index));
-        interests.onEntryEnded(first.entityIds[index], entity.base.id == first.entityIds[index] ? sentVersion : 0);
     }
 
     /**
@@ -179,7 +135,7 @@ final class ViewLists {
         context.table.prefetchEntities(waitingHandles, endIndex, waitingCount, entity);
         while (waitingCount > endIndex) {
             int handle = waitingHandles[--waitingCount];
-            if (readEntrant(handle, waitingMayBeListed) && !pendingJoin.isHeld(entity.base)) {
+            if (readEntrant(handle, waitingMayBeListed)) {
                 writeEnter(addSecondTierEntry(handle, (int) entity.version), entity);
             }
         }
@@ -200,8 +156,7 @@ final class ViewLists {
         }
         writeCommand(ViewFormat.UPDATE, listIndex);
         EntryWriter entries = context.entries;
-        // Only a deferred entry can be held at its version.
-        if (samplesValid && !hasSearchedSecondTierEntry && !pendingJoin.isActive()) {
+        if (samplesValid) {
             entries.encodeSamples(list);
         } else {
             entries.deferAllEntries(list);
@@ -220,11 +175,7 @@ final class ViewLists {
     private void writeSecondTierSnapshot(EntryList list, int index) {
         context.table.readEntity(list.getHandle(index), entity);
         int gap = (int) entity.version - list.getSentVersion(index);
-        if (interests.isLeftToMemberEntries(entity.base)) {
-            // The client would drop a chat in a version that it has passed.
-            interests.addEntryCandidate(entity.base.id);
-            context.entries.writeGap(0);
-        } else if (gap > 0 && interests.isVisible(entity.base, entity.position) && !pendingJoin.isHeld(entity.base)) {
+        if (gap > 0 && interests.isVisible(entity.base, entity.position)) {
             context.entries.writeGap(ViewFormat.SNAPSHOT);
             context.states.writeNextSnapshot(entity, list.getSentVersion(index));
             list.addSentVersions(index, gap);
@@ -249,8 +200,6 @@ final class ViewLists {
             int handle = list.getHandle(index);
             if (context.selector.takeBand(handle) == NearestSelector.Band.NONE || !readVisibleEntity(handle)) {
                 leaveList(listIndex, index);
-            } else if (interests.isLeftToMemberEntries(entity.base)) {
-                interests.addEntryCandidate(entity.base.id);
             } else if (canEnterFirstTier(nowMs)) {
                 addFirstTierEntry(handle);
                 writePromote(listIndex, index, entity);
@@ -267,20 +216,10 @@ final class ViewLists {
                 || spatialIndex.findPosition(handle) == SpatialIndex.NO_POSITION) {
             return;
         }
-        if (interests.getGroupId() != 0 && readVisibleEntity(handle) && interests.isGroupMember(entity.base)) {
-            return;
-        }
         // The mirror's thread can apply a logout after this frame's update. The next update ends the entry.
         context.table.readEntity(handle, entity);
         if (!entity.isInWorld() && (int) entity.version - first.getSentVersion(index) > 0) {
             return;
-        }
-        if (interests.isFormerMember(first.entityIds[index])) {
-            // A second-tier update would pass the version of a chat that has yet to arrive.
-            if (demotes && readVisibleEntity(handle) && interests.isLastChatAwaited(entity)) {
-                return;
-            }
-            reportEndedEntry(index);
         }
         if (demotes) {
             writeCommand(ViewFormat.DEMOTE, addSecondTierEntry(handle, first.getSentVersion(index)), index);
@@ -304,20 +243,12 @@ final class ViewLists {
 
     private boolean canEnterFirstTier(long nowMs) {
         return first.size < (Ids.isAvatar(entity.base.id) ? ViewCursor.MAX_ENTRY_COUNT : MAX_SIZE_FOR_OBJECT)
-                && context.regions.isFresh(entity, nowMs)
-                && !pendingJoin.isHeld(entity.base);
+                && context.regions.isFresh(entity, nowMs);
     }
 
-    /** Reads an entity into the snapshot, and returns whether it can enter a list. A member is left to {@link MemberEntries}. */
+    /** Reads an entity into the snapshot, and returns whether it can enter a list. */
     private boolean readEntrant(int handle, boolean mayBeListed) {
-        if (!readVisibleEntity(handle) || (mayBeListed && first.containsEntity(entity.base.id))) {
-            return false;
-        }
-        boolean member = interests.isLeftToMemberEntries(entity.base);
-        if (member) {
-            interests.addEntryCandidate(entity.base.id);
-        }
-        return !member;
+        return readVisibleEntity(handle) && !(mayBeListed && first.containsEntity(entity.base.id));
     }
 
     private boolean readVisibleEntity(int handle) {

@@ -30,7 +30,24 @@ public interface ViewOwner extends Prefetchable {
      */
     void onOwnVersion(long lastInputSequence, int regionId);
 
-    void onRosterChange(Roster roster);
+    /** Returns whether a view without a cursor may send its first frame. */
+    default boolean canStartView() {
+        return true;
+    }
+
+    /** Reports each roster in the own avatar's versions, before their frame is sent. */
+    default void onRosterEvent(Roster roster) {}
+
+    /** Reports the client's roster after the frame with the attachment's version, and after each later one that has a roster. */
+    void onRosterSent(Roster roster);
+
+    /**
+     * Returns whether the own avatar's last version may follow the group chat that the client has been sent. If {@code timedOut}, it
+     * follows in any case.
+     */
+    default boolean tryFinishGroupChat(boolean timedOut) {
+        return true;
+    }
 
     /** Reports a change of the group in the own avatar's latest mirrored version, whether or not the client is writable. It is 0 after a logout. */
     default void onMirroredGroupChange(long groupId) {}

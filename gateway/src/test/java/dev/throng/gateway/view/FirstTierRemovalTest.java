@@ -9,6 +9,7 @@ import dev.throng.gateway.mirror.SpatialIndex;
 import dev.throng.gateway.view.fixture.CheckedClient;
 import dev.throng.gateway.view.fixture.FakeEntity;
 import dev.throng.gateway.view.fixture.FakeWorld;
+import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
@@ -17,8 +18,6 @@ import dev.throng.protocol.node.RunningClock;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a selection removes a distant member from the first tier. */
 class FirstTierRemovalTest {
@@ -38,21 +37,13 @@ class FirstTierRemovalTest {
         world.runFor(5_000);
     }
 
-    /** The member enters at the next search, so the time of its login decides which frame catches it up. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 50, 100, 150})
-    void removesFormerMemberThatEnteredBeforeItsChat(int loginDelayMs) {
-        world.runFor(loginDelayMs);
+    @Test
+    void removesDistantFormerMember() {
         FakeEntity speaker = logInSpeaker();
-        speaker.addEvent(new EntityEvent.Chatted(speaker.version(), GROUP.groupId(), "greeting"));
         world.runFor(3_000);
-        assertThat(client.events)
-                .filteredOn(EntityEvent.Chatted.class::isInstance)
-                .hasSize(1);
-
+        assertThat(client.findTier(speaker)).isEqualTo(Tier.FIRST);
         listener.addEvent(new EntityEvent.GroupChanged(Roster.NONE));
-        world.runFor(5_000);
-
+        world.runFor(1_000);
         assertThat(client.findTier(speaker)).isNull();
     }
 
@@ -64,7 +55,7 @@ class FirstTierRemovalTest {
         Mirror mirror = world.getNode(1).mirror;
         var context = new ViewContext(
                 mirror, mirror.addReader(() -> {}), world.random, new RunningClock(world.network), new Counters());
-        var interests = new Interests(context, world.attachAvatar(listener), List.of(), mirror.getNowMs());
+        var interests = new Interests(context, world.attachAvatar(listener), false, _ -> {});
         var lists = new ViewLists(context, interests);
         for (long avatarId : GROUP.memberIds()) {
             int handle = mirror.table.readEntity(avatarId, EntityTable.NO_HANDLE, context.snapshot);

@@ -12,7 +12,6 @@ import dev.throng.protocol.node.Rectangle;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client logs out while its view is several frames' worth of versions behind. */
@@ -74,29 +73,20 @@ class LogoutCatchUpTest {
         assertThat(client.decoder.getEntities()).as("x of the former member").noneMatch(seen -> seen.x() > 2_500_000);
     }
 
-    /** The member's roster never shows the removal. With {@code joinsInCatchUp}, an unsent own version adds the member. */
-    @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void sendsDistantMemberOnlyUpToLogout(boolean joinsInCatchUp, boolean logsInDuringCatchUp) {
+    /** The member's roster never shows the removal. */
+    @Test
+    void sendsDistantMemberOnlyUpToLogout() {
         world.addRegion(Rectangle.WORLD, 1);
         var both = new Roster(7, 2, List.of(1L, 2L));
         FakeEntity listener = world.addEntity(1, 1_000, 1_000);
         FakeEntity member = world.addEntity(2, 2_000_000, 1_000);
-        listener.roster = joinsInCatchUp ? new Roster(7, 1, List.of(1L)) : both;
-        member.roster = joinsInCatchUp ? Roster.NONE : both;
-        member.forcedShardId = logsInDuringCatchUp ? world.getHomeId() : -1;
+        listener.roster = both;
+        member.roster = both;
         CheckedClient client = world.connectClient(listener, 1);
         world.runFor(2_000);
         client.writable = false;
-        if (logsInDuringCatchUp) {
-            world.logIn(member);
-        }
-        if (joinsInCatchUp) {
-            listener.addEvent(new EntityEvent.GroupChanged(both));
-            member.addEvent(new EntityEvent.GroupChanged(both));
-        }
         world.runFor(500);
-        member.addEvent(new EntityEvent.Chatted(1, 7, "before the logout"));
+        member.addEvent(new EntityEvent.Chatted(1, 0, "before the logout"));
         world.runFor(2_000);
         long versionAtLogout = member.version();
         listener.forcedShardId = world.getHomeId();

@@ -10,8 +10,6 @@ import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Rectangle;
-import dev.throng.testing.ExpectedFailure;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,10 +25,8 @@ class SecondTierJoinTest {
     private static final Roster SPEAKER_ONLY = new Roster(GROUP_ID, 1, List.of(2L));
     private static final Roster BOTH = new Roster(GROUP_ID, 2, List.of(1L, 2L));
     private static final Roster AFTER_LEAVE = new Roster(GROUP_ID, 3, List.of(2L));
-    private static final Roster AFTER_REJOIN = new Roster(GROUP_ID, 4, List.of(1L, 2L));
 
     private final FakeWorld world = new FakeWorld(1, 3);
-    private final List<String> expectedTexts = new ArrayList<>();
     private FakeEntity listener;
     private FakeEntity speaker;
     private CheckedClient client;
@@ -48,91 +44,6 @@ class SecondTierJoinTest {
         assertThat(client.findTier(speaker)).isEqualTo(Tier.SECOND);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 50, 100, 150, 200, 250, 300, 350})
-    void deliversChatThatReachesGatewayBeforeOwnJoin(int phaseMs) {
-        world.runFor(phaseMs);
-        blockListenerRegion();
-        changeRosters(BOTH, BOTH);
-        sendChats(5);
-        unblockAndAssertChats();
-    }
-
-    @Test
-    void deliversChatIfOwnJoinIsSecondsLate() {
-        blockListenerRegion();
-        changeRosters(BOTH, BOTH);
-        sendChats(1);
-        world.runFor(3_000);
-        unblockAndAssertChats();
-    }
-
-    @Test
-    void deliversChatOfSpeakerThatIsSelectedForFirstTierBeforeOwnJoinArrives() {
-        blockListenerRegion();
-        changeRosters(BOTH, BOTH);
-        sendChats(1);
-        client.view.setPinned(speaker.id(), true);
-        world.runFor(500);
-        unblockAndAssertChats();
-    }
-
-    /** The mirror has the join from the listener's new region, and the view waits for the previous region's frames. */
-    @Test
-    void deliversChatWhileOwnEntryIsBehindMirroredJoin() {
-        blockListenerRegion();
-        listener.x = 2_200;
-        world.runFor(300);
-        changeRosters(BOTH, BOTH);
-        sendChats(1);
-        world.runFor(500);
-        unblockAndAssertChats();
-    }
-
-    /** The mirror applies no frame with the chat, so nothing holds the speaker. */
-    @Test
-    @ExpectedFailure("the listener was reset")
-    void deliversChatWithinKeyframeThatPrecedesOwnJoin() {
-        world.network.blocked = (_, receiverId) -> receiverId == GATEWAY_NODE_ID;
-        changeRosters(BOTH, BOTH);
-        sendChats(1);
-        world.runFor(2_500);
-        blockListenerRegion();
-        world.runFor(1_000);
-        unblockAndAssertChats();
-    }
-
-    /** While the own entry is behind, the speaker's roster decides who gets a chat, as in the first tier. */
-    @Test
-    void passedChatWhoseRosterLacksListenerCausesNoReset() {
-        blockListenerRegion();
-        listener.addEvent(new EntityEvent.GroupChanged(BOTH));
-        world.runFor(100);
-        sendChats(1);
-        expectedTexts.clear();
-        world.runFor(500);
-        speaker.addEvent(new EntityEvent.GroupChanged(BOTH));
-        sendChats(3);
-        unblockAndAssertChats();
-    }
-
-    @Test
-    void updatesChattingStrangerWhileOwnRegionIsUnreachable() {
-        blockListenerRegion();
-        sendChats(40);
-        assertThat(client.maxSecondTierGapMs).isLessThanOrEqualTo(500);
-        assertThat(client.getLag(speaker)).isLessThanOrEqualTo(10);
-    }
-
-    @Test
-    void updatesSpeakerWhoseRosterListsListenerThatHasNotJoined() {
-        speaker.addEvent(new EntityEvent.GroupChanged(BOTH));
-        sendChats(1);
-        world.runFor(900);
-        assertThat(client.findTier(speaker)).isEqualTo(Tier.SECOND);
-        assertThat(client.getLag(speaker)).isLessThanOrEqualTo(10);
-    }
-
     /** The search of a recent login waits for the report of the previous logout, which the mirror no longer has. */
     @ParameterizedTest
     @ValueSource(ints = {0, 50, 100, 150, 200, 250, 300, 350})
@@ -145,14 +56,12 @@ class SecondTierJoinTest {
         client.leftIds.clear();
 
         changeRosters(BOTH, BOTH);
-        sendChats(5);
-        unblockAndAssertChats();
+        world.runFor(1_000);
+        assertThat(client.findTier(speaker)).isEqualTo(Tier.FIRST);
         assertThat(client.leftIds).doesNotContain(speaker.id());
     }
 
-    /** The resume ends while the search of the former member still keeps it out of the second tier. */
     @Test
-    @ExpectedFailure("the former member left the view")
     void formerMemberStaysVisibleAtResumeSoonAfterLeave() {
         assertFormerMemberStaysVisibleAtResume(3_000);
     }
@@ -160,28 +69,6 @@ class SecondTierJoinTest {
     @Test
     void formerMemberStaysVisibleAtResumeLongAfterLeave() {
         assertFormerMemberStaysVisibleAtResume(14_000);
-    }
-
-    /** With this seed, the view demotes the former member within the 100 ms for which the own join is late. */
-    @Test
-    @ExpectedFailure("the listener was reset")
-    void deliversChatOfRejoinThatCoincidesWithDemotion() {
-        assertChatAfterRejoin(650);
-    }
-
-    @Test
-    void deliversChatOfRejoinAfterDemotion() {
-        assertChatAfterRejoin(750);
-    }
-
-    private void assertChatAfterRejoin(int rejoinDelayMs) {
-        joinAndLeaveGroup();
-        world.runFor(rejoinDelayMs);
-        blockListenerRegion();
-        changeRosters(AFTER_REJOIN, AFTER_REJOIN);
-        sendChats(1);
-        assertThat(client.findTier(speaker)).isEqualTo(Tier.SECOND);
-        unblockAndAssertChats();
     }
 
     private void assertFormerMemberStaysVisibleAtResume(int resumeDelayMs) {
@@ -209,33 +96,9 @@ class SecondTierJoinTest {
         changeRosters(Roster.NONE, AFTER_LEAVE);
     }
 
-    private void blockListenerRegion() {
-        world.network.blocked = (senderId, receiverId) -> senderId == LISTENER_NODE_ID && receiverId == GATEWAY_NODE_ID;
-    }
-
     private void changeRosters(Roster listenerRoster, Roster speakerRoster) {
         listener.addEvent(new EntityEvent.GroupChanged(listenerRoster));
         speaker.addEvent(new EntityEvent.GroupChanged(speakerRoster));
         world.runFor(Limits.TICK_MS);
-    }
-
-    private void sendChats(int count) {
-        for (int index = 0; index < count; index++) {
-            String text = "chat at " + world.network.getNowMs();
-            expectedTexts.add(text);
-            speaker.addEvent(new EntityEvent.Chatted(speaker.version(), GROUP_ID, text));
-            world.runFor(Limits.TICK_MS);
-        }
-    }
-
-    private void unblockAndAssertChats() {
-        world.network.blocked = (_, _) -> false;
-        world.runFor(3_000);
-        assertThat(client.resetCount).withFailMessage("the listener was reset").isZero();
-        assertThat(client.findTier(speaker)).isEqualTo(Tier.FIRST);
-        assertThat(client.events.stream()
-                        .filter(EntityEvent.Chatted.class::isInstance)
-                        .map(event -> ((EntityEvent.Chatted) event).text()))
-                .containsExactlyElementsOf(expectedTexts);
     }
 }

@@ -63,7 +63,7 @@ class ViewFaultsTest {
         world.moveAtRandom(entity, choice < 2 ? 300 : choice < 10 ? 127 : 20);
         switch (choice) {
             case 20, 21 -> entity.z = world.random.nextInt(70);
-            case 22 -> entity.addEvent(new EntityEvent.Chatted(entity.version(), entity.groupId(), "é".repeat(128)));
+            case 22 -> entity.addEvent(new EntityEvent.Chatted(entity.version(), 0, "é".repeat(128)));
             case 23 -> entity.addEvent(new EntityEvent.ActionResult(entity.version(), ActionStatus.OK));
             case 24 -> entity.addEvent(new EntityEvent.CustomStateChanged(new byte[] {(byte) entity.version()}));
             case 25, 26 -> entity.forcedShardId = pickRegion().regionId;

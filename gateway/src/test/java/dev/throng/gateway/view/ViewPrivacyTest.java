@@ -59,7 +59,7 @@ class ViewPrivacyTest {
         public void onOwnVersion(long lastInputSequence, int regionId) {}
 
         @Override
-        public void onRosterChange(Roster roster) {}
+        public void onRosterSent(Roster roster) {}
 
         @Override
         public void onResetRequired() {

@@ -317,7 +317,7 @@ class ViewTiersTest {
     }
 
     @Test
-    void followsDistantFriendAndHidesGroupChatFromStrangers() {
+    void followsDistantFriendAndHidesItFromStrangers() {
         FakeEntity friend = addDenseField(FAR_X).getFirst();
         FakeEntity stranger = world.addEntity(9_001, 1_100, Y);
         FakeEntity own = world.addEntity(9_000, 1_000, Y);
@@ -325,10 +325,9 @@ class ViewTiersTest {
         CheckedClient strangerClient = world.connectClient(stranger, 1);
         Roster roster = formGroup(7, own, friend);
         world.runFor(500);
-        var friendChat = new EntityEvent.Chatted(1, 7, "from afar");
+        var friendChat = new EntityEvent.Chatted(1, 0, "from afar");
         var nearbyChat = new EntityEvent.Chatted(2, 0, "to all");
         friend.addEvent(friendChat);
-        own.addEvent(new EntityEvent.Chatted(1, 7, "to the group"));
         own.addEvent(nearbyChat);
         world.runFor(200);
         assertThat(client.reportedRoster).isEqualTo(roster);

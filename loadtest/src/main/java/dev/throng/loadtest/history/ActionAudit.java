@@ -107,7 +107,7 @@ final class ActionAudit {
             onLeaveAnswered(status);
         }
         session.history.counters.refusedCount.add(status == ActionStatus.REFUSED ? 1 : 0);
-        if (unresolved.action instanceof Action.Chat && !unresolved.eventsLost) {
+        if (unresolved.action instanceof Action.Chat chat && !chat.groupOnly() && !unresolved.eventsLost) {
             if (status == ActionStatus.OK && !unresolved.chatDelivered) {
                 acceptedChats.put(sequence, unresolved);
             } else if (status != ActionStatus.OK && unresolved.chatDelivered) {
@@ -122,7 +122,7 @@ final class ActionAudit {
             switch (event) {
                 case EntityEvent.ItemAdded added -> addItem(added.itemId(), version);
                 case EntityEvent.ItemRemoved removed -> removeItem(removed.itemId(), version);
-                case EntityEvent.Chatted chat -> onOwnChat(version, chat, nowUs);
+                case EntityEvent.Chatted chat -> onOwnChat(version, chat);
                 case EntityEvent.Pushed _,
                         EntityEvent.Teleported _,
                         EntityEvent.TradeOpened _,
@@ -159,11 +159,11 @@ final class ActionAudit {
         });
     }
 
-    private void onOwnChat(long version, EntityEvent.Chatted chat, long nowUs) {
+    private void onOwnChat(long version, EntityEvent.Chatted chat) {
         UnresolvedAction sent = acceptedChats.containsKey(chat.sequence())
                 ? acceptedChats.remove(chat.sequence())
                 : unresolvedActions.get(chat.sequence());
-        if (sent != null && sent.action.equals(new Action.Chat(chat.groupId() != 0, chat.text()))) {
+        if (sent != null && sent.action.equals(new Action.Chat(false, chat.text()))) {
             sent.chatDelivered = true;
         } else {
             session.reportViolation(
@@ -172,19 +172,7 @@ final class ActionAudit {
                     chat.sequence(),
                     version);
         }
-        if (chat.groupId() != 0 && chat.groupId() != session.roster.groupId()) {
-            session.reportViolation(
-                    Promise.P3,
-                    "chatted in version %d to group %d, of which it was no member",
-                    version,
-                    chat.groupId());
-        }
-        var spoken =
-                new ChatAudit.SpokenMessage(new ChatAudit.Message(version, chat), sent == null ? nowUs : sent.dueUs);
-        ChatAudit.publishChat(session, spoken);
-        if (chat.groupId() != 0 && sent != null) {
-            MemberAudit.publishChat(session, spoken);
-        }
+        ChatAudit.publishChat(session, new ChatAudit.Message(version, chat));
     }
 
     private void addItem(long itemId, long version) {

@@ -30,6 +30,7 @@ public final class BotRecorder implements ClientListener {
     private final ActionAudit actions;
     private final ViewAudit view;
     private final MemberAudit members;
+    private final GroupChatAudit groupChats;
     private final LatencySampler latency;
     private final ViewSampler viewSampler;
     private final VoiceAudit voice;
@@ -56,9 +57,9 @@ public final class BotRecorder implements ClientListener {
         inputs = new InputAudit(session, activity);
         actions = new ActionAudit(session, relations);
         latency = new LatencySampler(session, relations, random);
-        view = new ViewAudit(session, new ChatAudit(session, relations), latency);
-        members = new MemberAudit(
-                session, relations, entityId -> session.getView().findEntity(entityId));
+        view = new ViewAudit(session, new ChatAudit(session), latency);
+        members = new MemberAudit(session, relations);
+        groupChats = new GroupChatAudit(session, relations);
         viewSampler = new ViewSampler(session, relations, view, random);
         voice = new VoiceAudit(session, relations);
         arrivals = new ArrivalSampler(session, loginDueUs);
@@ -86,10 +87,7 @@ public final class BotRecorder implements ClientListener {
         activity.countInput(nowUs - dueUs);
         inputs.onSent(sequence, input, dueUs);
         if (input.action() != null) {
-            if (input.action() instanceof Action.LeaveGroup) {
-                // No group chat is required from here on, so the versions received so far are compared first.
-                view.checkFirstTierChats();
-            }
+            groupChats.onActionSent(sequence, input.action(), dueUs);
             actions.onSent(sequence, input.action(), dueUs);
             if (input.action() instanceof Action.Teleport) {
                 arrivals.onTeleportSent(dueUs);
@@ -102,6 +100,7 @@ public final class BotRecorder implements ClientListener {
             relations.checkDeliveries(nowUs);
         }
         members.poll(nowUs);
+        groupChats.poll();
         latency.poll(regionId, nowUs);
         if (viewAudited) {
             view.poll(nowUs);
@@ -146,7 +145,7 @@ public final class BotRecorder implements ClientListener {
             long nowUs = history.getTimeUs();
             inputs.audit(nowUs);
             actions.audit(state, nowUs);
-            members.audit(nowUs);
+            groupChats.audit(nowUs);
         }
         endSession(CloseReason.CLOSED_BY_APPLICATION, "final audit");
     }
@@ -170,6 +169,7 @@ public final class BotRecorder implements ClientListener {
         history.counters.avatarCount.increment();
         session.onTick(nowUs, nowUs);
         inputs.onLogin(state, nowUs);
+        groupChats.onLogin(state.lastInputSequence(), nowUs);
         actions.setState(state, nowUs);
         activity.start(nowUs);
         view.start(nowUs);
@@ -188,6 +188,7 @@ public final class BotRecorder implements ClientListener {
             history.append(new HistoryRecord.StateReset(state));
             activity.advance(nowUs, inputs.isCurrent(nowUs));
             inputs.onReset(state, nowUs);
+            groupChats.onReset(nowUs);
             members.startView(nowUs);
             actions.onReset(state, nowUs);
         }
@@ -197,6 +198,21 @@ public final class BotRecorder implements ClientListener {
     public void onActionResult(long sequence, ActionStatus status) {
         if (session.online) {
             actions.onResult(sequence, status);
+            groupChats.onResult(sequence, status, history.getTimeUs());
+        }
+    }
+
+    @Override
+    public void onGroupChat(EntityView speaker, EntityEvent.Chatted chat) {
+        if (session.online) {
+            groupChats.onChat(speaker.id(), chat, history.getTimeUs());
+        }
+    }
+
+    @Override
+    public void onGroupChatGap(long groupId) {
+        if (session.online) {
+            groupChats.onGap(groupId, history.getTimeUs());
         }
     }
 
@@ -224,6 +240,8 @@ public final class BotRecorder implements ClientListener {
     public void onClosed(CloseReason reason, String detail) {
         if (reason == CloseReason.REFUSED) {
             history.counters.refusedCount.increment();
+        } else if (reason == CloseReason.LOGGED_OUT && session.online) {
+            groupChats.onLoggedOut();
         }
         endSession(reason, detail);
     }
@@ -243,7 +261,6 @@ public final class BotRecorder implements ClientListener {
 
     @Override
     public void onUpdate(EntityView entity, List<EntityEvent> events) {
-        members.onEvents(entity, events);
         if (isAudited(entity) && view.onUpdate(entity, events, getFrameTimeUs())) {
             inputs.onOwnUpdate(events, frameTimeUs);
             arrivals.onOwnUpdate(events, frameTimeUs);

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** Checks that a first-tier observer gets each chat once, in order and as the speaker's own client got it (P3). */
+/** Checks that a first-tier observer gets each nearby chat once, in order and as the speaker's own client got it (P3). */
 final class ChatAudit {
     /** A speaker retains all chats of this many versions: 60 s, four times the longest pause of a slow reader. */
     private static final int RETAINED_VERSIONS = 1_200;
@@ -16,36 +16,31 @@ final class ChatAudit {
     /** A chat in {@code version} of its speaker. */
     record Message(long version, EntityEvent.Chatted chat) {}
 
-    /** A chat that the speaker's own client got, and the time at which its input was due. */
-    record SpokenMessage(Message message, long dueUs) {}
-
     private final Session session;
-    private final Relations relations;
 
-    ChatAudit(Session session, Relations relations) {
+    ChatAudit(Session session) {
         this.session = session;
-        this.relations = relations;
     }
 
     /** Publishes a chat of the own avatar. Call it before {@link Session#setVersion} for its version. */
-    static void publishChat(Session speaker, SpokenMessage message) {
-        List<SpokenMessage> chats = speaker.recentChats;
+    static void publishChat(Session speaker, Message message) {
+        List<Message> chats = speaker.recentChats;
         int startIndex = 0;
         while (chats.size() - startIndex >= MIN_RETAINED_CHATS
-                && chats.get(startIndex).message.version < message.message.version - RETAINED_VERSIONS) {
+                && chats.get(startIndex).version < message.version - RETAINED_VERSIONS) {
             startIndex++;
         }
         speaker.recentChats = append(chats.subList(startIndex, chats.size()), message);
-        speaker.lastChatVersion = Math.max(speaker.lastChatVersion, message.message.version);
+        speaker.lastChatVersion = Math.max(speaker.lastChatVersion, message.version);
     }
 
     /** Receives all events of one version, which may have several chats. */
-    void onEvents(Observation observation, List<EntityEvent> events, long nowUs) {
+    void onEvents(Observation observation, List<EntityEvent> events) {
         long speakerId = observation.entity.id;
         for (int index = 0; index < events.size(); index++) {
             EntityEvent event = events.get(index);
             if (event instanceof EntityEvent.Chatted chat) {
-                onChat(observation, chat, nowUs);
+                onChat(observation, chat);
             } else if (event instanceof EntityEvent.Private && speakerId != session.avatarId) {
                 session.reportViolation(Promise.P3, "received the private event %s of avatar %d", event, speakerId);
             }
@@ -63,15 +58,14 @@ final class ChatAudit {
         }
         long lastVersion = Math.min(observation.getVersion(), speaker.version);
         // Most speakers have said nothing new, and reading their chats would cost several cache misses.
-        List<SpokenMessage> chats =
+        List<Message> chats =
                 speaker.lastChatVersion > observation.chatCheckedVersion ? speaker.recentChats : List.of();
         for (int index = chats.size() - 1; index >= 0; index--) {
-            SpokenMessage recent = chats.get(index);
-            Message spoken = recent.message;
+            Message spoken = chats.get(index);
             if (spoken.version <= observation.chatCheckedVersion) {
                 break;
             }
-            if (spoken.version <= lastVersion && isAddressee(recent) && !observation.uncheckedChats.contains(spoken)) {
+            if (spoken.version <= lastVersion && !observation.uncheckedChats.contains(spoken)) {
                 session.reportViolation(
                         Promise.P3,
                         "did not get chat %d of first-tier avatar %d intact in version %d",
@@ -88,8 +82,12 @@ final class ChatAudit {
         }
     }
 
-    private void onChat(Observation observation, EntityEvent.Chatted chat, long nowUs) {
+    private void onChat(Observation observation, EntityEvent.Chatted chat) {
         long speakerId = observation.entity.id;
+        if (chat.groupId() != 0) {
+            session.reportViolation(
+                    Promise.P3, "got group chat %d in a version of avatar %d", chat.sequence(), speakerId);
+        }
         if (chat.sequence() <= observation.lastChatSequence) {
             session.reportViolation(
                     Promise.P3,
@@ -102,23 +100,11 @@ final class ChatAudit {
         if (speakerId == session.avatarId) {
             return;
         }
-        if (chat.groupId() != 0) {
-            relations.onGroupDelivery(speakerId, chat.groupId(), nowUs);
-        }
         if (observation.entity.session != null) {
             // A chat stays until the speaker's own client has its version; one that is evicted earlier counts as lost.
             observation.uncheckedChats =
                     append(observation.uncheckedChats, new Message(observation.getVersion(), chat));
         }
-    }
-
-    /** A group chat is required if this client knew that it was a member before the chat was sent, and has not asked to leave since: its avatar may have left before the client learns of that. */
-    private boolean isAddressee(SpokenMessage spoken) {
-        long groupId = spoken.message.chat.groupId();
-        return groupId == 0
-                || (groupId == session.roster.groupId()
-                        && groupId != session.leavingGroupId
-                        && session.rosterChangedUs < spoken.dueUs);
     }
 
     /** Returns an immutable list of {@code messages} followed by {@code message}. */

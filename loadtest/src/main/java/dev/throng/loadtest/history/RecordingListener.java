@@ -44,6 +44,18 @@ public final class RecordingListener implements ClientListener {
     }
 
     @Override
+    public void onGroupChat(EntityView speaker, EntityEvent.Chatted chat) {
+        recorder.onGroupChat(speaker, chat);
+        bot.onGroupChat(speaker, chat);
+    }
+
+    @Override
+    public void onGroupChatGap(long groupId) {
+        recorder.onGroupChatGap(groupId);
+        bot.onGroupChatGap(groupId);
+    }
+
+    @Override
     public void onVoice(long speakerId, byte[] frame) {
         recorder.onVoice(speakerId, frame);
         bot.onVoice(speakerId, frame);

@@ -31,11 +31,11 @@ final class Session {
 
     final Queue<VoiceAudit.Probe> voiceProbes = new ConcurrentLinkedQueue<>();
 
-    final Queue<MemberAudit.OwedChat> owedChats = new ConcurrentLinkedQueue<>();
+    final Queue<GroupChatAudit.ConfirmedChat> confirmedChats = new ConcurrentLinkedQueue<>();
     volatile boolean online;
     volatile Roster roster = Roster.NONE;
     volatile long rosterChangedUs;
-    volatile List<ChatAudit.SpokenMessage> recentChats = List.of();
+    volatile List<ChatAudit.Message> recentChats = List.of();
     volatile long lastChatVersion;
     volatile int x;
     volatile int y;

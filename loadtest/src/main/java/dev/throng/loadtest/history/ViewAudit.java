@@ -116,7 +116,7 @@ final class ViewAudit {
         }
         setVersion(entity, index, nowUs);
         if (!events.isEmpty()) {
-            chat.onEvents(table.get(index), events, nowUs);
+            chat.onEvents(table.get(index), events);
         }
         return entity.id() == session.avatarId;
     }

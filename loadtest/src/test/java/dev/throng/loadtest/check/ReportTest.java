@@ -27,7 +27,7 @@ class ReportTest extends SyntheticRunTestBase {
     @Test
     void reportsCleanRunWithContractFields() throws IOException {
         run.ownerByAvatarAndTick = (avatarId, tick) -> avatarId <= 2 && tick < 100 ? 1 : 2;
-        run.send(1, 90, new Action.Chat(true, "hi"), ActionStatus.OK, new EntityEvent.Chatted(90, 7, "hi"));
+        run.sendGroupChat(1, 90, "hi", 1, 2);
         run.send(3, 100, new Action.Push(1, 10, 0), ActionStatus.OK);
         run.emit(1, 101, new EntityEvent.Pushed(3, 100, 10, 0));
         JsonNode json = new ObjectMapper().readTree(assertPasses().toJson());

@@ -134,6 +134,24 @@ final class SyntheticRun {
         emit(avatarId, tick, new EntityEvent.ActionResult(tick, status));
     }
 
+    /** Sends a chat to {@link #PARTY} that is accepted in the next tick, and that only {@code receiverIds} get. */
+    void sendGroupChat(int speakerId, int tick, String text, int... receiverIds) {
+        send(speakerId, tick, new Action.Chat(true, text));
+        emit(speakerId, tick + 1, new EntityEvent.ActionResult(tick, ActionStatus.OK));
+        for (int receiverId : receiverIds) {
+            deliverGroupChat(tick * 50L + 40, receiverId, speakerId, tick, text);
+        }
+    }
+
+    void deliverGroupChat(long timeMs, int receiverId, int speakerId, int tick, String text) {
+        schedule(
+                timeMs,
+                receiverId,
+                client -> client.recorder.onGroupChat(
+                        new FakeEntity(versions.get(speakerId), Tier.FIRST),
+                        new EntityEvent.Chatted(tick, PARTY.groupId(), text)));
+    }
+
     void emit(int avatarId, int tick, EntityEvent... added) {
         events.computeIfAbsent(List.of(avatarId, tick), _ -> new ArrayList<>()).addAll(List.of(added));
     }
@@ -362,10 +380,6 @@ final class SyntheticRun {
     }
 
     private static boolean isVisible(EntityEvent event, Delivery delivery) {
-        if (event instanceof EntityEvent.Chatted chat) {
-            return chat.groupId() == 0
-                    || chat.groupId() == getRoster(delivery.observerId).groupId();
-        }
         return delivery.observerId == delivery.subjectId || !(event instanceof EntityEvent.Private);
     }
 

@@ -266,30 +266,6 @@ class ViewTest extends SyntheticRunTestBase {
         assertPasses();
     }
 
-    @Test
-    void rejectsLostGroupChat() {
-        run.send(1, 100, new Action.Chat(true, "hi"), ActionStatus.OK, new Chatted(100, 7, "hi"));
-        doctorOnce(2, 1, 100, version -> version.withEvents(List.of()));
-        assertViolates(Promise.P3, "did not get chat 100");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"99, false", "100, true", "104, true", "1000, true"})
-    void requiresGroupChatOfMemberThatEntersLate(int entryTick, boolean violated) {
-        run.durationSeconds = 25;
-        run.tier = delivery -> matchPair(2, 1).test(delivery) && delivery.tick() < entryTick ? null : Tier.FIRST;
-        run.send(1, 100, new Action.Chat(true, "hi"), ActionStatus.OK, new Chatted(100, 7, "hi"));
-        assertFinding(violated, Promise.P3, "client 2 missed group chat 100");
-    }
-
-    @Test
-    void requiresNoGroupChatFromBeforeReset() {
-        run.tier = delivery -> matchPair(2, 1).test(delivery) && delivery.tick() < 104 ? null : Tier.FIRST;
-        run.send(1, 100, new Action.Chat(true, "hi"), ActionStatus.OK, new Chatted(100, 7, "hi"));
-        run.schedule(5_130, 2, FakeClient::reset);
-        assertFinding(false, Promise.P3, "missed group chat");
-    }
-
     @ParameterizedTest
     @CsvSource({"2, true", "3, false"})
     void rejectsExitOfMemberBeforeItsLastVersion(int observerId, boolean violated) {
@@ -318,32 +294,6 @@ class ViewTest extends SyntheticRunTestBase {
     }
 
     @Test
-    void rejectsLostGroupChatAfterRejectedLeave() {
-        run.send(2, 90, new Action.LeaveGroup(), ActionStatus.BUSY);
-        run.send(1, 100, new Action.Chat(true, "hi"), ActionStatus.OK, new Chatted(100, 7, "hi"));
-        doctorOnce(2, 1, 100, version -> version.withEvents(List.of()));
-        assertViolates(Promise.P3, "did not get chat 100");
-    }
-
-    @Test
-    void rejectsGroupChatLostBeforeLeave() {
-        run.send(1, 100, new Action.Chat(true, "hi"), ActionStatus.OK, new Chatted(100, 7, "hi"));
-        doctorOnce(2, 1, 100, version -> version.withEvents(List.of()));
-        run.send(2, 101, new Action.LeaveGroup(), ActionStatus.OK, new EntityEvent.GroupChanged(Roster.NONE));
-        assertViolates(Promise.P3, "did not get chat 100");
-    }
-
-    @Test
-    void requiresNoGroupChatAfterLeaveWasSent() {
-        run.send(2, 99, new Action.LeaveGroup());
-        run.emit(2, 102, new EntityEvent.GroupChanged(Roster.NONE), new EntityEvent.ActionResult(99, ActionStatus.OK));
-        run.send(1, 100, new Action.Chat(true, "hi"), ActionStatus.OK, new Chatted(100, 7, "hi"));
-        doctorOnce(2, 1, 100, version -> version.withEvents(List.of()));
-        run.schedule(5_040, 2, client -> client.receive(client.entities.get(1L).value, null));
-        assertThat(run.check().findings()).noneMatch(finding -> finding.contains("did not get chat"));
-    }
-
-    @Test
     void rejectsAcceptedChatThatNobodyGot() {
         run.send(1, 100, new Action.Chat(false, "hi"), ActionStatus.OK);
         assertViolates(Promise.P3, "never saw its accepted chats [100]");
@@ -354,25 +304,6 @@ class ViewTest extends SyntheticRunTestBase {
         doctorOnce(
                 3, 1, 100, version -> version.withEvents(List.of(new Chatted(100, 0, "b"), new Chatted(99, 0, "a"))));
         assertViolates(Promise.P3, "chat 99 of avatar 1 after chat 100");
-    }
-
-    @Test
-    void rejectsGroupChatForStranger() {
-        run.send(1, 100, new Action.Chat(true, "hi"), ActionStatus.OK, new Chatted(100, 7, "hi"));
-        doctorOnce(3, 1, 100, version -> version.withEvents(List.of(new Chatted(100, 7, "hi"))));
-        assertViolates(Promise.P3, "received group chat from avatar 1");
-    }
-
-    @Test
-    void rejectsGroupChatFromStranger() {
-        run.send(3, 100, new Action.Chat(true, "hi"), ActionStatus.OK, new Chatted(100, 7, "hi"));
-        doctorOnce(
-                3,
-                3,
-                100,
-                version -> version.withEvents(
-                        List.of(new Chatted(100, 7, "hi"), new EntityEvent.ActionResult(100, ActionStatus.OK))));
-        assertViolates(Promise.P3, "to group 7, of which it was no member");
     }
 
     @Test

@@ -43,6 +43,7 @@ public sealed interface ClientMessage {
      * @param version the own avatar's latest version; the gateway reports no older state
      * @param acknowledgedSequence the last acknowledged input; the client sends the later ones next
      * @param cursor the view's resume cursor, or empty for a new view
+     * @param groupCursors the cursors that gateways have set and not ended
      */
     @Tag(4)
     record Resume(
@@ -52,7 +53,8 @@ public sealed interface ClientMessage {
             long version,
             long acknowledgedSequence,
             List<Long> pinnedIds,
-            byte[] cursor)
+            byte[] cursor,
+            List<GroupCursor> groupCursors)
             implements ClientMessage {
         public Resume {
             Limits.requireRange("sessionId", sessionId, 1, Ids.MAX_ID);
@@ -61,6 +63,7 @@ public sealed interface ClientMessage {
             Limits.requireRange("version", version, 0, Ids.MAX_ID);
             Limits.requireRange("acknowledgedSequence", acknowledgedSequence, 0, Ids.MAX_ID);
             Limits.requireRange("pinCount", pinnedIds.size(), 0, SessionLimits.MAX_PIN_COUNT);
+            Limits.requireRange("groupCursorCount", groupCursors.size(), 0, SessionLimits.MAX_GROUP_CURSOR_COUNT);
             pinnedIds.forEach(avatarId -> Limits.requireRange("pinnedId", avatarId, 1, Ids.MAX_STUDIO_ID));
         }
     }

@@ -3,6 +3,8 @@ package dev.throng.protocol.client;
 import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.protocol.codec.Tag;
 import dev.throng.protocol.game.AvatarState;
+import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Limits;
 import java.util.List;
 
 /** A WebSocket message from a gateway, other than a view frame. */
@@ -60,4 +62,25 @@ public sealed interface GatewayMessage {
     /** Answers a {@link ClientMessage.ClockRequest}. {@code gatewayTimeMs} is on the clock of the view frames. */
     @Tag(11)
     record ClockReply(long clientTimeMs, long gatewayTimeMs) implements GatewayMessage {}
+
+    /**
+     * Sets the client's cursor in a group's stream.
+     *
+     * @param gap whether chats before it that the client may have been owed are lost
+     */
+    @Tag(100)
+    record GroupPosition(GroupCursor cursor, boolean gap) implements GatewayMessage {}
+
+    /** A chat from the speaker's input with {@code inputSequence}. It moves the group's cursor to {@code sequence}. */
+    @Tag(101)
+    record GroupChat(long groupId, long sequence, long speakerId, long inputSequence, String text)
+            implements GatewayMessage {
+        public GroupChat {
+            Limits.requireRange("sequence", sequence, 1, Ids.MAX_ID);
+        }
+    }
+
+    /** Removes the client's cursor in a group's stream. {@code gap} is as in {@link GroupPosition}. */
+    @Tag(102)
+    record GroupEnded(long groupId, boolean gap) implements GatewayMessage {}
 }

@@ -16,7 +16,7 @@ public sealed interface EntityEvent {
     @Tag(1)
     record Emoted(int emoteId) implements EntityEvent {}
 
-    /** Chat from the input with {@code sequence}. Unless {@code groupId} is 0, only that group receives it. */
+    /** Chat from the input with {@code sequence}. A version has only nearby chat, whose {@code groupId} is 0. */
     @Tag(2)
     record Chatted(long sequence, long groupId, String text) implements EntityEvent {}
 

@@ -1,29 +1,23 @@
 package dev.throng.protocol.game;
 
-/**
- * The numbering of a party's rosters. An avatar is in its party before the other members' rosters list it, so a later roster that lacks it
- * does not show that it has left. The versions therefore form generations, and each removal of a member starts a new one.
- */
+/** The numbering of a group's rosters. A group that was created in the world counts in steps of 1. */
 public final class RosterVersions {
-    /** A version identifies one list of members, so each pending avatar's roster has its own between two stored versions. */
-    private static final int VERSION_STEP = Limits.MAX_GROUP_SIZE + 1;
-
-    /** Exceeds the versions that a party uses if each member is listed and joins separately. */
-    private static final int GENERATION_SIZE = 4 * Limits.MAX_GROUP_SIZE * VERSION_STEP;
+    /** A version identifies one list of members, so each pending avatar's roster of a party has its own between two stored versions. */
+    private static final int PARTY_VERSION_STEP = Limits.MAX_GROUP_SIZE + 1;
 
     private RosterVersions() {}
 
-    /** Returns the stored version that follows {@code version}. */
-    public static long getNextPartyVersion(long version, boolean removesMember) {
-        return removesMember
-                ? Math.ceilDiv(version + VERSION_STEP, GENERATION_SIZE) * GENERATION_SIZE
-                : version + VERSION_STEP;
+    /** Returns the stored version that follows the one of {@code roster}. */
+    public static long getNextVersion(Roster roster) {
+        return roster.version() + getStep(roster.groupId());
     }
 
-    /** Returns whether a member of the roster with {@code version} can have left the group by {@code otherVersion}. */
-    public static boolean mayHaveRemovedMember(long groupId, long version, long otherVersion) {
-        return groupId > Ids.MAX_STUDIO_ID
-                ? otherVersion > version
-                : otherVersion / GENERATION_SIZE > version / GENERATION_SIZE;
+    /** Returns whether {@code storedVersion} is the one from which an avatar's {@code knownVersion} derives, or a later one. */
+    public static boolean isSameOrLater(long groupId, long storedVersion, long knownVersion) {
+        return storedVersion + getStep(groupId) > knownVersion;
+    }
+
+    private static int getStep(long groupId) {
+        return groupId <= Ids.MAX_STUDIO_ID ? PARTY_VERSION_STEP : 1;
     }
 }

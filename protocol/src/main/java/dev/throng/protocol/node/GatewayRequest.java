@@ -138,8 +138,13 @@ public sealed interface GatewayRequest {
     @Tag(5)
     record Gather(int shardId, long avatarId, int anchorRegionId) implements GatewayRequest {}
 
-    /** Sets the status of notices in the avatar's {@link TrackedChatNotices}. Each that changes becomes part of the avatar's next version. */
-    @Tag(6)
-    record TrackChatNotices(int shardId, long avatarId, int sessionEpoch, List<ChatNotice> notices)
+    /**
+     * Renews and changes the gateway's lease on a home shard's group streams. Another {@code leaseId} ends the previous lease. The answer
+     * is a {@link WorldNotice.GroupUpdates} with an update for each read, and one follows each later change of those groups.
+     */
+    @Tag(100)
+    record SubscribeGroups(int shardId, long leaseId, List<Long> unsubscribedGroupIds, List<GroupRead> reads)
             implements GatewayRequest {}
+
+    record GroupRead(long groupId, long afterSequence) {}
 }

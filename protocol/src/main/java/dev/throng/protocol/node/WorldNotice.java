@@ -60,8 +60,7 @@ public sealed interface WorldNotice {
             long sessionId,
             int sessionEpoch,
             AvatarState state,
-            List<MembershipChange> membershipChanges,
-            TrackedChatNotices chatNotices)
+            List<MembershipChange> membershipChanges)
             implements WorldNotice {}
 
     /** The avatar's session is now {@code sessionId} with {@code sessionEpoch}; every other session has ended. */
@@ -100,8 +99,7 @@ public sealed interface WorldNotice {
                     state.openTrades(),
                     state.recentResults(),
                     state.customState());
-            return new Attached(
-                    end.regionId(), 0, sessionId, sessionEpoch, lastState, end.membershipChanges(), end.chatNotices());
+            return new Attached(end.regionId(), 0, sessionId, sessionEpoch, lastState, end.membershipChanges());
         }
     }
 
@@ -125,5 +123,10 @@ public sealed interface WorldNotice {
     /** Asks the gateway to repeat a login with {@code challenge}, if the client still awaits it. */
     @Tag(40)
     record LoginChallenged(long avatarId, long sessionId, GatewayRequest.LoginChallenge challenge)
+            implements WorldNotice {}
+
+    /** A home shard's updates for a lease of {@link GatewayRequest.SubscribeGroups}. {@code batchNumber} counts them from 0. */
+    @Tag(100)
+    record GroupUpdates(int shardId, long leaseId, long batchNumber, List<GroupUpdate> updates)
             implements WorldNotice {}
 }

@@ -21,11 +21,12 @@ final class SessionExamples {
     static final Endpoint GATEWAY = new Endpoint(3, "a", "ws://h");
 
     static final List<ClientMessage> CLIENT_MESSAGES = List.of(
-            new ClientMessage.Hello(3, "abc"),
+            new ClientMessage.Hello(4, "abc"),
             new ClientMessage.Login(99, SPAWN, 0, false),
             new ClientMessage.Login(Ids.MAX_ID, new Position(Limits.WORLD_SIZE, 0, Limits.WORLD_HEIGHT), 1_500, true),
-            new ClientMessage.Resume(99, 1, 65, 4, 2, List.of(8L), new byte[0]),
-            new ClientMessage.Resume(99, 1, 0, 300, 298, List.of(), new byte[] {1, -1}),
+            new ClientMessage.Resume(99, 1, 65, 4, 2, List.of(8L), new byte[0], List.of()),
+            new ClientMessage.Resume(
+                    99, 1, 0, 300, 298, List.of(), new byte[] {1, -1}, List.of(new GroupCursor(5, 70, 51))),
             new ClientMessage.Release(),
             new ClientMessage.Prepare(),
             new ClientMessage.Ping(),
@@ -61,7 +62,10 @@ final class SessionExamples {
             new GatewayMessage.Health(true, new byte[3]),
             new GatewayMessage.Health(false, new byte[0]),
             new GatewayMessage.Voice(8, 1, 70, new byte[] {1, 2, 3}),
-            new GatewayMessage.ClockReply(1000, 300));
+            new GatewayMessage.ClockReply(1000, 300),
+            new GatewayMessage.GroupPosition(new GroupCursor(5, 70, 51), true),
+            new GatewayMessage.GroupChat(5, 71, 8, 900, "héllo 🎵"),
+            new GatewayMessage.GroupEnded(5, false));
 
     static final List<Action> ACTIONS = List.of(
             new Action.Emote(3),

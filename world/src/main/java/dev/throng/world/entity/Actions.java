@@ -93,11 +93,10 @@ public final class Actions {
     }
 
     private ActionStatus chat(Avatar speaker, Action.Chat chat) {
-        if (chat.groupOnly() && !memberships.canChatToGroup(speaker)) {
-            return ActionStatus.NOT_IN_GROUP;
+        if (chat.groupOnly()) {
+            return memberships.sendChat(speaker, chat.text());
         }
-        long audienceGroupId = chat.groupOnly() ? speaker.groupId() : 0;
-        speaker.emit(new EntityEvent.Chatted(speaker.lastInputSequence(), audienceGroupId, chat.text()));
+        speaker.emit(new EntityEvent.Chatted(speaker.lastInputSequence(), 0, chat.text()));
         return ActionStatus.OK;
     }
 

@@ -13,10 +13,8 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
-import dev.throng.protocol.node.ChatNotice;
 import dev.throng.protocol.node.MembershipChange;
 import dev.throng.protocol.node.SessionEnd;
-import dev.throng.protocol.node.TrackedChatNotices;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,7 +50,7 @@ public final class Avatar extends Entity {
     private static final int HAS_TELEPORT_FLAG = 1;
     private static final int HAS_SEARCH_FLAG = 2;
     private static final int HAS_EXPIRED_SESSION_FLAG = 4;
-    private static final int HAS_CHAT_NOTICES_FLAG = 8;
+    private static final int HAS_CHAT_OUTBOX_FLAG = 8;
     private static final int MAX_ENDED_SESSIONS = 8;
     private static final int IS_PERFORMER_FLAG = 1;
 
@@ -98,7 +96,7 @@ public final class Avatar extends Entity {
     /** The session's recent changes of {@link #roster}, oldest first. A resumed view learns from them who was a member, and when. */
     private List<MembershipChange> membershipChanges = List.of();
 
-    private TrackedChatNotices trackedChatNotices = TrackedChatNotices.NONE;
+    ChatOutbox chatOutbox = ChatOutbox.EMPTY;
 
     /** The first member of {@link #roster}, or 0. Planners read it often, and this copy saves them four cache misses. */
     private long firstMemberId;
@@ -177,30 +175,8 @@ public final class Avatar extends Entity {
         }
     }
 
-    public TrackedChatNotices getTrackedChatNotices() {
-        return trackedChatNotices;
-    }
-
-    /** Stores each of {@code notices} whose status is new, and adds it to the current version. Another session's are ignored. */
-    public void trackChatNotices(int sessionEpoch, List<ChatNotice> notices) {
-        for (ChatNotice notice : notices) {
-            if (sessionEpoch == getSessionEpoch() && trackedChatNotices.canUpdate(notice)) {
-                addChatNotice(notice);
-                trackedChatNotices = trackedChatNotices.withNotice(notice, version());
-            }
-        }
-    }
-
-    public void removeExpiredChatNotices() {
-        trackedChatNotices = trackedChatNotices.withoutExpired(version());
-    }
-
     boolean hasTimers() {
-        return pendingTeleport != null
-                || !trades.isEmpty()
-                || isLoggingOut()
-                || !membershipChanges.isEmpty()
-                || !trackedChatNotices.isEmpty();
+        return pendingTeleport != null || !trades.isEmpty() || isLoggingOut() || !membershipChanges.isEmpty();
     }
 
     /** Returns whether a logout waits for results. No later input applies then. */
@@ -322,21 +298,18 @@ public final class Avatar extends Entity {
         expireSession();
     }
 
-    /** Ends the session by its logout. Its membership changes and notices stay until {@link #takeSessionEnd}. */
+    /** Ends the session by its logout. Its membership changes stay until {@link #takeSessionEnd}. */
     public void logOut() {
         List<MembershipChange> changes = membershipChanges;
-        TrackedChatNotices notices = trackedChatNotices;
         endSession();
 
         membershipChanges = changes;
-        trackedChatNotices = notices;
     }
 
     /** Call it in the home shard, for an avatar that has returned from {@code regionId}. */
     public SessionEnd takeSessionEnd(int regionId) {
-        var end = new SessionEnd(regionId, roster, membershipChanges, trackedChatNotices);
+        var end = new SessionEnd(regionId, roster, membershipChanges);
         membershipChanges = List.of();
-        trackedChatNotices = TrackedChatNotices.NONE;
         return end;
     }
 
@@ -352,7 +325,6 @@ public final class Avatar extends Entity {
         }
 
         membershipChanges = List.of();
-        trackedChatNotices = TrackedChatNotices.NONE;
         sessionId = 0;
         setInt(SESSION_EPOCH, getSessionEpoch() + 1);
         setInt(IDLE_MS, 0);
@@ -512,10 +484,10 @@ public final class Avatar extends Entity {
         }
         writer.writeVarint((pendingTeleport == null ? 0 : HAS_TELEPORT_FLAG)
                 | (memberSearch == null ? 0 : HAS_SEARCH_FLAG)
-                | (trackedChatNotices.isEmpty() ? 0 : HAS_CHAT_NOTICES_FLAG)
+                | (chatOutbox.isEmpty() ? 0 : HAS_CHAT_OUTBOX_FLAG)
                 | (expiredSessionId == 0 ? 0 : HAS_EXPIRED_SESSION_FLAG));
-        if (!trackedChatNotices.isEmpty()) {
-            TrackedChatNotices.CODEC.write(writer, trackedChatNotices);
+        if (!chatOutbox.isEmpty()) {
+            ChatOutbox.CODEC.write(writer, chatOutbox);
         }
         if (expiredSessionId != 0) {
             writer.writeVarint(expiredSessionId);
@@ -573,8 +545,8 @@ public final class Avatar extends Entity {
             addTrade(open);
         }
         long teleportFlags = reader.readVarint();
-        if ((teleportFlags & HAS_CHAT_NOTICES_FLAG) != 0) {
-            trackedChatNotices = TrackedChatNotices.CODEC.read(reader);
+        if ((teleportFlags & HAS_CHAT_OUTBOX_FLAG) != 0) {
+            chatOutbox = ChatOutbox.CODEC.read(reader);
         }
         expiredSessionId = (teleportFlags & HAS_EXPIRED_SESSION_FLAG) != 0 ? reader.readVarint() : 0;
         pendingTeleport = (teleportFlags & HAS_TELEPORT_FLAG) != 0 ? TELEPORT_CODEC.read(reader) : null;

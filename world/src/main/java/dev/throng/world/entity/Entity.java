@@ -4,7 +4,6 @@ import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
-import dev.throng.protocol.node.ChatNotice;
 import dev.throng.protocol.node.FrameReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +14,6 @@ public abstract sealed class Entity extends EntityRow permits Avatar, GroundObje
     final long id;
     long ownershipEpoch;
     private List<EntityEvent> events = List.of();
-    private List<ChatNotice> chatNotices = List.of();
 
     private @Nullable FrameReference arrival;
     private @Nullable FrameReference departure;
@@ -37,11 +35,6 @@ public abstract sealed class Entity extends EntityRow permits Avatar, GroundObje
     @Override
     public List<EntityEvent> events() {
         return events;
-    }
-
-    @Override
-    public List<ChatNotice> getChatNotices() {
-        return chatNotices;
     }
 
     @Override
@@ -68,16 +61,6 @@ public abstract sealed class Entity extends EntityRow permits Avatar, GroundObje
             setFlags(ANNOTATED_FLAG, true);
             markChanged();
         }
-    }
-
-    /** Adds a notice to the current version of an online avatar. */
-    void addChatNotice(ChatNotice notice) {
-        if (chatNotices.isEmpty()) {
-            chatNotices = new ArrayList<>(2);
-        }
-        chatNotices.add(notice);
-        setFlags(ANNOTATED_FLAG, true);
-        markChanged();
     }
 
     public void markArrived(FrameReference source) {
@@ -125,7 +108,6 @@ public abstract sealed class Entity extends EntityRow permits Avatar, GroundObje
 
     void clearAnnotations() {
         arrival = null;
-        chatNotices = List.of();
         events = List.of();
     }
 

@@ -2,7 +2,6 @@ package dev.throng.world.entity;
 
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Roster;
-import dev.throng.protocol.node.ChatNotice;
 import dev.throng.protocol.node.FrameReference;
 import java.util.List;
 import java.util.Objects;
@@ -76,11 +75,6 @@ public final class EntityCursor extends EntityRow {
     @Override
     public List<EntityEvent> events() {
         return hasFlag(ANNOTATED_FLAG) ? peekEntity().events() : List.of();
-    }
-
-    @Override
-    public List<ChatNotice> getChatNotices() {
-        return hasFlag(ANNOTATED_FLAG) ? peekEntity().getChatNotices() : List.of();
     }
 
     @Override

@@ -4,7 +4,6 @@ import dev.throng.protocol.codec.Tag;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
-import dev.throng.protocol.node.ChatNotice;
 
 /** A message for an entity, which reaches its owner exactly once wherever the entity moves. */
 public sealed interface EntityMessage {
@@ -79,6 +78,7 @@ public sealed interface EntityMessage {
     @Tag(17)
     record ProximityReply(long sequence, boolean near) implements EntityMessage {}
 
-    @Tag(30)
-    record GroupChatted(ChatNotice notice) implements EntityMessage {}
+    /** The answer to a {@link GroupMessage.Chat}. */
+    @Tag(100)
+    record ChatReply(long sequence, ActionStatus status) implements EntityMessage {}
 }

@@ -84,4 +84,8 @@ public sealed interface GroupMessage {
     /** {@code sequence} 0 expects no reply. {@code ownershipEpoch} voids the avatar's earlier claims that are still in a channel. */
     @Tag(10)
     record OrderedLeave(long groupId, long avatarId, long sequence, long ownershipEpoch) implements GroupMessage {}
+
+    /** A chat from the avatar's input with {@code sequence}, for the group's stream. */
+    @Tag(100)
+    record Chat(long groupId, long avatarId, long sequence, String text) implements GroupMessage {}
 }

@@ -35,7 +35,6 @@ public final class Interactions {
         return message instanceof EntityMessage.Request
                 || message instanceof EntityMessage.Offer
                 || message instanceof EntityMessage.CancelOffer
-                || message instanceof EntityMessage.GroupChatted
                 || message instanceof EntityMessage.ProximityQuery;
     }
 
@@ -71,11 +70,7 @@ public final class Interactions {
                     memberships.onQuery(listed, query.roster());
                 }
             }
-            case EntityMessage.GroupChatted chatted -> {
-                if (onlineAvatar != null) {
-                    onlineAvatar.addChatNotice(chatted.notice());
-                }
-            }
+            case EntityMessage.ChatReply reply -> memberships.onChatReply(requireAvatar(entity, message), reply);
             case EntityMessage.ProximityQuery query ->
                 sender.sendToEntity(query.origin().actorId(), replyHint, MemberSearch.answerQuery(onlineAvatar, query));
             case EntityMessage.ProximityReply reply -> MemberSearch.applyReply(requireAvatar(entity, message), reply);

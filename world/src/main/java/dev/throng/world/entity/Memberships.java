@@ -85,9 +85,21 @@ public final class Memberships {
         return status;
     }
 
-    /** The other members can learn of a leave, and drop the avatar from their views, before it has the answer. */
-    boolean canChatToGroup(Avatar avatar) {
-        return avatar.groupId() != 0 && avatar.pendingRoster.groupId() != avatar.groupId();
+    /** The group's home shard numbers the chat, and answers. No chat follows a leave, even before that has its answer. */
+    ActionStatus sendChat(Avatar avatar, String text) {
+        if (avatar.groupId() == 0 || avatar.pendingRoster.groupId() == avatar.groupId()) {
+            return ActionStatus.NOT_IN_GROUP;
+        }
+        if (avatar.chatOutbox.isFull()) {
+            return ActionStatus.BUSY;
+        }
+        sendAfterChats(avatar, new GroupMessage.Chat(avatar.groupId(), avatar.id, avatar.lastInputSequence(), text));
+        return ActionStatus.PENDING;
+    }
+
+    void onChatReply(Avatar avatar, EntityMessage.ChatReply reply) {
+        avatar.chatOutbox = avatar.chatOutbox.applyReply(avatar.ownershipEpoch, sender);
+        avatar.complete(reply.sequence(), reply.status());
     }
 
     ActionStatus invite(Avatar inviter, long targetId, int regionHint) {
@@ -199,8 +211,12 @@ public final class Memberships {
             return ActionStatus.BUSY;
         }
         avatar.pendingRoster = new Roster(message.groupId(), 0, List.of());
-        sender.sendToGroup(message);
+        sendAfterChats(avatar, message);
         return ActionStatus.PENDING;
+    }
+
+    private void sendAfterChats(Avatar avatar, GroupMessage message) {
+        avatar.chatOutbox = avatar.chatOutbox.addMessage(message, avatar.ownershipEpoch, sender);
     }
 
     private static boolean hasOpenClaim(Avatar avatar, long partyId) {

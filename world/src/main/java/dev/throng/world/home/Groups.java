@@ -5,9 +5,11 @@ import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.RosterVersions;
+import dev.throng.protocol.node.GroupUpdate;
 import dev.throng.world.entity.EntityMessage;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.entity.MessageSender;
+import dev.throng.world.home.GroupStreams.Group;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -21,27 +23,27 @@ import org.jspecify.annotations.Nullable;
  * that is sent to an avatar has only those that have joined, and that avatar itself. Only an avatar's own message makes it join.
  */
 final class Groups {
-    private record Group(Roster roster, List<Long> onlineMemberIds) {}
 
     /** {@code accepted} tells whether the party lists the claimant, and no later message of it has arrived. */
     private record ClaimOutcome(Party party, List<Long> memberIds, boolean accepted) {}
 
     private final MessageSender sender;
-    private final HashedTable<Group> groups = HashedTable.of(Group.class, group -> group.roster.groupId());
+    private final GroupStreams streams;
     private final HashedTable<Party> parties = HashedTable.of(Party.class, Party::groupId);
 
     /** The groups whose members get the roster once, after the entry's messages. It is empty between entries. */
     private final Set<Long> unpublishedGroupIds = new TreeSet<>();
 
-    Groups(MessageSender sender) {
+    Groups(MessageSender sender, GroupStreams streams) {
+        this.streams = streams;
         this.sender = sender;
     }
 
     /** Returns the stored roster, which includes the pending avatars. */
     @Nullable
     Roster findRoster(long groupId) {
-        Group group = groups.get(groupId);
-        return group == null ? null : group.roster;
+        Group group = streams.findGroup(groupId);
+        return group == null ? null : group.roster();
     }
 
     /** Returns the stored {@code roster} without the pending avatars other than {@code avatarId}. */
@@ -49,15 +51,20 @@ final class Groups {
         return filterRoster(roster, avatarId, listPendingIds(roster.groupId()));
     }
 
+    /** See {@link GroupStreams#readStream}. */
+    GroupUpdate readStream(long groupId, long afterSequence, boolean requested) {
+        return streams.readStream(groupId, afterSequence, requested, roster -> filterRoster(roster, 0));
+    }
+
     boolean hasOnlineMember(long groupId) {
-        Group group = groups.get(groupId);
-        return group != null && !group.onlineMemberIds.isEmpty();
+        Group group = streams.findGroup(groupId);
+        return group != null && !group.onlineMemberIds().isEmpty();
     }
 
     /** Counts the pending avatars too. */
     int countOfflineMembers(long groupId) {
-        Group group = getGroup(groupId);
-        return group.roster.memberIds().size() - group.onlineMemberIds.size();
+        Group group = streams.getGroup(groupId);
+        return group.roster().memberIds().size() - group.onlineMemberIds().size();
     }
 
     /** Returns the offline members of a group for which no admission has counted capacity. */
@@ -70,7 +77,7 @@ final class Groups {
     void revokeAdmissions(long groupId) {
         Party party = isParty(groupId) ? parties.get(groupId) : Party.createForWorldGroup(groupId);
         if (party != null) {
-            storeUnadmittedIds(party, listOfflineIds(getGroup(groupId)));
+            storeUnadmittedIds(party, listOfflineIds(streams.getGroup(groupId)));
         }
     }
 
@@ -86,7 +93,7 @@ final class Groups {
     }
 
     HashedTable<?> getGroupTable() {
-        return groups;
+        return streams.getGroupTable();
     }
 
     HashedTable<?> getPartyTable() {
@@ -102,13 +109,13 @@ final class Groups {
 
     /** Applies the member list of a login that can still fail, so the claimant does not join. */
     void updateParty(GroupMessage.Claim claim) {
-        applyClaim(getGroup(claim.groupId()), claim, false);
+        applyClaim(streams.getGroup(claim.groupId()), claim, false);
     }
 
     void apply(GroupMessage message) {
-        Group group = getGroup(message.groupId());
+        Group group = streams.getGroup(message.groupId());
         long avatarId = message.avatarId();
-        boolean member = group.roster.memberIds().contains(avatarId);
+        boolean member = group.roster().memberIds().contains(avatarId);
         switch (message) {
             case GroupMessage.Join join -> applyJoin(group, join, 0);
             case GroupMessage.AcceptInvitation accept -> applyJoin(group, accept.join(), accept.rosterVersion());
@@ -120,7 +127,7 @@ final class Groups {
             case GroupMessage.Claim claim -> applyClaim(group, claim, true);
             case GroupMessage.Withdraw withdraw -> applyWithdrawal(group, withdraw);
             case GroupMessage.WithdrawIfListed(GroupMessage.Withdraw withdraw) -> {
-                if (getParty(group.roster).listMemberIds().contains(avatarId)) {
+                if (getParty(group.roster()).listMemberIds().contains(avatarId)) {
                     applyWithdrawal(group, withdraw);
                 }
             }
@@ -134,6 +141,8 @@ final class Groups {
                     applyPresence(group, presence);
                 }
             }
+            case GroupMessage.Chat _ ->
+                throw new IllegalArgumentException("message=%s changes no roster".formatted(message));
             case GroupMessage.NotJoined _ -> {
                 if (member) {
                     markPending(group, avatarId);
@@ -145,15 +154,10 @@ final class Groups {
     /** Call it after the entry's messages. The members of a party join together, and would otherwise each get every version. */
     void publishRosters() {
         for (long groupId : unpublishedGroupIds) {
-            Roster roster = getGroup(groupId).roster;
+            Roster roster = streams.getGroup(groupId).roster();
             sendRoster(filterRoster(roster, 0).memberIds(), roster);
         }
         unpublishedGroupIds.clear();
-    }
-
-    private Group getGroup(long groupId) {
-        Group group = groups.get(groupId);
-        return group != null ? group : new Group(new Roster(groupId, 0, List.of()), List.of());
     }
 
     private Party getParty(Roster roster) {
@@ -166,19 +170,19 @@ final class Groups {
     }
 
     private void applyJoin(Group group, GroupMessage.Join join, long invitationVersion) {
-        List<Long> memberIds = group.roster.memberIds();
+        List<Long> memberIds = group.roster().memberIds();
         ActionStatus status = ActionStatus.OK;
         if (memberIds.isEmpty() && !join.create()) {
             status = ActionStatus.NOT_FOUND;
         } else if (isParty(join.groupId())
-                && invitationVersion < getParty(group.roster).minInvitationVersion()) {
+                && invitationVersion < getParty(group.roster()).minInvitationVersion()) {
             status = ActionStatus.NOT_INVITED;
         } else if (!memberIds.contains(join.avatarId()) && memberIds.size() == Limits.MAX_GROUP_SIZE) {
             status = ActionStatus.GROUP_FULL;
         } else {
             group = changeMembership(group, join.avatarId(), true);
         }
-        sendReply(join.avatarId(), join.sequence(), status, group.roster);
+        sendReply(join.avatarId(), join.sequence(), status, group.roster());
     }
 
     /**
@@ -208,9 +212,9 @@ final class Groups {
     }
 
     private void applyClaim(Group group, GroupMessage.Claim claim, boolean joins) {
-        Party known = getParty(group.roster);
-        ClaimOutcome outcome = evaluateClaim(group.roster, known, claim);
-        List<Long> formerIds = group.roster.memberIds();
+        Party known = getParty(group.roster());
+        ClaimOutcome outcome = evaluateClaim(group.roster(), known, claim);
+        List<Long> formerIds = group.roster().memberIds();
         List<Long> memberIds = outcome.memberIds;
         Party party = outcome.party;
         boolean changed = !memberIds.equals(formerIds);
@@ -228,7 +232,9 @@ final class Groups {
                                 !formerIds.contains(id) || known.unadmittedIds().contains(id))
                         .toList())
                 .withMinInvitationVersion(
-                        removes ? getNextVersion(group.roster, true) : Math.max(1, known.minInvitationVersion()));
+                        removes
+                                ? RosterVersions.getNextVersion(group.roster())
+                                : Math.max(1, known.minInvitationVersion()));
         parties.put(party);
         Set<Long> recipientIds = new TreeSet<>();
         if (changed) {
@@ -238,19 +244,18 @@ final class Groups {
             group = storeNextVersion(
                     group,
                     memberIds,
-                    group.onlineMemberIds.stream().filter(memberIds::contains).toList(),
-                    removes);
+                    group.onlineMemberIds().stream().filter(memberIds::contains).toList());
         }
         if (joins && outcome.accepted) {
             group = markJoined(group, claim.avatarId());
         }
-        if (claim.rosterVersion() < group.roster.version() && !isPublicationDue(claim.avatarId(), group.roster)) {
+        if (claim.rosterVersion() < group.roster().version() && !isPublicationDue(claim.avatarId(), group.roster())) {
             recipientIds.add(claim.avatarId());
         }
-        sendRoster(List.copyOf(recipientIds), group.roster);
+        sendRoster(List.copyOf(recipientIds), group.roster());
         for (long pendingId : listPendingIds(claim.groupId())) {
             if (!formerIds.contains(pendingId)) {
-                sendQuery(pendingId, group.roster);
+                sendQuery(pendingId, group.roster());
             }
         }
     }
@@ -258,14 +263,15 @@ final class Groups {
     private void applyWithdrawal(Group group, GroupMessage.Withdraw withdraw) {
         long avatarId = withdraw.avatarId();
         if (tryAdvanceEpoch(withdraw.groupId(), avatarId, withdraw.ownershipEpoch())
-                && group.roster.memberIds().contains(avatarId)) {
+                && group.roster().memberIds().contains(avatarId)) {
             // The avatar is told too, since a later join can have overtaken this message.
-            sendRoster(List.of(avatarId), changeMembership(group, avatarId, false).roster);
+            sendRoster(
+                    List.of(avatarId), changeMembership(group, avatarId, false).roster());
         }
     }
 
     private void applyLeave(Group group, long avatarId, long sequence) {
-        Roster roster = changeMembership(group, avatarId, false).roster;
+        Roster roster = changeMembership(group, avatarId, false).roster();
         if (sequence != 0) {
             sendReply(avatarId, sequence, ActionStatus.OK, roster);
         }
@@ -273,11 +279,11 @@ final class Groups {
 
     private void applyPresence(Group group, GroupMessage.Presence presence) {
         long avatarId = presence.avatarId();
-        Roster roster = markJoined(group, avatarId).roster;
+        Roster roster = markJoined(group, avatarId).roster();
         if (presence.online()) {
             removeUnadmittedIds(presence.groupId(), List.of(avatarId));
         }
-        groups.put(new Group(roster, setMember(group.onlineMemberIds, avatarId, presence.online())));
+        streams.appendChange(roster, setMember(group.onlineMemberIds(), avatarId, presence.online()));
         if (presence.rosterVersion() < roster.version()) {
             sendCurrentRoster(avatarId, roster);
         }
@@ -304,17 +310,18 @@ final class Groups {
     }
 
     private Group markJoined(Group group, long avatarId) {
-        return setPending(group.roster.groupId(), avatarId, false)
-                ? storeUnpublishedVersion(group, group.onlineMemberIds, false)
+        return setPending(group.roster().groupId(), avatarId, false)
+                ? storeUnpublishedVersion(group, group.onlineMemberIds())
                 : group;
     }
 
     /** The avatar is asked again, since its later claim can have overtaken its denial. */
     private void markPending(Group group, long avatarId) {
-        if (setPending(group.roster.groupId(), avatarId, true)) {
+        if (setPending(group.roster().groupId(), avatarId, true)) {
             sendQuery(
                     avatarId,
-                    storeUnpublishedVersion(group, setMember(group.onlineMemberIds, avatarId, false), true).roster);
+                    storeUnpublishedVersion(group, setMember(group.onlineMemberIds(), avatarId, false))
+                            .roster());
         }
     }
 
@@ -329,40 +336,25 @@ final class Groups {
     }
 
     private Group changeMembership(Group group, long avatarId, boolean member) {
-        setPending(group.roster.groupId(), avatarId, false);
-        removeUnadmittedIds(group.roster.groupId(), List.of(avatarId));
+        setPending(group.roster().groupId(), avatarId, false);
+        removeUnadmittedIds(group.roster().groupId(), List.of(avatarId));
         Group changed = storeNextVersion(
                 group,
-                setMember(group.roster.memberIds(), avatarId, member),
-                setMember(group.onlineMemberIds, avatarId, member),
-                !member);
-        sendRoster(setMember(filterRoster(changed.roster, 0).memberIds(), avatarId, false), changed.roster);
+                setMember(group.roster().memberIds(), avatarId, member),
+                setMember(group.onlineMemberIds(), avatarId, member));
+        sendRoster(setMember(filterRoster(changed.roster(), 0).memberIds(), avatarId, false), changed.roster());
         return changed;
     }
 
-    private Group storeUnpublishedVersion(Group group, List<Long> onlineMemberIds, boolean removesMember) {
-        unpublishedGroupIds.add(group.roster.groupId());
-        return storeNextVersion(group, group.roster.memberIds(), onlineMemberIds, removesMember);
+    private Group storeUnpublishedVersion(Group group, List<Long> onlineMemberIds) {
+        unpublishedGroupIds.add(group.roster().groupId());
+        return storeNextVersion(group, group.roster().memberIds(), onlineMemberIds);
     }
 
-    /** An empty party is kept, so that its versions still grow when a token fills it again. */
-    private Group storeNextVersion(
-            Group group, List<Long> memberIds, List<Long> onlineMemberIds, boolean removesMember) {
-        long groupId = group.roster.groupId();
-        var changed =
-                new Group(new Roster(groupId, getNextVersion(group.roster, removesMember), memberIds), onlineMemberIds);
-        if (memberIds.isEmpty() && parties.get(groupId) == null) {
-            groups.remove(groupId);
-        } else {
-            groups.put(changed);
-        }
-        return changed;
-    }
-
-    private long getNextVersion(Roster roster, boolean removesMember) {
-        return !isParty(roster.groupId())
-                ? roster.version() + 1
-                : RosterVersions.getNextPartyVersion(roster.version(), removesMember);
+    private Group storeNextVersion(Group group, List<Long> memberIds, List<Long> onlineMemberIds) {
+        return streams.appendChange(
+                new Roster(group.roster().groupId(), RosterVersions.getNextVersion(group.roster()), memberIds),
+                onlineMemberIds);
     }
 
     private boolean isPublicationDue(long avatarId, Roster roster) {
@@ -398,8 +390,8 @@ final class Groups {
     }
 
     private static List<Long> listOfflineIds(Group group) {
-        return group.roster.memberIds().stream()
-                .filter(id -> !group.onlineMemberIds.contains(id))
+        return group.roster().memberIds().stream()
+                .filter(id -> !group.onlineMemberIds().contains(id))
                 .toList();
     }
 

@@ -35,6 +35,7 @@ public final class HomeLeader implements ShardLeader {
     private final SessionRestorations restorations;
     private final GroupAdmissions admissions;
     private final GrantRequests grantRequests;
+    private final GroupPublisher groupPublisher;
     private final List<Command> pendingCommands = new ArrayList<>();
     private final List<Runnable> pendingReplies = new ArrayList<>();
     private final List<Runnable> proposedReplies = new ArrayList<>();
@@ -56,10 +57,11 @@ public final class HomeLeader implements ShardLeader {
         this.admissions =
                 new GroupAdmissions(context, state, reservations, quota, pendingCommands::add, pendingReplies::add);
         this.grantRequests = new GrantRequests(context, state);
+        this.groupPublisher = new GroupPublisher(context, state);
         this.creator = new ShardCreator(context);
         this.splitPlanner = new HomeSplitPlanner(context, state.getSplit());
         this.range = state.getRange();
-        state.getRecentLogouts().inheritLogouts(context.nanoTime());
+        state.getRecentLogouts().advanceTime(context.nanoTime());
     }
 
     /** Returns whether the shard's range has changed since the last call. */
@@ -76,14 +78,15 @@ public final class HomeLeader implements ShardLeader {
             case GatewayRequest.Locate locate -> {
                 for (long avatarId : locate.avatarIds()) {
                     state.getRecentLogouts()
-                            .listLogouts(avatarId, context.nanoTime())
+                            .listLogouts(avatarId)
                             .forEach(logout -> context.sendToGateway(gatewayNodeId, logout));
                     logins.sendLocation(gatewayNodeId, avatarId);
                 }
             }
             case GatewayRequest.Attach attach -> confirmOffline(gatewayNodeId, attach);
+            case GatewayRequest.SubscribeGroups subscribe -> groupPublisher.onRequest(gatewayNodeId, subscribe);
             // A gateway can still relay these when it learns of a logout.
-            case GatewayRequest.Inputs _, GatewayRequest.Gather _, GatewayRequest.TrackChatNotices _ -> {}
+            case GatewayRequest.Inputs _, GatewayRequest.Gather _ -> {}
         }
     }
 
@@ -139,6 +142,7 @@ public final class HomeLeader implements ShardLeader {
 
     @Override
     public void onCommitted() {
+        groupPublisher.publishChanges();
         state.getRecentLogouts().advanceTime(context.nanoTime());
         if (!range.equals(state.getRange())) {
             onRangeChanged();
@@ -157,10 +161,16 @@ public final class HomeLeader implements ShardLeader {
     public void onTick() {
         state.getRecentLogouts().advanceTime(context.nanoTime());
         reservations.removeExpired();
+        groupPublisher.removeExpiredLeases();
         admissions.forgetOldVerdicts();
         admissions.admitListedMembers();
         splitStep = splitPlanner.planStep();
         advanceLogins();
+    }
+
+    @Override
+    public void close() {
+        groupPublisher.close();
     }
 
     @Override

@@ -53,6 +53,7 @@ final class HomeSplit {
     private final Channels channels;
     private final List<HashedTable<?>> tables;
     private final RowCopier copier;
+    private final GroupStreams streams;
     private HomeRange range;
 
     /** The shards that have been given a range. */
@@ -68,7 +69,8 @@ final class HomeSplit {
     private int sliceCount;
     private List<Channels.Acknowledgement> awaitedAcknowledgements = new ArrayList<>();
 
-    HomeSplit(ClusterDefinition cluster, Outbox outbox, List<HashedTable<?>> tables) {
+    HomeSplit(ClusterDefinition cluster, Outbox outbox, List<HashedTable<?>> tables, GroupStreams streams) {
+        this.streams = streams;
         this.outbox = outbox;
         this.channels = outbox.getChannels();
         this.tables = tables;
@@ -170,6 +172,7 @@ final class HomeSplit {
     void applyMessage(ChannelMessage.ForChildHome message) {
         switch (message) {
             case ChannelMessage.CopyRows copy -> copier.installRows(copy);
+            case ChannelMessage.MoveChats moved -> streams.installChats(moved);
             case ChannelMessage.SuspendTargets suspend -> outbox.suspendTargets(suspend.targetShardIds());
             case ChannelMessage.AssignRange assign -> {
                 if (!range.isEmpty()) {
@@ -269,6 +272,7 @@ final class HomeSplit {
         List<Integer> addedHomeIds = new ArrayList<>(outbox.listAddedHomeIds());
         addedHomeIds.add(childId);
         outbox.send(childId, new ChannelMessage.SuspendTargets(listAwaitedShardIds()));
+        streams.transferChats(movedRange::contains, message -> outbox.send(childId, message));
         outbox.send(childId, new ChannelMessage.AssignRange(movedRange, addedHomeIds));
         applyRedirect(createRedirect(outbox.getShardId()));
     }

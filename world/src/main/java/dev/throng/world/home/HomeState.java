@@ -53,6 +53,7 @@ public final class HomeState implements ShardState {
     private final Outbox outbox;
     private final WorldMetrics metrics;
     private final Interactions interactions;
+    private final GroupStreams streams = new GroupStreams();
     private final Groups groups;
     private final GroupVerdicts verdicts = new GroupVerdicts();
     private final ActiveGroups activeGroups;
@@ -70,10 +71,6 @@ public final class HomeState implements ShardState {
     private final HomeTables namedTables;
     private final HomeSplit split;
     private final RecentLogouts recentLogouts = new RecentLogouts();
-    private final RecentLogins recentLogins = new RecentLogins();
-
-    /** When this replica applied the current entry. Not replicated. */
-    private long applyTimeNs;
 
     /** The shards whose messages were rejected since {@link #takeRedirects}. Not replicated. */
     private final Set<Integer> rejectedSourceIds = new TreeSet<>();
@@ -95,7 +92,7 @@ public final class HomeState implements ShardState {
         this.metrics = metrics;
         this.interactions = new Interactions(outbox);
         this.grants = new Grants(outbox);
-        this.groups = new Groups(outbox);
+        this.groups = new Groups(outbox, streams);
         this.activeGroups = new ActiveGroups(groups, verdicts);
         List<HashedTable<?>> partitionedTables = List.of(
                 offlineAvatars,
@@ -104,7 +101,7 @@ public final class HomeState implements ShardState {
                 groups.getGroupTable(),
                 groups.getPartyTable(),
                 verdicts.getTable());
-        this.split = new HomeSplit(cluster, outbox, partitionedTables);
+        this.split = new HomeSplit(cluster, outbox, partitionedTables, streams);
         this.namedTables = new HomeTables(partitionedTables, definitionByNodeId, split.getChangedRowTable());
         this.tables = namedTables.listAll();
     }
@@ -120,11 +117,6 @@ public final class HomeState implements ShardState {
 
     public HomeRange getRange() {
         return split.getRange();
-    }
-
-    @Override
-    public void setApplyTime(long nowNs) {
-        applyTimeNs = nowNs;
     }
 
     @Override
@@ -144,8 +136,7 @@ public final class HomeState implements ShardState {
                 var avatar = (Avatar) Entity.read(new ByteReader(handoff.entity()));
                 recentLogouts.addLogout(
                         new WorldNotice.LoggedOut(avatar.id(), sourceShardId, avatar.version()),
-                        avatar.takeSessionEnd(sourceShardId),
-                        applyTimeNs);
+                        avatar.takeSessionEnd(sourceShardId));
                 logOut(avatar);
             }
             case ChannelMessage.Installed installed -> {
@@ -172,6 +163,7 @@ public final class HomeState implements ShardState {
     public void finishEntry(Entry entry) {
         storeGrantees();
         groups.publishRosters();
+        streams.getChats().advanceTime(entry.elapsedMs());
         Memberships memberships = interactions.getMemberships();
         for (Command command : entry.commands()) {
             if (isFenced(command)) {
@@ -229,7 +221,8 @@ public final class HomeState implements ShardState {
 
     @Override
     public long computeHash() {
-        long hash = new StateHash().hashEncoding(split::write);
+        long hash =
+                new StateHash().hashEncoding(split::write) + streams.getChats().getHash();
         for (HashedTable<?> table : tables) {
             hash = hash * 31 + table.getHash();
         }
@@ -240,6 +233,7 @@ public final class HomeState implements ShardState {
     public List<byte[]> write(ByteWriter writer) {
         List<BlobStore.Blob> chunks = new ArrayList<>();
         split.write(writer);
+        streams.getChats().write(writer);
         tables.forEach(table -> table.write(writer, chunks));
         return Snapshots.createLazyList(chunks);
     }
@@ -247,6 +241,7 @@ public final class HomeState implements ShardState {
     @Override
     public void read(ByteReader reader, List<byte[]> chunks) {
         split.read(reader);
+        streams.getChats().read(reader);
         Iterator<byte[]> remainingChunks = chunks.iterator();
         tables.forEach(table -> table.read(reader, remainingChunks));
         finishLoading();
@@ -280,16 +275,16 @@ public final class HomeState implements ShardState {
         return outbox.getShardId();
     }
 
-    RecentLogins getRecentLogins() {
-        return recentLogins;
-    }
-
     RecentLogouts getRecentLogouts() {
         return recentLogouts;
     }
 
     GroupVerdicts getVerdicts() {
         return verdicts;
+    }
+
+    GroupStreams getStreams() {
+        return streams;
     }
 
     Groups getGroups() {
@@ -352,12 +347,6 @@ public final class HomeState implements ShardState {
         return avatar == null ? 0 : avatar.getSessionEpoch();
     }
 
-    /** Returns the version of an offline avatar's last logout, or 0 if it has never been online. */
-    long findLastVersion(long avatarId) {
-        Avatar avatar = offlineAvatars.get(avatarId);
-        return avatar == null ? 0 : avatar.version();
-    }
-
     /** Returns whether {@code attach} asks to restore the offline avatar's last session, and that ended by the logout timeout. */
     boolean canRestoreSession(GatewayRequest.Attach attach) {
         return attach.minRestoredSequence() != GatewayRequest.Attach.NO_RESTORATION && matchesExpiredSession(attach);
@@ -418,6 +407,11 @@ public final class HomeState implements ShardState {
 
     /** A message from a home shard can report an admitted login. One from a region is of an avatar that was online already. */
     private void applyGroupMessage(int sourceShardId, GroupMessage message) {
+        if (message instanceof GroupMessage.Chat chat) {
+            var reply = new EntityMessage.ChatReply(chat.sequence(), streams.appendChat(chat));
+            outbox.sendToEntity(chat.avatarId(), ShardIds.isHome(sourceShardId) ? 0 : sourceShardId, reply);
+            return;
+        }
         long groupId = message.groupId();
         boolean wasActive = activeGroups.isActive(groupId);
         changeGroup(groupId, () -> {
@@ -484,8 +478,6 @@ public final class HomeState implements ShardState {
         Avatar avatar = removeOrCreateAvatar(avatarId);
         avatar.spawn(spawn);
         tokenApplier.accept(avatar);
-        // A restored session has its epoch. The region increments it for a new one.
-        recentLogins.addLogin(avatarId, avatar.getSessionEpoch() + (avatar.getSessionId() == 0 ? 1 : 0), applyTimeNs);
         interactions.getMemberships().reportPresence(avatar, true);
         outbox.send(regionId, new ChannelMessage.Handoff(0, reservationKey, avatar.encodeForHandoff()));
         locations.put(new Location(avatarId, regionId, avatar.ownershipEpoch() + 1, List.of()));

@@ -268,29 +268,12 @@ final class Logins {
             return;
         }
         HomeState.Location location = state.findLocation(avatarId);
-        long nowNs = context.nanoTime();
-        RecentLogins.Login login = state.getRecentLogins().findLogin(avatarId, nowNs);
-        int loginAgeMs = login == null ? WorldNotice.Located.NO_RECENT_LOGIN : login.getAgeMs(nowNs);
-        int loginSessionEpoch = login == null ? 0 : login.sessionEpoch();
         context.sendToGateway(
                 gatewayNodeId,
                 location == null
-                        ? new WorldNotice.Located(
-                                state.getShardId(),
-                                avatarId,
-                                0,
-                                0,
-                                state.findLastVersion(avatarId),
-                                loginAgeMs,
-                                loginSessionEpoch)
+                        ? new WorldNotice.Located(state.getShardId(), avatarId, 0, 0)
                         : new WorldNotice.Located(
-                                state.getShardId(),
-                                avatarId,
-                                location.regionId(),
-                                location.ownershipEpoch(),
-                                0,
-                                loginAgeMs,
-                                loginSessionEpoch));
+                                state.getShardId(), avatarId, location.regionId(), location.ownershipEpoch()));
     }
 
     void advanceAll() {

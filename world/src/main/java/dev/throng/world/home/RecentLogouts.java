@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Where a home shard's avatars have logged out lately, so that a gateway can find the frames of a session that it did not follow. It
- * is not replicated state: each replica records what it applies, and when, and the leader expires the entries.
+ * is not replicated state: each replica records what it applies, and the leader expires the entries.
  */
 final class RecentLogouts {
     /** Regions retain their frames for this long. */
@@ -20,32 +20,26 @@ final class RecentLogouts {
     /** Bounds a follower's memory, and exceeds the logouts of one entry. */
     private static final int MAX_UNDATED_COUNT = 4_096;
 
-    private record Logout(WorldNotice.LoggedOut report, SessionEnd end, long appliedNs) {}
+    private record Logout(WorldNotice.LoggedOut report, SessionEnd end) {}
 
-    /** It is retained from {@code timeNs}. An {@code inherited} logout can have been committed long before it was applied. */
-    private record DatedLogout(Logout logout, long timeNs, boolean inherited) {
-        WorldNotice.LoggedOut createReport(long nowNs) {
-            return logout.report.withAge(
-                    Math.clamp(TimeUnit.NANOSECONDS.toMillis(nowNs - logout.appliedNs), 0, Integer.MAX_VALUE),
-                    inherited);
-        }
-    }
+    /** It is retained from {@code timeNs}. */
+    private record DatedLogout(Logout logout, long timeNs) {}
 
     private final ArrayDeque<Logout> undated = new ArrayDeque<>();
     private final ArrayDeque<DatedLogout> dated = new ArrayDeque<>();
     private final Map<Long, List<DatedLogout>> datedByAvatarId = new HashMap<>();
 
-    void addLogout(WorldNotice.LoggedOut report, SessionEnd end, long appliedNs) {
-        undated.add(new Logout(report, end, appliedNs));
+    void addLogout(WorldNotice.LoggedOut report, SessionEnd end) {
+        undated.add(new Logout(report, end));
         if (undated.size() > MAX_UNDATED_COUNT) {
             undated.remove();
         }
     }
 
     /** Returns the avatar's recent logouts, oldest first. Only the leader calls it. */
-    List<WorldNotice.LoggedOut> listLogouts(long avatarId, long nowNs) {
+    List<WorldNotice.LoggedOut> listLogouts(long avatarId) {
         return datedByAvatarId.getOrDefault(avatarId, List.of()).stream()
-                .map(entry -> entry.createReport(nowNs))
+                .map(entry -> entry.logout.report)
                 .toList();
     }
 
@@ -57,14 +51,9 @@ final class RecentLogouts {
                 : logouts.getLast().logout.end;
     }
 
-    /** A new leader calls it for the logouts that it has applied as a follower, or replayed. */
-    void inheritLogouts(long nowNs) {
-        dateLogouts(nowNs, true);
-    }
-
     /** Dates the new logouts and removes the old ones. Only the leader calls it. */
     void advanceTime(long nowNs) {
-        dateLogouts(nowNs, false);
+        dateLogouts(nowNs);
         while (!dated.isEmpty() && nowNs - dated.getFirst().timeNs > RETENTION_NS) {
             datedByAvatarId.computeIfPresent(dated.remove().logout.report.avatarId(), (_, logouts) -> {
                 logouts.removeFirst();
@@ -73,9 +62,9 @@ final class RecentLogouts {
         }
     }
 
-    private void dateLogouts(long nowNs, boolean inherited) {
+    private void dateLogouts(long nowNs) {
         for (Logout logout; (logout = undated.poll()) != null; ) {
-            dated.add(new DatedLogout(logout, nowNs, inherited));
+            dated.add(new DatedLogout(logout, nowNs));
             datedByAvatarId
                     .computeIfAbsent(logout.report.avatarId(), _ -> new ArrayList<>(1))
                     .add(dated.getLast());

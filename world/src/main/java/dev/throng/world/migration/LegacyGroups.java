@@ -4,7 +4,6 @@ import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
-import dev.throng.protocol.game.RosterVersions;
 import dev.throng.replication.storage.BlobStore;
 import dev.throng.world.home.HashedTable;
 import java.util.List;
@@ -362,7 +361,16 @@ final class LegacyGroups {
     private long getNextVersion(Roster roster, boolean removesMember) {
         return isFormat3Entry() || !isParty(roster.groupId())
                 ? roster.version() + 1
-                : RosterVersions.getNextPartyVersion(roster.version(), removesMember);
+                : getNextPartyVersion(roster.version(), removesMember);
+    }
+
+    /** Each removal of a member started a new generation of versions. */
+    private static long getNextPartyVersion(long version, boolean removesMember) {
+        int versionStep = 51;
+        int generationSize = 200 * versionStep;
+        return removesMember
+                ? Math.ceilDiv(version + versionStep, generationSize) * generationSize
+                : version + versionStep;
     }
 
     private boolean isPublicationDue(long avatarId, Roster roster) {

@@ -19,9 +19,6 @@ final class Attachments {
     /** With the largest tokens these take under 1 MiB of an entry. Further logins wait for the next. */
     private static final int MAX_LOGINS_PER_ENTRY = 2_048;
 
-    /** These take under 256 KiB of an entry. The requests after the one that reaches this count wait for the next. */
-    private static final int MAX_NOTICES_PER_ENTRY = 4_096;
-
     /** Covers a slow handoff, after which the target answers as soon. */
     private static final long DEPARTURE_RETENTION_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -39,9 +36,6 @@ final class Attachments {
 
     /** The avatars that have a {@link Command.ReplaceSession} in the entry in flight. */
     private final LongHashSet replacedAvatarIds = new LongHashSet();
-
-    /** A request has all that its view awaits, so it replaces the previous one. */
-    private final LinkedHashMap<Long, Command.TrackChatNotices> trackingCommandsByAvatarId = new LinkedHashMap<>();
 
     Attachments(NodeContext context, RegionState state) {
         this.context = context;
@@ -63,14 +57,6 @@ final class Attachments {
             answer(new Pending(gatewayNodeId, attach));
         } else if (unproposed.size() < MAX_PENDING_COUNT) {
             unproposed.add(new Pending(gatewayNodeId, attach));
-        }
-    }
-
-    void onTrackChatNotices(GatewayRequest.TrackChatNotices request) {
-        Avatar avatar = state.getEntities().findAvatar(request.avatarId());
-        if (avatar != null && avatar.getSessionEpoch() == request.sessionEpoch()) {
-            trackingCommandsByAvatarId.put(
-                    avatar.id(), new Command.TrackChatNotices(avatar.id(), request.sessionEpoch(), request.notices()));
         }
     }
 
@@ -119,12 +105,6 @@ final class Attachments {
         }
         proposed.addAll(unproposed);
         unproposed.clear();
-        for (int noticeCount = 0; noticeCount < MAX_NOTICES_PER_ENTRY && !trackingCommandsByAvatarId.isEmpty(); ) {
-            Command.TrackChatNotices command =
-                    trackingCommandsByAvatarId.pollFirstEntry().getValue();
-            commands.add(command);
-            noticeCount += command.notices().size();
-        }
     }
 
     void onCommitted() {
@@ -192,7 +172,6 @@ final class Attachments {
                         avatar.getSessionId(),
                         avatar.getSessionEpoch(),
                         avatar.getState(),
-                        avatar.getMembershipChanges(),
-                        avatar.getTrackedChatNotices()));
+                        avatar.getMembershipChanges()));
     }
 }

@@ -93,7 +93,7 @@ public final class RegionLeader implements ShardLeader {
             case GatewayRequest.Locate locate ->
                 locate.avatarIds().forEach(id -> attachments.sendLocation(gatewayNodeId, id));
             case GatewayRequest.Gather gather -> moves.onGather(gather);
-            case GatewayRequest.TrackChatNotices tracking -> attachments.onTrackChatNotices(tracking);
+            case GatewayRequest.SubscribeGroups _ -> {}
             case GatewayRequest.Login _ ->
                 throw new IllegalStateException("regionId=%d received a login".formatted(getRegionId()));
         }
@@ -123,7 +123,6 @@ public final class RegionLeader implements ShardLeader {
                 || !queuedCommands.isEmpty()
                 || ledger.hasDeferredRequests()
                 || attachments.hasPendingWork()
-                || state.hasUnsentChatNotices()
                 || (state.getHints().hasExpiringHints() && ledger.getCommitAgeNs() >= IDLE_ENTRY_INTERVAL_NS);
     }
 

@@ -48,7 +48,6 @@ public final class RegionState implements ShardState {
     private final Outbox outbox;
     private final EntityTable entities = new EntityTable();
     private final ForwardingHints hints = new ForwardingHints();
-    private final ChatNotices chatNotices = new ChatNotices();
     private final ActionHost actionHost = new ActionHost();
     private final Territory territory;
     private final Teleports teleports;
@@ -107,13 +106,11 @@ public final class RegionState implements ShardState {
                 replaceSession(replace);
             }
         }
-        chatNotices.sendDueNotices(nowMs, (memberId, message) -> actionHost.deliverMessage(memberId, 0, message));
         entry.inputs().forEach(this::applyInputs);
         advanceTimers(entry.elapsedMs());
         entry.commands().forEach(command -> applyCommand((Command.ForRegion) command));
         frameNumber++;
         entities.finishVersions(entry.ownerNodeId()).forEach(this::sendDepartedEntity);
-        chatNotices.recordChats(getLatestFrame(), nowMs);
         stream.publishFrame(frameNumber, entry.ownerNodeId(), entities.getChanged());
         entities.endTick();
     }
@@ -135,25 +132,21 @@ public final class RegionState implements ShardState {
 
     @Override
     public long computeHash() {
-        long noticesHash = chatNotices.isEmpty() ? 0 : new StateHash().hashEncoding(chatNotices::write);
         var hasher = new StateHash();
         return hasher.hashEncoding(writer -> writeWithoutEntities(writer, hints::writeForHash)) * 31
-                + entities.computeHash(hasher::hashEncoding)
-                + noticesHash;
+                + entities.computeHash(hasher::hashEncoding);
     }
 
     @Override
     public List<byte[]> write(ByteWriter writer) {
         writeWithoutEntities(writer, hints::write);
         entities.write(writer);
-        chatNotices.write(writer);
         return stream.exportFrames();
     }
 
     @Override
     public void read(ByteReader reader, List<byte[]> chunks) {
         readEntitiesAndTerritory(reader);
-        chatNotices.read(reader);
         stream.importFrames(frameNumber, chunks);
     }
 
@@ -175,10 +168,6 @@ public final class RegionState implements ShardState {
     @Override
     public boolean hasAvatars() {
         return entities.getAvatarCount() > 0;
-    }
-
-    boolean hasUnsentChatNotices() {
-        return !chatNotices.isEmpty();
     }
 
     EntityTable getEntities() {
@@ -295,23 +284,13 @@ public final class RegionState implements ShardState {
                             && ((Avatar) row.peekEntity())
                                     .getPendingRulesCalls()
                                     .isFull())
-                    && !(action instanceof Action.Chat chat && chat.groupOnly() && isGroupChatDeferred(row))
                     && Movements.applyInput(row, input);
             if (applied && action != null) {
-                if (action instanceof Action.Chat) {
-                    chatNotices.addSpeaker((Avatar) row.getEntity());
-                }
                 actions.apply((Avatar) row.getEntity(), action, hint);
                 // A drop adds an entity, which invalidates the cursor.
                 row = entities.createCursor();
             }
         }
-    }
-
-    /** A view enters a speaker at the version before its group chat, and an arrival from a home shard has none. The leader logs the input again. */
-    private boolean isGroupChatDeferred(EntityCursor row) {
-        FrameReference source = row.arrival();
-        return source != null && ShardIds.isHome(source.shardId());
     }
 
     private void advanceTimers(int elapsedMs) {
@@ -329,7 +308,6 @@ public final class RegionState implements ShardState {
             interactions.getTrades().advanceTime(timed, elapsedMs);
             teleports.advanceTime(timed, elapsedMs);
             timed.removeOldMembershipChanges();
-            timed.removeExpiredChatNotices();
         }
         boolean timedOut = Movements.advanceTime(row, elapsedMs);
         if (timed != null && timed.isLoggingOut() && (timedOut || !timed.hasPendingActions())) {
@@ -357,11 +335,6 @@ public final class RegionState implements ShardState {
                         .forEach(traveller -> release(traveller, land.target(), land.reservationKey()));
             case Command.RefuseTeleport refuse -> teleports.refuseEntry(entities.findAvatar(refuse.avatarId()));
             case Command.CompleteCustomAction complete -> completeCustomAction(complete);
-            case Command.TrackChatNotices tracking -> {
-                if (entities.find(tracking.avatarId()) instanceof Avatar avatar) {
-                    avatar.trackChatNotices(tracking.sessionEpoch(), tracking.notices());
-                }
-            }
             case Command.RenewSessions _ -> forEachAvatar(this::renewSession);
             case Command.CreditOutage credit ->
                 forEachAvatar(avatar -> Movements.creditOutage(avatar, credit.outageMs()));

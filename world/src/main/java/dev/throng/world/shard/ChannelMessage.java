@@ -93,6 +93,10 @@ public sealed interface ChannelMessage {
     /** An empty {@code encoding} deletes the row. */
     record Row(long key, byte[] encoding) {}
 
+    /** Retained chats of the groups that the child is about to own, each an encoded {@link dev.throng.protocol.node.GroupChat}. */
+    @Tag(100)
+    record MoveChats(List<byte[]> chats) implements ForChildHome {}
+
     /** The shards that have yet to acknowledge what the parent sent before the fence. It replaces the previous list. */
     @Tag(11)
     record SuspendTargets(List<Integer> targetShardIds) implements ForChildHome {}

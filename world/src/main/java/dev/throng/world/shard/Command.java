@@ -4,7 +4,6 @@ import dev.throng.protocol.codec.Tag;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
-import dev.throng.protocol.node.ChatNotice;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.settings.VersionedSettings;
@@ -62,10 +61,6 @@ public sealed interface Command {
     /** Sends {@code credit} after the unacknowledged handoffs of its avatars to {@code targetRegionId}. */
     @Tag(51)
     record CreditHandoffs(int targetRegionId, ChannelMessage.HandoffCredit credit) implements ForRegion {}
-
-    /** Sets the status of {@code notices} in the avatar, if its session still has {@code sessionEpoch}. */
-    @Tag(60)
-    record TrackChatNotices(long avatarId, int sessionEpoch, List<ChatNotice> notices) implements ForRegion {}
 
     @Tag(8)
     record AdmitGroup(Roster roster) implements ForHome {}

@@ -107,7 +107,6 @@ public final class ShardReplica implements StateMachine {
             reportDivergence();
         }
 
-        state.setApplyTime(lastApplyNs);
         adoptSettings(entry);
         Channels channels = outbox.getChannels();
         entry.acknowledgements().forEach(channels::acknowledge);

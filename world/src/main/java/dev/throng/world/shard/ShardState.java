@@ -10,8 +10,6 @@ import java.util.function.BiConsumer;
 
 /** The deterministic part of a region or home shard. It depends on committed entries alone. */
 public interface ShardState {
-    /** Takes the node's time before each entry. Only reports to gateways may depend on it, and no replicated state. */
-    default void setApplyTime(long nowNs) {}
 
     /** Returns whether to apply the next message of a channel. A rejected one blocks the channel until its source withdraws it. */
     default boolean admitMessage(int sourceShardId, ChannelMessage message) {

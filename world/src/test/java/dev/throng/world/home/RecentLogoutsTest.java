@@ -57,50 +57,9 @@ class RecentLogoutsTest {
         var offline = new WorldNotice.Located(homeId, AVATAR_ID, 0, 0);
 
         assertThat(locateAvatar(leader))
-                .containsExactly(
-                        new WorldNotice.LoggedOut(AVATAR_ID, REGION_ID, online.version(), 20_000, true), offline);
+                .containsExactly(new WorldNotice.LoggedOut(AVATAR_ID, REGION_ID, online.version()), offline);
         nowNs += TimeUnit.SECONDS.toNanos(11);
         assertThat(locateAvatar(leader)).containsExactly(offline);
-    }
-
-    @Test
-    void leaderReportsAgeOfLogoutThatItHasApplied() {
-        var leader = new HomeLeader(context, state);
-        Entity online = applyLoginAndLogout();
-        leader.onCommitted();
-        nowNs += TimeUnit.SECONDS.toNanos(3);
-
-        assertThat(locateAvatar(leader))
-                .startsWith(new WorldNotice.LoggedOut(AVATAR_ID, REGION_ID, online.version(), 3_000, false));
-    }
-
-    @Test
-    void newLeaderReportsAgeOfRecentLogin() {
-        nowNs += TimeUnit.SECONDS.toNanos(5);
-        applyLoginAndLogout();
-        nowNs += TimeUnit.SECONDS.toNanos(3);
-
-        assertThat(locateAvatar(new HomeLeader(context, state)))
-                .endsWith(new WorldNotice.Located(homeId, AVATAR_ID, 0, 0, 0, 3_000, 1));
-    }
-
-    @Test
-    void reportsEpochOfFirstSessionAfterLoginAndAfterRestoration() {
-        var leader = new HomeLeader(context, state);
-        var avatar = (Avatar) applyLogin();
-        avatar.startSession(7);
-        int sessionEpoch = avatar.getSessionEpoch();
-        assertThat(((WorldNotice.Located) locateAvatar(leader).getLast()).loginSessionEpoch())
-                .isEqualTo(sessionEpoch);
-
-        avatar.recordExpiredSession();
-        avatar.expireSession();
-        state.applyMessage(REGION_ID, new ChannelMessage.Handoff(5, 0, avatar.encodeForHandoff()));
-        applyCommand(new Command.RestoreSession(AVATAR_ID, 7, REGION_ID));
-
-        var located = (WorldNotice.Located) locateAvatar(leader).getLast();
-        assertThat(located.regionId()).isEqualTo(REGION_ID);
-        assertThat(located.loginSessionEpoch()).isEqualTo(sessionEpoch);
     }
 
     private Entity applyLogin() {
@@ -110,7 +69,6 @@ class RecentLogoutsTest {
     }
 
     private void applyCommand(Command command) {
-        state.setApplyTime(nowNs);
         state.finishEntry(new Entry(0, 1, Limits.TICK_MS, 0, List.of(), List.of(), List.of(command), List.of()));
     }
 

@@ -6,13 +6,11 @@ import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
-import dev.throng.protocol.node.ChatNotice;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.ShardIds;
-import dev.throng.protocol.node.TrackedChatNotices;
 import dev.throng.protocol.node.UnretainedStreams;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.world.cluster.InitialLayout;
@@ -23,7 +21,6 @@ import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Outbox;
 import dev.throng.world.shard.WorldTiming;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -141,25 +138,6 @@ class AttachmentsTest {
         commitTick(() -> {});
 
         assertThat(notices).map(notice -> notice.getClass().getSimpleName()).containsExactly(expectedNotice);
-    }
-
-    @Test
-    void chatNoticesOfManyAvatarsAreTrackedOverSeveralEntries() {
-        List<ChatNotice> chatNotices =
-                Collections.nCopies(TrackedChatNotices.MAX_COUNT, new ChatNotice(9, 1, 1, ChatNotice.NO_FRAME));
-        for (long avatarId = 1; avatarId <= 5; avatarId++) {
-            state.getEntities().add(Avatar.create(avatarId, new byte[0]));
-            attachments.onTrackChatNotices(new GatewayRequest.TrackChatNotices(REGION_ID, avatarId, 0, chatNotices));
-        }
-
-        List<Command> commands = new ArrayList<>();
-        for (int expectedCount : new int[] {2, 4, 5, 5}) {
-            attachments.collect(commands);
-            assertThat(commands.size()).isEqualTo(expectedCount);
-        }
-        assertThat(commands)
-                .map(command -> ((Command.TrackChatNotices) command).avatarId())
-                .containsExactly(1L, 2L, 3L, 4L, 5L);
     }
 
     private void installAvatar() {

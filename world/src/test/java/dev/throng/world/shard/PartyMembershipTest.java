@@ -9,7 +9,6 @@ import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Roster;
-import dev.throng.protocol.game.RosterVersions;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.home.AbsentMembers;
 import java.util.List;
@@ -41,22 +40,6 @@ class PartyMembershipTest {
 
         logIn(createToken(1, 1, 2, 3, 4));
         assertMembers(1L, 2L, 3L);
-    }
-
-    @Test
-    void rosterVersionsDistinguishRemovalsFromJoins() {
-        long[] listedIds = LongStream.rangeClosed(1, 50).toArray();
-        logIn(createToken(1, 1));
-        assertThat(showsRemoval(() -> LongStream.rangeClosed(2, 50)
-                        .forEach(id -> logIn(
-                                createToken(id, LongStream.rangeClosed(1, id).toArray())))))
-                .isFalse();
-
-        assertThat(showsRemoval(() -> world.runAction(2, new Action.LeaveGroup())))
-                .isTrue();
-        assertThat(showsRemoval(() -> logIn(createToken(2, listedIds)))).isFalse();
-        assertThat(showsRemoval(() -> logIn(createToken(3)))).isTrue();
-        assertThat(showsRemoval(() -> logIn(createToken(1, 1, 2)))).isTrue();
     }
 
     @Test
@@ -260,13 +243,6 @@ class PartyMembershipTest {
     private void replaceSession(Identity token) {
         world.commitCommand(world.findRegionId(token.avatarId()), new Command.ReplaceSession(token, ++sessionCount));
         world.settle();
-    }
-
-    private boolean showsRemoval(Runnable change) {
-        long version = world.getState(1).roster().version();
-        change.run();
-        return RosterVersions.mayHaveRemovedMember(
-                PARTY_ID, version, world.getState(1).roster().version());
     }
 
     private void replaceLeaders() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
-import dev.throng.protocol.node.ChatNotice;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.PublishedEntity;
@@ -36,7 +35,6 @@ final class TestShard {
             long entityId,
             long version,
             List<EntityEvent> events,
-            List<ChatNotice> chatNotices,
             @Nullable AvatarState state) {}
 
     /** A layout in which no region of the test has a leaf. */
@@ -207,7 +205,6 @@ final class TestShard {
                             entity.id(),
                             entity.version(),
                             List.copyOf(entity.events()),
-                            List.copyOf(entity.getChatNotices()),
                             entity instanceof Avatar avatar ? avatar.getState() : null))
                     .toList();
         }

@@ -1,0 +1,212 @@
+package dev.throng.gateway.group;
+
+import dev.throng.protocol.client.GatewayMessage;
+import dev.throng.protocol.client.GroupCursor;
+import dev.throng.protocol.client.SessionLimits;
+import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.GroupUpdate;
+import dev.throng.protocol.node.WorldNotice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The group streams that one session reads: its group's, and each former group's up to the leave. The client gets a cursor before the
+ * version or the attachment that puts it into a group, and keeps it until it has had both sides of the leave: its own version and the
+ * stream's event. Call every method on the session's thread.
+ */
+public final class SessionGroups {
+    /** The session's side. */
+    public interface Client {
+        /** Returns whether the client has had a view frame, and keeps up. */
+        boolean isWritable();
+
+        void sendMessage(GatewayMessage message);
+
+        /** Reports the online members of the avatar's group, when they have changed. */
+        void onPresenceChange(List<Long> onlineMemberIds);
+    }
+
+    private final long avatarId;
+    private final GroupSubscriptions subscriptions;
+    private final Executor clusterThread;
+    private final Client client;
+    /** The cluster thread calls it. */
+    private final Consumer<GroupUpdate> updateHandler;
+    /** Oldest first. */
+    private final List<GroupReader> readers = new ArrayList<>(1);
+    /** The group in the latest own version that the client has been sent, or null while a resumed view has not caught up. */
+    private @Nullable Long ownGroupId;
+
+    private List<Long> onlineMemberIds = List.of();
+    /** Whether {@link #onFrameSent} can have work. */
+    private boolean reviewDue;
+
+    private boolean finishing;
+
+    public SessionGroups(
+            long avatarId,
+            GroupSubscriptions subscriptions,
+            Executor clusterThread,
+            Executor sessionThread,
+            Client client) {
+        this.avatarId = avatarId;
+        this.subscriptions = subscriptions;
+        this.clusterThread = clusterThread;
+        this.client = client;
+        updateHandler = update -> sessionThread.execute(() -> onUpdate(update));
+    }
+
+    /** Starts a login at the head of its group's stream. */
+    public void startLogin(Roster roster) {
+        setOwnRoster(roster, false);
+    }
+
+    /** Continues from {@code cursors}, which are the client's claim. A group that the avatar has not been in lately ends with a gap. */
+    public void startResume(WorldNotice.Attached attached, List<GroupCursor> cursors) {
+        for (GroupCursor cursor : cursors) {
+            long groupId = cursor.groupId();
+            if (groupId != attached.state().roster().groupId()
+                    && attached.membershipChanges().stream().noneMatch(change -> change.previousGroupId() == groupId)) {
+                client.sendMessage(new GatewayMessage.GroupEnded(groupId, true));
+            } else if (findReader(groupId) == null) {
+                addReader(new GroupReader(avatarId, cursor, client));
+            }
+        }
+    }
+
+    /** Call it for each roster in the own avatar's versions, before their frame is sent. */
+    public void onRosterEvent(Roster roster) {
+        if (roster.groupId() != 0 && findReader(roster.groupId()) == null) {
+            var cursor = new GroupCursor(roster.groupId(), 0, roster.version());
+            addReader(new GroupReader(avatarId, cursor, client));
+            client.sendMessage(new GatewayMessage.GroupPosition(cursor, false));
+        }
+        // A reader must not end before the frame has been sent.
+        ownGroupId = null;
+    }
+
+    /** Call it once the client has been sent the attachment's version, and after each later frame that changes the roster. */
+    public void onRosterSent(Roster roster) {
+        setOwnRoster(roster, true);
+    }
+
+    public void onFrameSent() {
+        if (reviewDue) {
+            reviewReaders();
+        }
+    }
+
+    /** Returns whether the view may send its first frame, which completes a login. */
+    public boolean canStartView() {
+        return readers.stream().noneMatch(GroupReader::isLoginPositionAwaited);
+    }
+
+    /**
+     * Returns whether the client has been sent every chat that preceded the first call, which is for the session's last version. If
+     * {@code timedOut}, the other streams end with a gap.
+     */
+    public boolean tryFinishStreams(boolean timedOut) {
+        if (!finishing) {
+            finishing = true;
+            readers.forEach(this::startRead);
+        }
+        List<GroupReader> unfinished = readers.stream()
+                .filter(reader -> reader.state != GroupReader.State.CURRENT)
+                .toList();
+        if (timedOut) {
+            unfinished.forEach(reader -> endReader(reader, true));
+        }
+        return timedOut || unfinished.isEmpty();
+    }
+
+    /** The client keeps its cursors for its next resume. */
+    public void close() {
+        List.copyOf(readers).forEach(this::removeReader);
+    }
+
+    private void setOwnRoster(Roster roster, boolean gapIfUnread) {
+        ownGroupId = roster.groupId();
+        GroupReader reader = findReader(roster.groupId());
+        if (reader == null && roster.groupId() != 0) {
+            reader = GroupReader.createAtHead(avatarId, roster.groupId(), gapIfUnread, client);
+            addReader(reader);
+        }
+        if (reader != null) {
+            reader.ownRosterVersion = roster.version();
+        }
+        reviewReaders();
+    }
+
+    private void onUpdate(GroupUpdate update) {
+        GroupReader reader = findReader(update.getGroupId());
+        if (reader != null) {
+            reader.applyUpdate(update);
+            reviewReaders();
+        }
+    }
+
+    private void reviewReaders() {
+        reviewDue = false;
+        for (int index = readers.size() - 1; index >= 0; index--) {
+            GroupReader reader = readers.get(index);
+            if (reader.state == GroupReader.State.BEHIND) {
+                if (client.isWritable()) {
+                    startRead(reader);
+                } else {
+                    reviewDue = true;
+                }
+            }
+            if (ownGroupId == null) {
+                continue;
+            }
+            if (ownGroupId == reader.groupId) {
+                reportPresence(reader.findHead());
+            } else if (reader.hasReadLeave() || reader.isGroupDeleted()) {
+                endReader(reader, reader.isGroupDeleted());
+            }
+        }
+    }
+
+    private void reportPresence(GroupUpdate.@Nullable Head head) {
+        if (head != null && !head.onlineMemberIds().equals(onlineMemberIds)) {
+            onlineMemberIds = head.onlineMemberIds();
+            client.onPresenceChange(onlineMemberIds);
+        }
+    }
+
+    private @Nullable GroupReader findReader(long groupId) {
+        for (GroupReader reader : readers) {
+            if (reader.groupId == groupId) {
+                return reader;
+            }
+        }
+        return null;
+    }
+
+    private void addReader(GroupReader reader) {
+        if (readers.size() == SessionLimits.MAX_GROUP_CURSOR_COUNT) {
+            endReader(readers.getFirst(), true);
+        }
+        readers.add(reader);
+        startRead(reader);
+    }
+
+    private void startRead(GroupReader reader) {
+        reader.state = GroupReader.State.READING;
+        long afterSequence = reader.getSequence();
+        clusterThread.execute(() -> subscriptions.readStream(reader.groupId, afterSequence, updateHandler));
+    }
+
+    private void endReader(GroupReader reader, boolean gap) {
+        removeReader(reader);
+        client.sendMessage(new GatewayMessage.GroupEnded(reader.groupId, gap));
+    }
+
+    private void removeReader(GroupReader reader) {
+        readers.remove(reader);
+        clusterThread.execute(() -> subscriptions.removeReader(reader.groupId, updateHandler));
+    }
+}

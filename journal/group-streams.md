@@ -1,0 +1,32 @@
+# One stream per group
+
+## The problem
+
+Group chat was an event in a version of its speaker. Chat, roster and login were committed in three logs, so every view had to
+reconstruct their order from commit times: who was a member when, which versions of a distant member it had missed, and whether a session
+that it had never seen had spoken. Fourteen classes did that, with notices that regions logged for every member, and statuses that views
+wrote back. Each fix narrowed a loss and left another; ten combinations of faults were documented as losing a chat, leaking an old one or
+resetting a client. Gateways also asked about every offline member five times a second.
+
+## The decision
+
+The group's home shard already orders joins, leaves and presence. It now orders the chats too, and retains them. `docs/groups.md` has the design.
+
+None of these alternatives was built; they were rejected on paper.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Order of one speaker's chats across a handoff | The avatar holds further chats until the previous owner's are answered | A counter per speaker with a reorder buffer at the home shard saves the reply. But the counter must outlive a removal and a rejoin that the avatar never saw, or a chat waits for ever. The reply also makes the result exact |
+| Who may read a chat | Each chat stores the roster | Ranges per member are smaller, but former members' ranges need their own retention. With the roster in the chat, one comparison decides, and a forged cursor gains nothing |
+| Where a login starts | At the head, which the gateway reads before it answers the login | At the login's event in the stream. That event travels through another channel than the avatar, so after a failover a chat to a client that is already playing can precede it. A login that replaces a session has no such event |
+| Where a join starts | At the roster version in the avatar's own event | At the join's event. A party member learns of its party before the home shard counts it as joined |
+| Retention of joins, leaves and presence | None: they take a number and change the group's row | Retaining them would turn each old login into a gap for an idle member |
+| A gateway's cache of chats | None: a session reads again from its cursor | A cache needs its own retention, gaps and bounds, and saves one round trip after a stall |
+| Detection of lost updates | One lease with numbered batches for each gateway and home shard | A renewal for each group would cost 80,000 messages a second for idle groups |
+| Chats in a split | Sent once, at the fence | In the group's row they would move with the other rows, but each chat would copy a bucket of 48 groups' chats |
+
+## Costs
+
+- A chat's result needs two more commits, and waits while the group's home shard has no leader. So does the login of a member.
+- Group chat and nearby chat of one speaker can overtake each other.
+- A listener that only has `onUpdate` gets a group chat with a repeated version, and sometimes from a speaker without a position.
