@@ -54,7 +54,7 @@ def get_thread_group(name: str) -> str:
     role, thread = name.split(":", 1)
     if role not in (*SERVER_ROLES, "bots"):
         return role
-    return role + ":jit" if "Compiler" in thread else role + ":gc" if re.match(r"Z|G1|GC", thread) else name
+    return role + ":jit" if "Compiler" in thread else role + ":gc" if re.match(r"Z|G1|GC|Shenandoah", thread) else name
 
 
 def get_activity(sample: Json) -> Counter[str]:
