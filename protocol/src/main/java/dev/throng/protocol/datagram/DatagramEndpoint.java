@@ -351,8 +351,9 @@ public final class DatagramEndpoint {
             retransmitSegments(sendWindow.takeRepetitions(nowNs), nowNs);
         }
         boolean singleSegmentWrite = sendQueue.getSizeBytes() <= DatagramFormat.MAX_SEGMENT_BYTES;
+        int segmentBytes = sendQueue.computeSegmentLength(DatagramFormat.MAX_SEGMENT_BYTES);
         while (!sendQueue.isEmpty() && !sendWindow.isFull()) {
-            Transmission segment = sendQueue.removeSegment(DatagramFormat.MAX_SEGMENT_BYTES);
+            Transmission segment = sendQueue.removeSegment(segmentBytes);
             if (level == LossLevel.NONE) {
                 clearParityGroup();
                 sendWithoutParity(segment, nowNs);

@@ -46,9 +46,15 @@ final class SendQueue {
     }
 
     /**
-     * Removes the next segment, which is empty if the queue is. Segments get equal lengths, which minimizes their parity. The caller
-     * releases the result to {@link DatagramContext#transmissions}.
+     * Returns the length that divides the queue into the fewest segments of up to {@code maxBytes}, all but the last of equal length. That
+     * minimizes their parity, and lets the kernel send them in one pass.
      */
+    int computeSegmentLength(int maxBytes) {
+        int sizeBytes = getSizeBytes();
+        return sizeBytes <= maxBytes ? sizeBytes : Math.ceilDiv(sizeBytes, Math.ceilDiv(sizeBytes, maxBytes));
+    }
+
+    /** Removes the next segment, which is empty if the queue is. The caller releases it to {@link DatagramContext#transmissions}. */
     Transmission removeSegment(int maxBytes) {
         Transmission segment = context.transmissions.acquireObject();
         if (buffer == null) {
@@ -56,7 +62,7 @@ final class SendQueue {
             return segment;
         }
         int sizeBytes = getSizeBytes();
-        int length = sizeBytes <= maxBytes ? sizeBytes : Math.ceilDiv(sizeBytes, Math.ceilDiv(sizeBytes, maxBytes));
+        int length = Math.min(sizeBytes, maxBytes);
         segment.setSegment(nextSequence++, buffer.array(), consumedBytes, length);
         consumedBytes += length;
         if (length == sizeBytes) {

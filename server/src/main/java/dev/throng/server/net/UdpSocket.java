@@ -34,6 +34,7 @@ final class UdpSocket {
     private final MessageVector incoming;
     private final MessageVector outgoing;
     private final Semaphore forwardingPermits = new Semaphore(MAX_FORWARDED_COUNT);
+    private boolean segmenting;
     private int outgoingCount;
     private int outgoingBytes;
 
@@ -49,6 +50,7 @@ final class UdpSocket {
         this.channel = channel;
         this.partition = partition;
         descriptor = exclusive && channel instanceof EpollDatagramChannel epoll ? epoll.fd() : null;
+        segmenting = descriptor != null && EpollDatagramChannel.isSegmentedDatagramPacketSupported();
         // Netty chooses the family of a native socket by the same test.
         boolean ipv6 = descriptor == null || Socket.isIPv6Preferred();
         incoming = new MessageVector(ipv6);
@@ -132,7 +134,7 @@ final class UdpSocket {
         outgoingBytes = 0;
         // A closed socket's descriptor number may already belong to another socket.
         int sentCount = descriptor != null && descriptor.isOpen() && !isPipelineRequired()
-                ? outgoing.sendDatagrams(descriptor.intValue(), count)
+                ? sendDirectly(descriptor.intValue(), count)
                 : 0;
         if (sentCount < count) {
             for (int index = sentCount; index < count && channel.isWritable(); index++) {
@@ -140,6 +142,18 @@ final class UdpSocket {
             }
             channel.flush();
         }
+    }
+
+    /** Returns how many datagrams the kernel has accepted. */
+    private int sendDirectly(int descriptorNumber, int count) {
+        int sentCount = outgoing.sendDatagrams(descriptorNumber, 0, count, segmenting);
+        if (sentCount == count || !segmenting) {
+            return sentCount;
+        }
+        // Before Linux 6.11, a device without checksum offload refuses every segmented message.
+        int retriedCount = outgoing.sendDatagrams(descriptorNumber, sentCount, count, false);
+        segmenting = retriedCount < count;
+        return retriedCount;
     }
 
     /** A datagram must not overtake those that wait in the pipeline, or the client would report them as lost. */
