@@ -1,5 +1,6 @@
 package dev.throng.gateway.mirror;
 
+import org.agrona.collections.Int2ObjectHashMap;
 import dev.throng.gateway.stream.StreamRequest;
 import dev.throng.protocol.node.GatewayRequest;
 import java.util.LinkedHashMap;
@@ -11,8 +12,9 @@ import org.agrona.collections.LongHashSet;
 
 /** What one session thread's views have asked for. The thread fills it, and then gives it to the mirror's thread. */
 final class Demand {
-    final IntHashSet tiles = new IntHashSet();
+    final IntHashSet viewerCells = new IntHashSet();
     final IntHashSet regionIds = new IntHashSet();
+    final Int2ObjectHashMap<LongHashSet> entityIdsByRegionId = new Int2ObjectHashMap<>();
     final LongHashSet absentAvatarIds = new LongHashSet();
     final Map<Integer, StreamRequest.Fetch> fetchesByRegionId = new LinkedHashMap<>();
     final Set<GatewayRequest> requests = new LinkedHashSet<>();

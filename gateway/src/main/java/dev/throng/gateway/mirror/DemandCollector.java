@@ -1,5 +1,7 @@
 package dev.throng.gateway.mirror;
 
+import dev.throng.gateway.stream.CellSet;
+import org.agrona.collections.LongHashSet;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.gateway.stream.StreamRequest;
 import dev.throng.protocol.node.GatewayRequest;
@@ -23,11 +25,20 @@ public final class DemandCollector {
         this.wakeReader = wakeReader;
     }
 
-    /** Asks for the regions that a viewer at the {@link PackedPosition} can see into. */
+    /** Asks for the entities and the crowd that a viewer at the {@link PackedPosition} can see. */
     public void addViewer(long position) {
-        urgent |= demand.tiles.add(Tiles.findTile(position)) && !mirror.isCovered(position);
+        urgent |= demand.viewerCells.add(CellSet.findCell(position)) && !mirror.isCovered(position);
     }
 
+    /** Asks the region for the entity wherever it stands, for its arrival there, and for its retained departures from there. */
+    public void addEntity(long entityId, int regionId) {
+        if (demand.entityIdsByRegionId.computeIfAbsent(regionId, _ -> new LongHashSet()).add(entityId)) {
+            RegionMirror region = mirror.findRegion(regionId);
+            urgent |= region == null || !region.progress.filter().entityIds().contains(entityId);
+        }
+    }
+
+    /** Asks for the region's progress and retained frames, and for none of its entities. */
     public void addRegion(int regionId) {
         urgent |= demand.regionIds.add(regionId) && mirror.findRing(regionId) == null;
     }

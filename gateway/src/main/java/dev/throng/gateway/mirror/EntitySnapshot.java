@@ -53,6 +53,12 @@ public final class EntitySnapshot {
         return status == EntityStatus.LIVE || status == EntityStatus.IN_TRANSIT;
     }
 
+    /** {@code ring} is that of the version's region and layout. */
+    long findFrameNumber(FrameRing ring) {
+        long latestFrameNumber = ring.getLatestFrameNumber();
+        return latestFrameNumber - ((latestFrameNumber - frameBits) & EntityRows.FRAME_MASK);
+    }
+
     /** Returns the shard that has the entity after this version. */
     public int getNextShardId() {
         return base.targetShardId == EntityState.NO_TARGET ? base.regionId : base.targetShardId;

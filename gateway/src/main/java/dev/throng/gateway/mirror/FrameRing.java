@@ -5,7 +5,7 @@ import dev.throng.gateway.stream.StreamRequest;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway's recent frames of one region and layout. It can have gaps. The mirror's thread writes, and any thread reads. */
+/** A gateway's recent frames of one region and layout. It can have gaps, and a frame can be a part. The mirror's thread writes, and any thread reads. */
 final class FrameRing {
     private static final int CAPACITY = StreamRequest.RETAINED_FRAME_COUNT;
 
@@ -44,6 +44,11 @@ final class FrameRing {
         if (frame.frameNumber <= latestFrameNumber && frame.frameNumber > latestFrameNumber - CAPACITY) {
             frames.setRelease((int) (frame.frameNumber % CAPACITY), frame);
         }
+    }
+
+    boolean hasWholeFrame(long frameNumber) {
+        RegionFrame frame = findFrame(frameNumber);
+        return frame != null && frame.isWhole();
     }
 
     @Nullable

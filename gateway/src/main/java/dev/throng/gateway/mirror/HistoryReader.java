@@ -26,7 +26,7 @@ public final class HistoryReader {
 
     public enum Result {
         COMPLETE,
-        /** A frame of {@link #getAwaitedRegionId} has not arrived, and has been requested. */
+        /** A frame of {@link #getAwaitedRegionId} has not arrived or does not cover the entity, and has been requested. */
         PENDING,
         /** No replica retains the oldest version. */
         EXPIRED,
@@ -90,8 +90,7 @@ public final class HistoryReader {
             awaitedRegionId = regionId;
             return Result.PENDING;
         }
-        long frameNumber = ring.getLatestFrameNumber();
-        frameNumber -= (frameNumber - latest.frameBits) & EntityRows.FRAME_MASK;
+        long frameNumber = latest.findFrameNumber(ring);
         int slot = latest.base.slot;
         long inputSequence = latest.lastInputSequence;
         while (foundCount < MAX_VERSION_COUNT) {
@@ -100,13 +99,13 @@ public final class HistoryReader {
             if (searchedSinceMs < sinceMs && slot >= 0) {
                 return Result.COMPLETE;
             }
-            if (frame == null) {
+            slot = slot < 0 && frame != null ? frame.findDepartureSlot(latest.base.id) : slot;
+            if (frame == null || !frame.coversSlot(slot)) {
                 long frameCount = Math.min(
                         maxVersionCount - foundCount,
                         (Math.min(searchedSinceMs, mirror.getNowMs()) - sinceMs) / Limits.TICK_MS);
                 return onMissingFrame(regionId, ring, frameNumber, Math.clamp(frameCount, 1, MAX_VERSION_COUNT));
             }
-            slot = slot < 0 ? frame.findDepartureSlot(latest.base.id) : slot;
             frameNumber--;
             int wordIndex = frame.findWordIndex(slot);
             if (wordIndex < 0) {

@@ -51,7 +51,8 @@ public final class LogoutTable {
             return false;
         }
         RegionMirror region = regions.find(logout.regionId);
-        return region == null || region.progress.confirmedMs() < logout.reportedMs;
+        RegionMirror.Progress progress = region == null ? RegionMirror.Progress.NONE : region.progress;
+        return progress.confirmedMs() < logout.reportedMs || !progress.filter().entityIds().contains(avatarId);
     }
 
     /** Returns the latest time at which the home shard can have committed the logout, or {@link Mirror#NEVER_MS} without a report. */

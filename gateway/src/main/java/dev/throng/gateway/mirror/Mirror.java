@@ -1,5 +1,8 @@
 package dev.throng.gateway.mirror;
 
+import java.util.Objects;
+import dev.throng.gateway.stream.CrowdCounts;
+import dev.throng.gateway.stream.RegionFrame;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.stream.PackedPosition;
@@ -23,7 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's copy of the regions that its sessions see. One thread writes it: a frame passes from its {@link Subscription}
+ * A gateway's copy of the entities that its sessions can see. One thread writes it: a frame passes from its {@link Subscription}
  * through the {@link MirrorWriter} into the {@link EntityTable}. Session threads read it without a lock, through the methods that
  * say so, and ask for more through a {@link DemandCollector}. Neither side ever waits for the other.
  */
@@ -50,6 +53,9 @@ public final class Mirror {
     /** Any thread may read it. */
     public final EarlyGroupChats earlyGroupChats = new EarlyGroupChats();
 
+    /** Any thread may read it. */
+    public final ProgressLog progressLog = new ProgressLog();
+
     final Counters counters;
     final RunningClock runningClock;
     final MirrorWriter writer;
@@ -62,11 +68,11 @@ public final class Mirror {
     private final Queue<Demand> demands = new ConcurrentLinkedQueue<>();
     private final List<DemandCollector> readers = new CopyOnWriteArrayList<>();
     private final HandleAllocator allocator = new HandleAllocator();
-    private final AtomicLong progressCount = new AtomicLong();
     private final AtomicLong repairCount = new AtomicLong();
     private final Subscriptions subscriptions;
     private final AreaPlanner planner;
-    private volatile SpatialIndex index = new SpatialIndex(new long[0], 0, false);
+    private volatile SpatialIndex index = Objects.requireNonNull(new IndexBuilder(new long[0], new CrowdCounts(), 0, false).runSteps());
+    private @Nullable IndexBuilder indexBuilder;
     private long keyframeCount;
     private long tickTimeNs;
     private long indexDueNs;
@@ -120,12 +126,14 @@ public final class Mirror {
         return planner.isCovered(position);
     }
 
-    /** Returns a number that grows after each change of a {@link RegionMirror#progress}. Any thread may call it. */
-    public long getProgressCount() {
-        return progressCount.get();
+    /** Returns when the frame of the entity's latest version was committed, or {@link #NEVER_MS}. Any thread may call it. */
+    public long findCommitTimeMs(EntitySnapshot entity) {
+        FrameRing ring = findRing(entity.base.regionId);
+        RegionFrame frame = ring == null || ring.layoutId != entity.base.layoutId ? null : ring.findFrame(entity.findFrameNumber(ring));
+        return frame == null ? NEVER_MS : toMs(frame.publishTimeNs);
     }
 
-    /** Returns a number that grows after each keyframe and each fetch of old frames. Any thread may call it. */
+    /** Returns a number that grows after each change of a filter and each fetch of old frames. Any thread may call it. */
     public long getRepairCount() {
         return repairCount.get();
     }
@@ -160,20 +168,20 @@ public final class Mirror {
         planner.planRegion(shard);
     }
 
-    /** The answer may be older than the mirror, so it only adds a region; versions decide. */
+    /** The answer may be older than the mirror, so it only adds to a filter; versions decide. */
     public void onLocated(WorldNotice.Located located) {
         long runningNs = runningClock.nanoTime();
-        subscriptions.demandRegion(located.regionId(), runningNs);
+        subscriptions.demandEntity(located.avatarId(), located.regionId(), runningNs);
         if (ShardIds.isHome(located.senderShardId())) {
             logouts.addHomeAnswer(located, getNowMs(), runningNs);
         }
     }
 
-    /** Follows the region of a logout that the mirror has not seen. */
+    /** Asks for a logout that the mirror has not seen. */
     public void onLoggedOut(WorldNotice.LoggedOut logout) {
         long runningNs = runningClock.nanoTime();
         if (logouts.addReport(logout, getNowMs(), runningNs)) {
-            subscriptions.demandRegion(logout.regionId(), runningNs);
+            subscriptions.demandEntity(logout.avatarId(), logout.regionId(), runningNs);
         }
     }
 
@@ -184,21 +192,12 @@ public final class Mirror {
         for (Demand demand; (demand = demands.poll()) != null; ) {
             applyDemand(demand, runningNs);
         }
-        if (nowNs >= indexDueNs) {
-            if (nowNs >= sweepDueNs) {
-                sweepDueNs = nowNs + SWEEP_INTERVAL_NS;
-                sweep(runningNs);
-            }
-            index = new SpatialIndex(writer.copyPositions(), keyframeCount, index.keyframeCount != keyframeCount);
-            counters.set(Counter.MIRROR_ENTITIES, (long) index.avatars.size() + index.objects.size());
-            counters.set(Counter.MIRRORED_AVATARS, index.avatars.size());
-            indexDueNs = TickPhase.findNextTimeNs(
-                    tickTimeNs + INDEX_PHASE_NS, nowNs + INDEX_INTERVAL_TICKS * Limits.TICK_NS - Limits.TICK_NS / 2);
+        if (indexBuilder != null) {
+            continueIndex(indexBuilder);
+        } else if (nowNs >= indexDueNs) {
+            startIndex(nowNs, runningNs);
         }
-        if (index.keyframeCount == keyframeCount) {
-            planner.updateCoveredTiles();
-        }
-        return Math.min(indexDueNs, subscriptions.poll(nowNs));
+        return Math.min(indexBuilder == null ? indexDueNs : nowNs, subscriptions.poll(nowNs));
     }
 
     /** Returns the recorder of the mirror's thread. */
@@ -258,16 +257,15 @@ public final class Mirror {
         counters.add(Counter.STREAM_SUBSCRIPTIONS, -1);
     }
 
-    void applyKeyframe(RegionMirror region, KeyframeReceiver keyframe) {
-        writer.applyKeyframe(region, keyframe);
+    /** Schedules an early index, since a viewer can be waiting for what the mirror has just got. */
+    void onAreaLoaded() {
         keyframeCount++;
         indexDueNs = Math.min(indexDueNs, nanoTime() + KEYFRAME_INDEX_DELAY_NS);
-        onRepair();
     }
 
-    void onProgress(long regionTickTimeNs) {
+    void onProgress(RegionMirror region, long regionTickTimeNs) {
         tickTimeNs = regionTickTimeNs;
-        progressCount.incrementAndGet();
+        progressLog.appendRegion(region);
         readers.forEach(DemandCollector::wakeReader);
     }
 
@@ -277,7 +275,9 @@ public final class Mirror {
     }
 
     private void applyDemand(Demand demand, long runningNs) {
-        planner.addTiles(demand.tiles, runningNs);
+        planner.addViewers(demand.viewerCells, runningNs);
+        demand.entityIdsByRegionId.forEachInt((regionId, entityIds) ->
+                entityIds.forEachLong(entityId -> subscriptions.demandEntity(entityId, regionId, runningNs)));
         demand.regionIds.forEachInt(regionId -> subscriptions.demandRegion(regionId, runningNs));
         for (StreamRequest.Fetch fetch : demand.fetchesByRegionId.values()) {
             Subscription subscription = subscriptions.find(fetch.regionId());
@@ -289,9 +289,31 @@ public final class Mirror {
         GatewayRequest.Locate.sendToHomes(demand.absentAvatarIds, environment.transport(), directory);
     }
 
+    private void startIndex(long nowNs, long runningNs) {
+        if (nowNs >= sweepDueNs) {
+            sweepDueNs = nowNs + SWEEP_INTERVAL_NS;
+            sweep(runningNs);
+        }
+        indexBuilder = new IndexBuilder(writer.copyPositions(), writer.copyCrowd(), keyframeCount, index.keyframeCount != keyframeCount);
+        planner.prepareCoverage();
+        indexDueNs = TickPhase.findNextTimeNs(
+                tickTimeNs + INDEX_PHASE_NS, nowNs + INDEX_INTERVAL_TICKS * Limits.TICK_NS - Limits.TICK_NS / 2);
+    }
+
+    private void continueIndex(IndexBuilder builder) {
+        SpatialIndex built = builder.runSteps();
+        if (built != null) {
+            indexBuilder = null;
+            index = built;
+            planner.publishCoverage();
+            counters.set(Counter.MIRRORED_AVATARS, built.avatars.size());
+            counters.set(Counter.MIRROR_ENTITIES, (long) built.avatars.size() + built.objects.size());
+        }
+    }
+
     private void sweep(long runningNs) {
-        planner.expireTiles(runningNs);
-        subscriptions.closeUnused(runningNs);
+        planner.expireViewers(runningNs);
+        subscriptions.expireDemands(runningNs);
         table.recentEvents.removeOldEntries();
         writer.retireEntities(
                 readers.stream().mapToLong(DemandCollector::getEpoch).min().orElse(Long.MAX_VALUE));

@@ -1,10 +1,15 @@
 package dev.throng.gateway.mirror;
 
+import dev.throng.gateway.stream.StateEntries;
+import dev.throng.gateway.stream.StreamReply;
+import dev.throng.gateway.stream.CrowdCounts;
+import dev.throng.gateway.stream.CellSet;
+import java.util.List;
+import java.util.Objects;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.stream.EntityState;
 import dev.throng.gateway.stream.GroupChat;
-import dev.throng.gateway.stream.Keyframe;
 import dev.throng.gateway.stream.RegionFrame;
 import dev.throng.gateway.stream.Step;
 import dev.throng.gateway.stream.VersionRecord;
@@ -18,21 +23,21 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntArrayList;
 
 /**
- * Applies frames and keyframes to the {@link EntityTable}. An entity's greatest version wins, whichever region sends it, so no
+ * Applies the regions' updates to the {@link EntityTable}. An entity's greatest version wins, whichever region sends it, so no
  * region waits for another. A view that lacks the versions in between takes them from the frames.
  */
 final class MirrorWriter {
     /** An entity that has left outlasts the frames that lead to it. */
     private static final long RETIREMENT_DELAY_NS = TimeUnit.SECONDS.toNanos(12);
 
-    /** A handoff to a subscribed region can last as long as an outage of either side. */
+    /** A handoff that a view awaits can last as long as an outage of either side. */
     private static final long MAX_TRANSIT_NS = TimeUnit.MINUTES.toNanos(5);
 
     /** An entity in handoff counts at its last position for this long, which covers a failover. */
     private static final long INDEXED_TRANSIT_NS = TimeUnit.SECONDS.toNanos(3);
 
-    /** A keyframe has the departures of at least this many frames, even if its leader has just installed a snapshot. */
-    private static final int KEYFRAME_DEPARTURE_FRAME_COUNT = 120;
+    /** A leader retains the departures of at least this long, even if it has just installed a snapshot. */
+    private static final long MIN_DEPARTURE_RETENTION_NS = TimeUnit.SECONDS.toNanos(6);
 
     private final EntityTable table;
     private final LogoutTable logouts;
@@ -44,6 +49,9 @@ final class MirrorWriter {
     private final VersionRecord record = new VersionRecord();
     private final EntitySnapshot known = new EntitySnapshot();
     private final BitSet entityHandles = new BitSet();
+
+    /** The sum of the regions' counts. */
+    private final CrowdCounts crowd = new CrowdCounts();
 
     /** By handle, when an entity that is not live ceased to be. */
     private long[] leftTimesNs = new long[0];
@@ -68,45 +76,47 @@ final class MirrorWriter {
         this.counters = counters;
     }
 
-    /** Applies the frame that follows the ring's latest. */
-    void applyFrame(RegionMirror region, FrameRing ring, RegionFrame frame) {
-        ring.setLatestFrameNumber(frame.frameNumber);
-        ring.storeFrame(frame);
-        region.reserveSlots(frame.blockCount * Long.SIZE);
-        int wordIndex = 0;
-        for (int block = 0; block < frame.blockCount; block++) {
-            wordIndex = applyBlock(region, frame, block, wordIndex);
-        }
-        counters.add(Counter.STREAM_UPDATES, frame.wordCount);
-    }
-
-    void applyKeyframe(RegionMirror region, KeyframeReceiver keyframe) {
-        FrameRing ring = region.ring;
-        long skippedFrameCount = ring == null ? 0 : keyframe.frameNumber - ring.getLatestFrameNumber();
-        if (ring == null || ring.layoutId != keyframe.layoutId) {
-            ring = new FrameRing(keyframe.layoutId, keyframe.frameNumber);
-            region.ring = ring;
+    /** Applies an update that continues the region, or a keyframe. {@code coveredSlots} and {@code frames} are the update's. */
+    void applyUpdate(RegionMirror region, long layoutId, StreamReply.Update update, BitSet coveredSlots, List<RegionFrame> frames) {
+        if (update.kind() == StreamReply.Kind.KEYFRAME) {
+            applyKeyframe(region, layoutId, update, frames);
         } else {
-            ring.setLatestFrameNumber(keyframe.frameNumber);
+            unbindSlots(region, coveredSlots);
+            frames.forEach(frame -> applyFrame(region, frame));
+            applyStates(region, layoutId, update);
         }
-        keyframe.coveredFrames.forEach(ring::storeFrame);
-        int[] previousHandles = region.handlesBySlot;
-        region.handlesBySlot = new int[previousHandles.length];
-        Keyframe.decode(
-                keyframe.copyBytes(),
-                region.regionId,
-                keyframe.layoutId,
-                (state, ageInFrames) -> applyKeyframeState(
-                        region, state, keyframe.frameNumber - ageInFrames, ageInFrames * Limits.TICK_NS));
-        markUnboundEntities(region, previousHandles);
-        markUntracedHandoffs(region.regionId, skippedFrameCount);
-        counters.increment(Counter.STREAM_KEYFRAMES);
+        region.coveredSlots = coveredSlots;
+        if (update.kind() != StreamReply.Kind.NEXT) {
+            removeCrowd(region);
+        }
+        CrowdCounts.decode(update.crowdCounts(), (square, count) -> {
+            int difference = count - region.crowd.getCount(square);
+            region.crowd.addCount(square, difference);
+            crowd.addCount(square, difference);
+        });
     }
 
     void removeRegion(RegionMirror region) {
-        int[] previousHandles = region.handlesBySlot;
-        region.handlesBySlot = new int[previousHandles.length];
-        markUnboundEntities(region, previousHandles);
+        unbindSlots(region, new BitSet());
+        removeCrowd(region);
+    }
+
+    /**
+     * Call it when the region has started to cover the entity. If its handoff to that region is old, it may have arrived, and left
+     * again before the oldest retained departure.
+     */
+    void markUntracedHandoff(int regionId, long entityId) {
+        int handle = table.findHandle(entityId);
+        table.readEntity(handle, known);
+        if (known.status == EntityStatus.IN_TRANSIT
+                && known.base.targetShardId == regionId
+                && runningClock.nanoTime() - leftTimesNs[handle] > MIN_DEPARTURE_RETENTION_NS) {
+            EntityRows.markUnknown(table.getRows(), handle);
+        }
+    }
+
+    CrowdCounts copyCrowd() {
+        return new CrowdCounts(crowd);
     }
 
     /** Returns, by handle, the position and flags of each entity that views may select, and else {@link SpatialIndex#NO_POSITION}. */
@@ -149,9 +159,82 @@ final class MirrorWriter {
     }
 
     private long getRetirementDelayNs(int handle, long head) {
-        boolean awaited = EntityRows.getStatus(head) == EntityStatus.IN_TRANSIT
-                && regions.contains(readAttributes(handle).targetShardId);
-        return awaited ? MAX_TRANSIT_NS : RETIREMENT_DELAY_NS;
+        if (EntityRows.getStatus(head) != EntityStatus.IN_TRANSIT) {
+            return RETIREMENT_DELAY_NS;
+        }
+        EntityAttributes entity = readAttributes(handle);
+        RegionMirror target = regions.find(entity.targetShardId);
+        return target != null && target.demandTimesNsById.containsKey(entity.id) ? MAX_TRANSIT_NS : RETIREMENT_DELAY_NS;
+    }
+
+    private void applyKeyframe(RegionMirror region, long layoutId, StreamReply.Update update, List<RegionFrame> history) {
+        FrameRing ring = region.ring;
+        if (ring == null || ring.layoutId != layoutId) {
+            ring = new FrameRing(layoutId, update.frameNumber());
+            region.ring = ring;
+        } else {
+            ring.setLatestFrameNumber(update.frameNumber());
+        }
+        history.forEach(ring::storeFrame);
+        int[] previousHandles = region.handlesBySlot;
+        region.handlesBySlot = new int[previousHandles.length];
+        applyStates(region, layoutId, update);
+        for (int handle : previousHandles) {
+            if (EntityRows.isLive(EntityRows.getHead(table.getRows(), handle)) && !isBound(region, handle, readAttributes(handle))) {
+                markUnknown(handle);
+            }
+        }
+        counters.increment(Counter.STREAM_KEYFRAMES);
+    }
+
+    private void applyFrame(RegionMirror region, RegionFrame frame) {
+        FrameRing ring = Objects.requireNonNull(region.ring);
+        if (frame.frameNumber != ring.getLatestFrameNumber() + 1) {
+            throw new IllegalStateException("frameNumber=%d of regionId=%d does not follow latestFrameNumber=%d"
+                    .formatted(frame.frameNumber, region.regionId, ring.getLatestFrameNumber()));
+        }
+        ring.setLatestFrameNumber(frame.frameNumber);
+        ring.storeFrame(frame);
+        region.reserveSlots(frame.blockCount * Long.SIZE);
+        int wordIndex = 0;
+        for (int block = 0; block < frame.blockCount; block++) {
+            wordIndex = applyBlock(region, frame, block, wordIndex);
+        }
+        counters.add(Counter.STREAM_UPDATES, frame.wordCount);
+    }
+
+    private void applyStates(RegionMirror region, long layoutId, StreamReply.Update update) {
+        StateEntries.decode(
+                update.states(),
+                region.regionId,
+                layoutId,
+                (state, ageInFrames) -> applyStateEntry(region, state, update.frameNumber() - ageInFrames, ageInFrames * Limits.TICK_NS));
+    }
+
+    /** Stops following the entities outside {@code remainingSlots}, so that no view takes them for unchanged. */
+    private void unbindSlots(RegionMirror region, BitSet remainingSlots) {
+        if (region.coveredSlots.equals(remainingSlots)) {
+            return;
+        }
+        var droppedSlots = (BitSet) region.coveredSlots.clone();
+        droppedSlots.andNot(remainingSlots);
+        region.reserveSlots(droppedSlots.length());
+        for (int slot = -1; (slot = droppedSlots.nextSetBit(slot + 1)) >= 0; ) {
+            if (region.handlesBySlot[slot] != EntityTable.NO_HANDLE) {
+                markUnknown(region.handlesBySlot[slot]);
+                region.handlesBySlot[slot] = EntityTable.NO_HANDLE;
+            }
+        }
+    }
+
+    private void markUnknown(int handle) {
+        EntityRows.markUnknown(table.getRows(), handle);
+        leftTimesNs[handle] = runningClock.nanoTime();
+    }
+
+    private void removeCrowd(RegionMirror region) {
+        crowd.subtractAll(region.crowd);
+        region.crowd = new CrowdCounts();
     }
 
     /** Returns the index of the next block's first word. */
@@ -231,7 +314,7 @@ final class MirrorWriter {
      * A retained departure can be of any age, since a region may stop ticking and a restart replays its log. Unless the mirror was
      * following the entity, the departure is only a hint of where to look for it.
      */
-    private void applyKeyframeState(RegionMirror region, EntityState state, long frameNumber, long ageNs) {
+    private void applyStateEntry(RegionMirror region, EntityState state, long frameNumber, long ageNs) {
         table.readEntity(table.findHandle(state.id()), known);
         boolean hint =
                 !known.isInWorld() && state.version() >= known.version && getStatus(state) == EntityStatus.IN_TRANSIT;
@@ -292,32 +375,6 @@ final class MirrorWriter {
         RegionMirror region = regions.find(entity.regionId);
         if (region != null && isBound(region, handle, entity)) {
             region.handlesBySlot[entity.slot] = EntityTable.NO_HANDLE;
-        }
-    }
-
-    private void markUnboundEntities(RegionMirror region, int[] previousHandles) {
-        long[] rows = table.getRows();
-        long nowNs = runningClock.nanoTime();
-        for (int handle : previousHandles) {
-            if (EntityRows.isLive(EntityRows.getHead(rows, handle))
-                    && !isBound(region, handle, readAttributes(handle))) {
-                EntityRows.markUnknown(rows, handle);
-                leftTimesNs[handle] = nowNs;
-            }
-        }
-    }
-
-    /** An entity that a keyframe lacks may have arrived in the region, and left it before the keyframe's oldest departure. */
-    private void markUntracedHandoffs(int regionId, long skippedFrameCount) {
-        long[] rows = table.getRows();
-        long nowNs = runningClock.nanoTime();
-        for (int handle = 0; (handle = entityHandles.nextSetBit(handle + 1)) > 0; ) {
-            if (EntityRows.getStatus(EntityRows.getHead(rows, handle)) == EntityStatus.IN_TRANSIT
-                    && readAttributes(handle).targetShardId == regionId
-                    && Math.max(skippedFrameCount, (nowNs - leftTimesNs[handle]) / Limits.TICK_NS)
-                            > KEYFRAME_DEPARTURE_FRAME_COUNT) {
-                EntityRows.markUnknown(rows, handle);
-            }
         }
     }
 

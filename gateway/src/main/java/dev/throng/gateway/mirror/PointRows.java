@@ -8,14 +8,15 @@ public final class PointRows {
     /** A distance key is the squared distance above the handle, so keys order by distance and are unique. */
     public static final int HANDLE_BITS = 24;
 
+    /** The passes of the radix sort. */
+    static final int DIGIT_COUNT = 3;
+
     private static final int ROW_HEIGHT_BITS = 9;
     private static final int COLUMN_WIDTH_BITS = 7;
     private static final int X_BITS = 23;
 
     /** Three passes of a radix sort cover the 14 bits of a row and the 16 of a column. */
     private static final int DIGIT_BITS = 10;
-
-    private static final int DIGIT_COUNT = 3;
 
     private static final int BLOCK_LENGTH = 8;
 
@@ -26,9 +27,8 @@ public final class PointRows {
     /** The row and column of the last point of each block. A search reads only these, which stay in the cache. */
     private final int[] lastCells;
 
-    /** Takes ownership of {@code unsortedKeys}, which {@link #createKey} made from {@code positionsByHandle}. */
-    PointRows(long[] unsortedKeys, long[] positionsByHandle) {
-        long[] keys = sortKeys(unsortedKeys);
+    /** {@link #createKey} made {@code keys} from {@code positionsByHandle}, and they are sorted by each digit in turn. */
+    PointRows(long[] keys, long[] positionsByHandle) {
         handles = new int[keys.length];
         xs = new int[keys.length];
         ys = new int[keys.length];
@@ -52,14 +52,6 @@ public final class PointRows {
 
     public int size() {
         return handles.length;
-    }
-
-    int getX(int index) {
-        return xs[index];
-    }
-
-    int getY(int index) {
-        return ys[index];
     }
 
     /**
@@ -134,26 +126,23 @@ public final class PointRows {
         return ((long) row << X_BITS | x) << HANDLE_BITS;
     }
 
-    private static long[] sortKeys(long[] unsortedKeys) {
-        long[] source = unsortedKeys;
-        var target = new long[source.length];
-        var offsets = new int[1 << DIGIT_BITS];
-        for (int digit = 0; digit < DIGIT_COUNT && source.length > 1; digit++) {
-            int shift = HANDLE_BITS + COLUMN_WIDTH_BITS + digit * DIGIT_BITS;
-            Arrays.fill(offsets, 0);
-            for (long key : source) {
-                offsets[(int) (key >> shift) & (offsets.length - 1)]++;
-            }
-            for (int value = 1; value < offsets.length; value++) {
-                offsets[value] += offsets[value - 1];
-            }
-            for (int index = source.length - 1; index >= 0; index--) {
-                target[--offsets[(int) (source[index] >> shift) & (offsets.length - 1)]] = source[index];
-            }
-            long[] sorted = target;
-            target = source;
-            source = sorted;
+    /** Returns the keys in a stable order of one digit. */
+    static long[] sortByDigit(long[] keys, int digit) {
+        if (keys.length <= 1) {
+            return keys;
         }
-        return source;
+        var sorted = new long[keys.length];
+        var offsets = new int[1 << DIGIT_BITS];
+        int shift = HANDLE_BITS + COLUMN_WIDTH_BITS + digit * DIGIT_BITS;
+        for (long key : keys) {
+            offsets[(int) (key >> shift) & (offsets.length - 1)]++;
+        }
+        for (int value = 1; value < offsets.length; value++) {
+            offsets[value] += offsets[value - 1];
+        }
+        for (int index = keys.length - 1; index >= 0; index--) {
+            sorted[--offsets[(int) (keys[index] >> shift) & (offsets.length - 1)]] = keys[index];
+        }
+        return sorted;
     }
 }

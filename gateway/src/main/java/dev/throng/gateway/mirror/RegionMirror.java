@@ -1,5 +1,9 @@
 package dev.throng.gateway.mirror;
 
+import dev.throng.gateway.stream.CrowdCounts;
+import dev.throng.gateway.stream.StreamFilter;
+import java.util.BitSet;
+import org.agrona.collections.Long2LongHashMap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +15,10 @@ public final class RegionMirror {
      * @param tickMs the tick of the latest frame
      * @param freshMs the latest frame was committed at or after this time
      * @param confirmedMs the region's leader had no further frame at or after this time
+     * @param filter the rows have every entity of the region that matches it, and the retained departures of its identifiers
      */
-    public record Progress(long frameNumber, long tickMs, long freshMs, long confirmedMs) {
-        public static final Progress NONE = new Progress(-1, Mirror.NEVER_MS, Mirror.NEVER_MS, Mirror.NEVER_MS);
+    public record Progress(long frameNumber, long tickMs, long freshMs, long confirmedMs, StreamFilter filter) {
+        public static final Progress NONE = new Progress(-1, Mirror.NEVER_MS, Mirror.NEVER_MS, Mirror.NEVER_MS, StreamFilter.NONE);
     }
 
     public final int regionId;
@@ -30,7 +35,15 @@ public final class RegionMirror {
     /** It is null until the first keyframe. */
     volatile @Nullable FrameRing ring;
 
-    /** A slot has no handle while it is free, and once a later version of its entity has come from another region. */
+    /** The running time at which a view last asked for each entity at this region. */
+    final Long2LongHashMap demandTimesNsById = new Long2LongHashMap(Long.MIN_VALUE);
+
+    /** The slots of the latest update. Frames share it, so it is never mutated. */
+    BitSet coveredSlots = new BitSet();
+
+    CrowdCounts crowd = new CrowdCounts();
+
+    /** A slot has no handle while it is free or not covered, and once a later version of its entity has come from another region. */
     int[] handlesBySlot = new int[0];
 
     RegionMirror(int regionId) {

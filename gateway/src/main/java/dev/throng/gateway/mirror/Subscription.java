@@ -1,5 +1,9 @@
 package dev.throng.gateway.mirror;
 
+import java.util.ArrayList;
+import dev.throng.gateway.stream.CellSet;
+import dev.throng.gateway.stream.StreamFilter;
+import java.util.BitSet;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.stream.RegionFrame;
 import dev.throng.gateway.stream.StreamReply;
@@ -11,8 +15,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows one region's frames. After a lost frame or a change of leader it starts a new attempt, whose answer has the missing
- * frames or a keyframe. It starts none while one is unanswered, so a late leader or gateway causes no further transfer.
+ * Follows the part of one region that a {@link StreamFilter} selects. After a lost update or a change of leader it starts a new attempt,
+ * whose answer has the missing frames or a keyframe. It starts none while one is unanswered, so a late leader or gateway causes no
+ * further transfer.
  */
 final class Subscription {
     private static final long RENEWAL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -26,13 +31,16 @@ final class Subscription {
     /** The running time at which a view last asked for the region itself. */
     long demandedNs;
 
+    final FilterRequests filters;
+
     private final Subscriptions owner;
     private final Mirror mirror;
     private LeaderClock leaderClock = new LeaderClock();
     private long term;
     private long attemptId;
     private boolean answered;
-    private long requestDueNs;
+    private long nextSequence;
+    private long requestDueNs = Long.MAX_VALUE;
     private long tickTimeNs;
 
     /** A fetch is lost if a later request is answered first. */
@@ -40,14 +48,12 @@ final class Subscription {
 
     private long fetchTimeNs;
 
-    /** The current attempt's keyframe, while it lacks parts. */
-    private @Nullable KeyframeReceiver keyframe;
-
     Subscription(Subscriptions owner, Mirror mirror, RegionMirror region, long term, long firstAttemptId) {
         this.owner = owner;
         this.mirror = mirror;
         this.region = region;
         this.term = term;
+        filters = new FilterRequests(region.demandTimesNsById);
         attemptId = firstAttemptId;
         startAttempt();
     }
@@ -76,6 +82,31 @@ final class Subscription {
         }
     }
 
+    /** @param awaited whether a viewer waits for the cells */
+    void addCells(CellSet cells, boolean awaited) {
+        filters.addCells(cells, awaited);
+        requestAdditions();
+    }
+
+    void setCells(CellSet cells) {
+        filters.setCells(cells);
+        requestAdditions();
+    }
+
+    void demandEntity(long entityId, long runningNs) {
+        filters.demandEntity(entityId, runningNs);
+        requestAdditions();
+    }
+
+    void expireEntities(long minRunningNs) {
+        filters.expireEntities(minRunningNs);
+    }
+
+    void close() {
+        requestDueNs = Long.MAX_VALUE;
+        owner.sendRequest(new StreamRequest.Unsubscribe(region.regionId));
+    }
+
     void onReply(StreamReply reply) {
         switch (reply) {
             case StreamReply.Tick tick -> onTick(tick);
@@ -84,7 +115,7 @@ final class Subscription {
         }
     }
 
-    /** Requests the frames of the range that the ring lacks, unless a request is in flight. Its answer makes the views ask again. */
+    /** Requests the frames of the range that the ring lacks or has only in part, unless a request is in flight. Its answer makes the views ask again. */
     void fetchFrames(StreamRequest.Fetch fetch) {
         FrameRing ring = region.ring;
         if (fetching || ring == null) {
@@ -92,82 +123,57 @@ final class Subscription {
         }
         long firstFrameNumber = Math.max(1, fetch.firstFrameNumber());
         long lastFrameNumber = fetch.lastFrameNumber();
-        while (lastFrameNumber >= firstFrameNumber && ring.findFrame(lastFrameNumber) != null) {
+        while (lastFrameNumber >= firstFrameNumber && ring.hasWholeFrame(lastFrameNumber)) {
             lastFrameNumber--;
         }
         if (lastFrameNumber >= firstFrameNumber) {
             fetching = true;
             fetchTimeNs = mirror.nanoTime();
             owner.sendRequest(new StreamRequest.Fetch(region.regionId, firstFrameNumber, lastFrameNumber));
-            scheduleRequest(Math.min(requestDueNs, fetchTimeNs + RETRY_INTERVAL_NS));
+            scheduleRequest(fetchTimeNs + RETRY_INTERVAL_NS);
         }
     }
 
-    /** Sends the request if it is due, and returns the time of the next one. */
-    long poll(long nowNs) {
-        if (nowNs >= requestDueNs) {
-            FrameRing ring = region.ring;
-            owner.sendRequest(new StreamRequest.Subscribe(
-                    region.regionId,
-                    attemptId,
-                    mirror.nanoTime(),
-                    ring == null ? 0 : ring.layoutId,
-                    ring == null ? -1 : ring.getLatestFrameNumber(),
-                    keyframe == null ? 0 : keyframe.getReceivedBytes()));
-            requestDueNs =
-                    nowNs + (answered && !fetching && keyframe == null ? RENEWAL_INTERVAL_NS : RETRY_INTERVAL_NS);
+    /** Sends the request if it is due. */
+    void poll(long nowNs) {
+        if (nowNs < requestDueNs) {
+            return;
         }
-        return requestDueNs;
+        filters.updateRequest();
+        FrameRing ring = region.ring;
+        owner.sendRequest(new StreamRequest.Subscribe(
+                region.regionId,
+                attemptId,
+                mirror.nanoTime(),
+                ring == null ? 0 : ring.layoutId,
+                ring == null ? -1 : ring.getLatestFrameNumber(),
+                region.coveredSlots.toByteArray(),
+                filters.getVersion(),
+                filters.getEncodedFilter()));
+        requestDueNs = Long.MAX_VALUE;
+        scheduleRequest(nowNs + (answered && !fetching && !filters.isInFlight() ? RENEWAL_INTERVAL_NS : RETRY_INTERVAL_NS));
     }
 
     private void onTick(StreamReply.Tick tick) {
-        RegionFrame frame = createFrame(tick.layoutId(), tick.timing().publishTimeNs(), true, tick.frame());
-        if (keyframe != null) {
-            keyframe.laterFrames.add(frame);
-        } else if (!tryApplyFrame(frame)) {
-            onGap();
-        } else if (leaderClock.isMeasured()) {
-            leaderClock.onMessage(tick.timing().publishTimeNs(), mirror.nanoTime());
-            publishProgress(tick.timing(), Mirror.NEVER_MS);
-            long publishedNs = tick.timing().publishTimeNs() + leaderClock.getUnbiasedOffsetNs();
+        StreamReply.Update update = tick.update();
+        if (tryAcceptUpdate(update)) {
+            leaderClock.onMessage(update.timing().publishTimeNs(), mirror.nanoTime());
+            applyUpdate(tick.layoutId(), update, Mirror.NEVER_MS);
+            long publishedNs = update.timing().publishTimeNs() + leaderClock.getUnbiasedOffsetNs();
             mirror.getStages().recordDuration(Stage.STREAM, region.appliedNs - publishedNs, 1);
         }
     }
 
     private void onSubscribed(StreamReply.Subscribed reply) {
-        if (reply.attemptId() != attemptId) {
-            return;
-        }
-        fetching &= reply.requestTimeNs() <= fetchTimeNs;
-        answered = true;
-        leaderClock.onMessage(reply.sendTimeNs(), mirror.nanoTime());
-        leaderClock.onAnswer(reply.requestTimeNs(), reply.sendTimeNs(), mirror.nanoTime());
-        StreamReply.KeyframePart part = reply.keyframe();
-        List<RegionFrame> frames = createFrames(reply.layoutId(), reply.frames());
-        if (part.first()) {
-            keyframe = new KeyframeReceiver(reply, frames);
-        }
-        if (keyframe == null) {
-            frames.forEach(this::tryApplyFrame);
-        } else if (!keyframe.tryAppendPart(part)) {
-            onGap();
-            return;
-        } else if (part.last()) {
-            mirror.applyKeyframe(region, keyframe);
-            region.appliedNs = mirror.nanoTime();
-            keyframe.laterFrames.forEach(this::tryApplyFrame);
-            keyframe = null;
-        } else {
-            if (part.bytes().length > 0) {
+        if (tryAcceptUpdate(reply.update())) {
+            fetching &= reply.requestTimeNs() <= fetchTimeNs;
+            leaderClock.onMessage(reply.sendTimeNs(), mirror.nanoTime());
+            leaderClock.onAnswer(reply.requestTimeNs(), reply.sendTimeNs(), mirror.nanoTime());
+            applyUpdate(reply.layoutId(), reply.update(), mirror.toMs(reply.requestTimeNs()));
+            if (reply.update().filterVersion() == StreamReply.Update.NO_FILTER_VERSION) {
+                // Each answer brings more of the remaining states.
                 scheduleRequest(Long.MIN_VALUE);
             }
-            return;
-        }
-        FrameRing ring = region.ring;
-        if (ring == null || ring.layoutId != reply.layoutId() || ring.getLatestFrameNumber() < reply.frameNumber()) {
-            onGap();
-        } else {
-            publishProgress(reply.timing(), mirror.toMs(reply.requestTimeNs()));
         }
     }
 
@@ -175,66 +181,99 @@ final class Subscription {
         fetching = false;
         FrameRing ring = region.ring;
         if (ring != null && ring.layoutId == history.layoutId()) {
-            createFrames(history.layoutId(), history.frames()).forEach(ring::storeFrame);
+            createFrames(history.layoutId(), null, history.frames()).forEach(ring::storeFrame);
             ring.setOldestFrameNumber(history.oldestFrameNumber());
             mirror.counters.increment(Counter.STREAM_REPLAYED_RANGES);
             mirror.onRepair();
         }
     }
 
-    private List<RegionFrame> createFrames(long layoutId, List<StreamReply.TimedFrame> frames) {
-        return frames.stream()
-                .map(frame -> createFrame(layoutId, frame.publishTimeNs(), frame.appliedOnTime(), frame.bytes()))
-                .toList();
-    }
-
-    private RegionFrame createFrame(long layoutId, long leaderTimeNs, boolean appliedOnTime, byte[] bytes) {
-        long nowNs = mirror.nanoTime();
-        long timeNs =
-                leaderClock.isMeasured() ? Math.min(nowNs, leaderTimeNs + leaderClock.getUnbiasedOffsetNs()) : nowNs;
-        return new RegionFrame(region.regionId, layoutId, timeNs, appliedOnTime, bytes);
-    }
-
-    /** Returns false if the frame does not continue the mirror. */
-    private boolean tryApplyFrame(RegionFrame frame) {
-        FrameRing ring = region.ring;
-        if (ring == null || ring.layoutId != frame.layoutId || frame.frameNumber != ring.getLatestFrameNumber() + 1) {
+    /** Returns whether the update is the attempt's next one. If one was lost, it starts a new attempt. */
+    private boolean tryAcceptUpdate(StreamReply.Update update) {
+        if (update.attemptId() != attemptId) {
             return false;
         }
-        mirror.writer.applyFrame(region, ring, frame);
-        region.appliedNs = mirror.nanoTime();
+        boolean continues = update.kind() == StreamReply.Kind.NEXT;
+        if (answered ? !continues || update.sequence() != nextSequence : continues) {
+            mirror.counters.increment(Counter.STREAM_GAPS);
+            startAttempt();
+            return false;
+        }
+        answered = true;
+        nextSequence = update.sequence() + 1;
         return true;
     }
 
-    private void publishProgress(StreamReply.Timing timing, long confirmedMs) {
+    private void applyUpdate(long layoutId, StreamReply.Update update, long confirmedMs) {
+        BitSet coveredSlots = BitSet.valueOf(update.coveredSlots());
+        coveredSlots = coveredSlots.equals(region.coveredSlots) ? region.coveredSlots : coveredSlots;
+        boolean keyframe = update.kind() == StreamReply.Kind.KEYFRAME;
+        mirror.writer.applyUpdate(region, layoutId, update, coveredSlots, createFrames(layoutId, keyframe ? null : coveredSlots, update.frames()));
+        if (update.kind() != StreamReply.Kind.NEXT || !update.frames().isEmpty()) {
+            region.appliedNs = mirror.nanoTime();
+        }
+        StreamFilter previous = keyframe ? StreamFilter.NONE : filters.getConfirmedFilter();
+        boolean awaited = filters.isAwaited();
+        boolean filterChanged = filters.confirmVersion(update.filterVersion()) || keyframe;
+        if (filterChanged) {
+            filters.getConfirmedFilter().entityIds().forEachLong(entityId -> {
+                if (!previous.entityIds().contains(entityId)) {
+                    mirror.writer.markUntracedHandoff(region.regionId, entityId);
+                }
+            });
+        }
+        publishProgress(update, confirmedMs);
+        if (keyframe || (filterChanged && awaited)) {
+            mirror.onAreaLoaded();
+        }
+        if (filterChanged) {
+            mirror.onRepair();
+            requestAdditions();
+        }
+    }
+
+    private List<RegionFrame> createFrames(long layoutId, @Nullable BitSet coveredSlots, List<StreamReply.TimedFrame> frames) {
+        long nowNs = mirror.nanoTime();
+        List<RegionFrame> created = new ArrayList<>(frames.size());
+        for (StreamReply.TimedFrame frame : frames) {
+            long timeNs = leaderClock.isMeasured() ? Math.min(nowNs, frame.publishTimeNs() + leaderClock.getUnbiasedOffsetNs()) : nowNs;
+            created.add(new RegionFrame(region.regionId, layoutId, timeNs, frame.appliedOnTime(), coveredSlots, frame.bytes()));
+        }
+        return created;
+    }
+
+    private void publishProgress(StreamReply.Update update, long confirmedMs) {
+        StreamReply.Timing timing = update.timing();
         tickTimeNs = leaderClock.toLocalNs(timing.tickTimeNs());
         region.firstLedFrameNumber = timing.firstLedFrameNumber();
         RegionMirror.Progress previous = region.progress;
         long freshMs = Math.max(previous.freshMs(), mirror.toMs(leaderClock.toLocalNs(timing.publishTimeNs())));
         region.progress = new RegionMirror.Progress(
-                Objects.requireNonNull(region.ring).getLatestFrameNumber(),
+                update.frameNumber(),
                 mirror.toMs(tickTimeNs),
                 freshMs,
-                Math.max(previous.confirmedMs(), Math.max(confirmedMs, freshMs)));
-        mirror.onProgress(tickTimeNs);
+                Math.max(previous.confirmedMs(), Math.max(confirmedMs, freshMs)),
+                filters.getConfirmedFilter());
+        mirror.onProgress(region, tickTimeNs);
     }
 
-    private void onGap() {
-        if (answered) {
-            mirror.counters.increment(Counter.STREAM_GAPS);
-            startAttempt();
+    private void requestAdditions() {
+        if (filters.hasAdditions() && !filters.isInFlight()) {
+            scheduleRequest(Long.MIN_VALUE);
         }
     }
 
     private void startAttempt() {
         attemptId++;
         answered = false;
-        keyframe = null;
+        filters.onNewAttempt();
         scheduleRequest(Long.MIN_VALUE);
     }
 
     private void scheduleRequest(long dueNs) {
-        requestDueNs = dueNs;
-        owner.requestPoll(dueNs);
+        if (dueNs < requestDueNs) {
+            requestDueNs = dueNs;
+            owner.scheduleRequest(this, dueNs);
+        }
     }
 }

@@ -1,5 +1,8 @@
 package dev.throng.gateway.mirror;
 
+import java.util.PriorityQueue;
+import java.util.Comparator;
+import java.util.Collection;
 import dev.throng.gateway.stream.StreamReply;
 import dev.throng.gateway.stream.StreamRequest;
 import dev.throng.protocol.node.Advertisement;
@@ -18,11 +21,15 @@ final class Subscriptions {
     /** Views repeat their demand about once a second. */
     static final long DEMAND_LEASE_NS = TimeUnit.SECONDS.toNanos(3);
 
+    private record ScheduledRequest(long dueNs, Subscription subscription) {}
+
     private final NodeEnvironment environment;
     private final Directory directory;
     private final Mirror mirror;
     private final Map<Integer, Subscription> byRegionId = new LinkedHashMap<>();
-    private long dueNs = Long.MAX_VALUE;
+
+    /** An element is obsolete once its subscription has another due time. */
+    private final PriorityQueue<ScheduledRequest> schedule = new PriorityQueue<>(Comparator.comparingLong(ScheduledRequest::dueNs));
 
     Subscriptions(NodeEnvironment environment, Directory directory, Mirror mirror) {
         this.environment = environment;
@@ -35,27 +42,24 @@ final class Subscriptions {
         return byRegionId.get(regionId);
     }
 
-    boolean isInArea(int regionId) {
-        Subscription subscription = byRegionId.get(regionId);
-        return subscription != null && subscription.inArea;
-    }
-
-    boolean areAreasOpen() {
-        return byRegionId.values().stream().allMatch(subscription -> subscription.isOpen() || !subscription.inArea);
-    }
-
-    void setInArea(int regionId, boolean inArea) {
-        Subscription subscription = inArea ? subscribe(regionId) : byRegionId.get(regionId);
-        if (subscription != null) {
-            subscription.inArea = inArea;
-        }
+    Collection<Subscription> getAll() {
+        return byRegionId.values();
     }
 
     /** {@code regionId} may be any number, since it can come from a client's cursor. */
-    void demandRegion(int regionId, long runningNs) {
+    @Nullable
+    Subscription demandRegion(int regionId, long runningNs) {
         Subscription subscription = subscribe(regionId);
         if (subscription != null) {
             subscription.demandedNs = runningNs;
+        }
+        return subscription;
+    }
+
+    void demandEntity(long entityId, int regionId, long runningNs) {
+        Subscription subscription = demandRegion(regionId, runningNs);
+        if (subscription != null) {
+            subscription.demandEntity(entityId, runningNs);
         }
     }
 
@@ -74,30 +78,32 @@ final class Subscriptions {
         }
     }
 
-    void requestPoll(long timeNs) {
-        dueNs = Math.min(dueNs, timeNs);
+    void scheduleRequest(Subscription subscription, long dueNs) {
+        schedule.add(new ScheduledRequest(dueNs, subscription));
     }
 
     /** Sends the requests that are due, and returns when to call again. */
     long poll(long nowNs) {
-        if (nowNs >= dueNs) {
-            dueNs = Long.MAX_VALUE;
-            byRegionId.values().forEach(subscription -> requestPoll(subscription.poll(nowNs)));
+        while (!schedule.isEmpty() && schedule.element().dueNs <= nowNs) {
+            schedule.remove().subscription.poll(nowNs);
         }
-        return dueNs;
+        return schedule.isEmpty() ? Long.MAX_VALUE : schedule.element().dueNs;
     }
 
-    void closeUnused(long runningNs) {
+    void expireDemands(long runningNs) {
         for (Subscription subscription : List.copyOf(byRegionId.values())) {
+            subscription.expireEntities(runningNs - DEMAND_LEASE_NS);
             if (!subscription.inArea && runningNs - subscription.demandedNs > DEMAND_LEASE_NS) {
                 byRegionId.remove(subscription.region.regionId);
                 mirror.removeRegion(subscription.region);
-                sendRequest(new StreamRequest.Unsubscribe(subscription.region.regionId));
+                subscription.close();
             }
         }
     }
 
-    private @Nullable Subscription subscribe(int regionId) {
+    /** Returns null if the directory has no such region. */
+    @Nullable
+    Subscription subscribe(int regionId) {
         Subscription subscription = byRegionId.get(regionId);
         Advertisement.Shard shard = subscription == null ? directory.findShard(regionId) : null;
         if (shard != null && !ShardIds.isHome(regionId)) {

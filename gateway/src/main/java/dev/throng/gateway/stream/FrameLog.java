@@ -1,5 +1,6 @@
 package dev.throng.gateway.stream;
 
+import java.util.function.Function;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -49,14 +50,17 @@ final class FrameLog {
     }
 
     /** Returns the newest frames of the inclusive range, oldest first, up to the one that reaches {@code maxBytes}. */
-    List<StreamReply.TimedFrame> listNewestFrames(long firstFrameNumber, long lastFrameNumber, int maxBytes) {
-        List<RegionFrame> range = listFrames(firstFrameNumber, lastFrameNumber);
-        int startIndex = range.size();
-        for (int byteCount = 0; startIndex > 0 && byteCount < maxBytes; ) {
-            byteCount += range.get(--startIndex).bytes.length;
+    List<StreamReply.TimedFrame> listNewestFrames(
+            long firstFrameNumber, long lastFrameNumber, int maxBytes, Function<RegionFrame, byte[]> getBytes) {
+        var newest = new ArrayDeque<StreamReply.TimedFrame>();
+        int byteCount = 0;
+        for (RegionFrame frame : listFrames(firstFrameNumber, lastFrameNumber).reversed()) {
+            if (byteCount >= maxBytes) {
+                break;
+            }
+            newest.addFirst(new StreamReply.TimedFrame(frame.publishTimeNs, frame.appliedOnTime, getBytes.apply(frame)));
+            byteCount += newest.getFirst().bytes().length;
         }
-        return range.subList(startIndex, range.size()).stream()
-                .map(frame -> new StreamReply.TimedFrame(frame.publishTimeNs, frame.appliedOnTime, frame.bytes))
-                .toList();
+        return List.copyOf(newest);
     }
 }

@@ -1,5 +1,7 @@
 package dev.throng.gateway.stream;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import java.lang.invoke.MethodHandles;
@@ -8,8 +10,8 @@ import java.nio.ByteOrder;
 import java.util.BitSet;
 
 /**
- * One committed tick of a region, encoded once for all gateways. It is immutable, and gives the version of any slot in
- * constant time, so the retained frames are the history of every entity. A slot is an entity's index in its region.
+ * One committed tick of a region, or the part of it that a gateway has asked for. It is immutable, and gives the version of any slot
+ * that it covers in constant time, so the retained frames are the history of every entity. A slot is an entity's index in its region.
  *
  * <pre>
  * u64 frameNumber, u32 blockCount, u32 wordCount, u32 departureCount
@@ -41,13 +43,14 @@ public final class RegionFrame {
     final byte[] bytes;
     final int departureCount;
 
+    /** It is null if the frame is whole. */
+    private final @Nullable BitSet coveredSlots;
+
     private final int wordsOffset;
 
-    public RegionFrame(int regionId, long layoutId, long publishTimeNs, byte[] bytes) {
-        this(regionId, layoutId, publishTimeNs, false, bytes);
-    }
-
-    public RegionFrame(int regionId, long layoutId, long publishTimeNs, boolean appliedOnTime, byte[] bytes) {
+    public RegionFrame(
+            int regionId, long layoutId, long publishTimeNs, boolean appliedOnTime, @Nullable BitSet coveredSlots, byte[] bytes) {
+        this.coveredSlots = coveredSlots;
         this.appliedOnTime = appliedOnTime;
         this.regionId = regionId;
         this.layoutId = layoutId;
@@ -83,11 +86,16 @@ public final class RegionFrame {
             writer.writePacked(precedingCount, Integer.BYTES);
             precedingCount += Long.bitCount(mask);
         }
+        writer.reserve(precedingCount * Integer.BYTES);
+        byte[] output = writer.array();
+        int offset = writer.size();
         for (int block = 0; block < masks.length; block++) {
             for (long mask = masks[block]; mask != 0; mask &= mask - 1) {
-                writer.writePacked(wordsBySlot[block * Long.SIZE + Long.numberOfTrailingZeros(mask)], Integer.BYTES);
+                INTS.set(output, offset, wordsBySlot[block * Long.SIZE + Long.numberOfTrailingZeros(mask)]);
+                offset += Integer.BYTES;
             }
         }
+        writer.setSize(offset);
         writer.writeRaw(departures.array(), 0, departures.size());
         writer.writeRaw(records.array(), 0, records.size());
     }
@@ -110,23 +118,50 @@ public final class RegionFrame {
                 : getInt(HEADER_BYTES + block * BLOCK_BYTES + Long.BYTES) + Long.bitCount(mask & (bit - 1));
     }
 
-    /** Returns the slot of an entity that leaves the region in this frame. */
+    public boolean isWhole() {
+        return coveredSlots == null;
+    }
+
+    /** Returns whether the frame tells if the slot has a version. A frame that is not whole does not cover a negative slot. */
+    public boolean coversSlot(int slot) {
+        return coveredSlots == null || (slot >= 0 && coveredSlots.get(slot));
+    }
+
+    /** Returns the slot of an entity that leaves the region in this frame, or -1 if the frame does not cover it. */
     public int findDepartureSlot(long entityId) {
         for (int index = 0; index < departureCount; index++) {
-            if (ByteReader.getLong(bytes, getDepartureOffset(index)) == entityId) {
+            if (getDepartedId(index) == entityId) {
                 return getDepartureSlot(index);
             }
         }
-        throw new IllegalStateException("frameNumber=%d of regionId=%d has no departure of entityId=%d"
-                .formatted(frameNumber, regionId, entityId));
+        if (isWhole()) {
+            throw new IllegalStateException("frameNumber=%d of regionId=%d has no departure of entityId=%d"
+                    .formatted(frameNumber, regionId, entityId));
+        }
+        return -1;
+    }
+
+    long getDepartedId(int index) {
+        return ByteReader.getLong(bytes, getDepartureOffset(index));
     }
 
     int getDepartureSlot(int index) {
         return getInt(getDepartureOffset(index) + Long.BYTES);
     }
 
+    /** Decodes the version of a slot whose record has a state. */
+    EntityState readState(int slot) {
+        var record = new VersionRecord();
+        record.read(this, slot, getWord(findWordIndex(slot)));
+        return Objects.requireNonNull(record.state);
+    }
+
+    int getRecordOffset(int word) {
+        return getDepartureOffset(departureCount) + (word >>> 2);
+    }
+
     void wrapRecord(ByteReader reader, int word) {
-        int offset = getDepartureOffset(departureCount) + (word >>> 2);
+        int offset = getRecordOffset(word);
         reader.wrap(bytes, offset, bytes.length - offset);
     }
 

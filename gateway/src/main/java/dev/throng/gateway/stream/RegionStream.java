@@ -1,5 +1,7 @@
 package dev.throng.gateway.stream;
 
+import java.util.BitSet;
+import org.agrona.collections.Int2IntCounterMap;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.RegionStreams;
@@ -27,15 +29,14 @@ final class RegionStream implements RegionStreams.Stream {
     private static final int MAX_CATCH_UP_FRAME_COUNT = 40;
 
     /**
-     * A keyframe comes with this many frames before it. A resumed client lacks the versions of a failover or a migration, and
+     * A keyframe comes with this many whole frames before it. A resumed client lacks the versions of a failover or a migration, and
      * fetching them would take a further round trip.
      */
     private static final int KEYFRAME_HISTORY_FRAME_COUNT = 10;
 
     private static final int MAX_REPLY_FRAME_BYTES = 512 << 10;
 
-    private record Subscriber(
-            long attemptId, long renewedNs, @Nullable KeyframeSender keyframeSender) {}
+    private static final byte[] NO_BYTES = {};
 
     private final int regionId;
     private final Collection<? extends PublishedEntity> entities;
@@ -43,10 +44,11 @@ final class RegionStream implements RegionStreams.Stream {
     private final FrameLog log = new FrameLog();
     private final FrameRateMonitor frameRate = new FrameRateMonitor();
     private final Map<Integer, Subscriber> subscribersByNodeId = new LinkedHashMap<>();
-    private FrameEncoder encoder = new FrameEncoder();
+    private final Int2IntCounterMap subscriberCountsByBlock = new Int2IntCounterMap(0);
+    private SlotTable slots = new SlotTable(0);
 
-    /** The keyframe of the latest frame, which the gateways that subscribe within one tick share. */
-    private @Nullable Keyframe keyframe;
+    /** It exists from the first subscriber on, while the replica leads. */
+    private @Nullable CellTracker tracker;
 
     private boolean leader;
     private long frameNumber;
@@ -64,17 +66,22 @@ final class RegionStream implements RegionStreams.Stream {
             long newFrameNumber, int ownerNodeId, Iterable<? extends PublishedEntity> changedEntities) {
         frameNumber = newFrameNumber;
         publishTimeNs = Math.min(publisher.nanoTime(), publisher.getTickTimeNs() + MAX_PUBLISH_DELAY_NS);
-        keyframe = null;
-        byte[] frame = encoder.encodeFrame(frameNumber, changedEntities, publisher.buffers);
+        byte[] bytes = publisher.encoder.encodeFrame(frameNumber, changedEntities, slots);
         boolean appliedOnTime = frameRate.recordFrame(publishTimeNs) || leader;
-        log.appendFrame(
-                new RegionFrame(regionId, encoder.getLayoutId(), publishTimeNs, appliedOnTime, frame),
-                publisher.runningClock.nanoTime());
-        if (!subscribersByNodeId.isEmpty()) {
-            byte[] message =
-                    StreamReply.CODEC.encode(new StreamReply.Tick(regionId, encoder.getLayoutId(), getTiming(), frame));
-            subscribersByNodeId.keySet().forEach(nodeId -> publisher.sendMessage(nodeId, message));
+        var frame = new RegionFrame(regionId, slots.layoutId, publishTimeNs, appliedOnTime, null, bytes);
+        log.appendFrame(frame, publisher.runningClock.nanoTime());
+        if (tracker != null) {
+            byte[] crowdCounts = tracker.applyFrame(frame, publisher.encoder);
+            subscribersByNodeId.values().forEach(subscriber -> sendTick(subscriber, frame, crowdCounts));
         }
+        for (int index = 0; index < frame.departureCount; index++) {
+            slots.releaseSlot(frame.getDepartureSlot(index));
+        }
+    }
+
+    @Override
+    public int countSubscribers(int x, int y) {
+        return subscriberCountsByBlock.get(CellSet.getBlock(CellSet.findCell(PackedPosition.pack(x, y, 0))));
     }
 
     @Override
@@ -84,13 +91,13 @@ final class RegionStream implements RegionStreams.Stream {
             publishTimeNs = publisher.nanoTime() - INHERITED_FRAME_AGE_NS;
             firstLedFrameNumber = frameNumber + 1;
         } else {
-            subscribersByNodeId.clear();
+            removeSubscribers();
         }
     }
 
     @Override
     public List<byte[]> exportFrames() {
-        List<byte[]> chunks = new ArrayList<>(encoder.exportLayout(entities));
+        List<byte[]> chunks = new ArrayList<>(slots.exportLayout(entities));
         chunks.addAll(log.listEncodedFrames(frameNumber - EXPORTED_FRAME_COUNT + 1, frameNumber));
         return chunks;
     }
@@ -98,19 +105,18 @@ final class RegionStream implements RegionStreams.Stream {
     @Override
     public void importFrames(long snapshotFrameNumber, List<byte[]> chunks) {
         frameNumber = snapshotFrameNumber;
-        keyframe = null;
-        subscribersByNodeId.clear();
+        removeSubscribers();
         log.clear();
         frameRate.clear();
         ListIterator<byte[]> remainingChunks = chunks.listIterator();
-        encoder = chunks.isEmpty()
-                ? FrameEncoder.createLayout(frameNumber, entities)
-                : FrameEncoder.importLayout(remainingChunks, entities);
+        slots = chunks.isEmpty()
+                ? SlotTable.createLayout(frameNumber, entities)
+                : SlotTable.importLayout(remainingChunks, entities);
         long runningNs = publisher.runningClock.nanoTime();
         for (int index = remainingChunks.nextIndex(); index < chunks.size(); index++) {
             // A snapshot has no times, so each frame gets the latest that is possible.
             long timeNs = publisher.nanoTime() - (chunks.size() - 1 - index) * Limits.TICK_NS;
-            log.appendFrame(new RegionFrame(regionId, encoder.getLayoutId(), timeNs, chunks.get(index)), runningNs);
+            log.appendFrame(new RegionFrame(regionId, slots.layoutId, timeNs, false, null, chunks.get(index)), runningNs);
         }
     }
 
@@ -127,82 +133,98 @@ final class RegionStream implements RegionStreams.Stream {
             case StreamRequest.Subscribe subscribe -> onSubscribe(nodeId, subscribe);
             case StreamRequest.Unsubscribe _ -> subscribersByNodeId.remove(nodeId);
             case StreamRequest.Fetch fetch ->
-                sendReply(
+                publisher.sendReply(
                         nodeId,
                         new StreamReply.History(
                                 regionId,
-                                encoder.getLayoutId(),
+                                slots.layoutId,
                                 frameNumber - log.size() + 1,
                                 log.listNewestFrames(
-                                        fetch.firstFrameNumber(), fetch.lastFrameNumber(), MAX_REPLY_FRAME_BYTES)));
+                                        fetch.firstFrameNumber(), fetch.lastFrameNumber(), MAX_REPLY_FRAME_BYTES, frame -> frame.bytes)));
         }
     }
 
     void expireState(long runningNs) {
         long leaseNs = TimeUnit.MILLISECONDS.toNanos(StreamRequest.LEASE_MS);
         subscribersByNodeId.values().removeIf(subscriber -> runningNs - subscriber.renewedNs > leaseNs);
+        subscriberCountsByBlock.clear();
+        subscribersByNodeId.values().forEach(subscriber -> subscriber.getCells().forEachBlock(subscriberCountsByBlock::incrementAndGet));
         if (entities.isEmpty()) {
             log.expireFrames(runningNs);
         }
     }
 
+    private void removeSubscribers() {
+        subscribersByNodeId.clear();
+        tracker = null;
+    }
+
+    private void sendTick(Subscriber subscriber, RegionFrame frame, byte[] crowdCounts) {
+        subscriber.updateCoveredSlots(frame, publisher.encoder.arrivalSlots);
+        byte[] states = subscriber.takeStates(frameNumber);
+        var part = new StreamReply.TimedFrame(publishTimeNs, true, publisher.cutter.cutFrame(frame, subscriber.coveredSlots));
+        publisher.sendReply(
+                subscriber.nodeId,
+                new StreamReply.Tick(regionId, slots.layoutId, createUpdate(subscriber, StreamReply.Kind.NEXT, List.of(part), states, crowdCounts)));
+    }
+
     private void onSubscribe(int nodeId, StreamRequest.Subscribe request) {
-        Subscriber previous = subscribersByNodeId.get(nodeId);
-        KeyframeSender keyframeSender = null;
-        List<StreamReply.TimedFrame> frames;
-        if (previous != null && previous.attemptId == request.attemptId()) {
-            keyframeSender = previous.keyframeSender;
-            frames = List.of();
+        Subscriber subscriber = subscribersByNodeId.get(nodeId);
+        StreamReply.Update update;
+        if (subscriber != null && subscriber.attemptId == request.attemptId()) {
+            subscriber.renewedNs = publisher.runningClock.nanoTime();
+            subscriber.setFilter(request.filterVersion(), request.filter(), log);
+            update = createUpdate(subscriber, StreamReply.Kind.NEXT, List.of(), subscriber.takeStates(frameNumber), NO_BYTES);
+        } else if (request.layoutId() == slots.layoutId && request.frameNumber() > frameNumber) {
+            // The gateway repeats its request until this replica has applied that frame.
+            return;
         } else {
-            frames = findMissingFrames(request);
+            update = startAttempt(nodeId, request);
         }
-        if (frames == null) {
-            if (keyframe == null) {
-                keyframe = new Keyframe(frameNumber, log.listFrames(0, frameNumber), entities, encoder);
-            }
-            keyframeSender = new KeyframeSender(keyframe);
-            frames = listKeyframeHistory();
-        }
-        subscribersByNodeId.put(
-                nodeId, new Subscriber(request.attemptId(), publisher.runningClock.nanoTime(), keyframeSender));
-        sendReply(
-                nodeId,
-                new StreamReply.Subscribed(
-                        regionId,
-                        encoder.getLayoutId(),
-                        request.attemptId(),
-                        request.requestTimeNs(),
-                        publisher.nanoTime(),
-                        getTiming(),
-                        frameNumber,
-                        keyframeSender == null
-                                ? StreamReply.KeyframePart.NONE
-                                : keyframeSender.takePart(request.keyframeOffset()),
-                        frames));
+        publisher.sendReply(
+                nodeId, new StreamReply.Subscribed(regionId, slots.layoutId, request.requestTimeNs(), publisher.nanoTime(), update));
     }
 
-    private List<StreamReply.TimedFrame> listKeyframeHistory() {
-        return log.listNewestFrames(frameNumber - KEYFRAME_HISTORY_FRAME_COUNT + 1, frameNumber, MAX_REPLY_FRAME_BYTES);
-    }
-
-    /** Returns the frames that the gateway lacks, or null if it needs a keyframe. */
-    private @Nullable List<StreamReply.TimedFrame> findMissingFrames(StreamRequest.Subscribe request) {
+    private StreamReply.Update startAttempt(int nodeId, StreamRequest.Subscribe request) {
         long missingCount = frameNumber - request.frameNumber();
-        if (request.frameNumber() < 0
-                || request.layoutId() != encoder.getLayoutId()
-                || missingCount > MAX_CATCH_UP_FRAME_COUNT) {
-            return null;
+        if (request.frameNumber() >= 0 && request.layoutId() == slots.layoutId && missingCount <= Math.min(log.size(), MAX_CATCH_UP_FRAME_COUNT)) {
+            StreamReply.Update update = addSubscriber(nodeId, request, StreamReply.Kind.CATCH_UP, missingCount);
+            if (update.frames().size() == missingCount) {
+                return update;
+            }
         }
-        List<StreamReply.TimedFrame> frames =
-                log.listNewestFrames(request.frameNumber() + 1, frameNumber, MAX_REPLY_FRAME_BYTES);
-        return frames.size() >= missingCount ? frames : null;
+        return addSubscriber(nodeId, request, StreamReply.Kind.KEYFRAME, KEYFRAME_HISTORY_FRAME_COUNT);
     }
 
-    private StreamReply.Timing getTiming() {
-        return new StreamReply.Timing(publisher.getTickTimeNs(), publishTimeNs, firstLedFrameNumber);
+    /** Returns the subscriber's first update, with up to {@code frameCount} of the newest frames. */
+    private StreamReply.Update addSubscriber(int nodeId, StreamRequest.Subscribe request, StreamReply.Kind kind, long frameCount) {
+        tracker = tracker == null ? new CellTracker(slots) : tracker;
+        byte[] crowdCounts = tracker.crowd.encode();
+        boolean keyframe = kind == StreamReply.Kind.KEYFRAME;
+        BitSet coveredSlots = keyframe ? new BitSet() : BitSet.valueOf(request.coveredSlots());
+        // An attempt whose lease has expired starts again, and its updates must not seem to continue the earlier ones.
+        var subscriber = new Subscriber(nodeId, request.attemptId(), publisher.createSequence(), coveredSlots, slots, tracker);
+        subscribersByNodeId.put(nodeId, subscriber);
+        subscriber.renewedNs = publisher.runningClock.nanoTime();
+        subscriber.setFilter(request.filterVersion(), request.filter(), log);
+        byte[] states = subscriber.takeStates(frameNumber);
+        List<StreamReply.TimedFrame> frames = log.listNewestFrames(
+                frameNumber - frameCount + 1, frameNumber, MAX_REPLY_FRAME_BYTES, frame -> keyframe ? frame.bytes : publisher.cutter.cutFrame(frame, coveredSlots));
+        return createUpdate(subscriber, kind, frames, states, crowdCounts);
     }
 
-    private void sendReply(int nodeId, StreamReply reply) {
-        publisher.sendMessage(nodeId, StreamReply.CODEC.encode(reply));
+    private StreamReply.Update createUpdate(
+            Subscriber subscriber, StreamReply.Kind kind, List<StreamReply.TimedFrame> frames, byte[] states, byte[] crowdCounts) {
+        return new StreamReply.Update(
+                subscriber.attemptId,
+                subscriber.takeSequence(),
+                kind,
+                new StreamReply.Timing(publisher.getTickTimeNs(), publishTimeNs, firstLedFrameNumber),
+                frameNumber,
+                subscriber.coveredSlots.toByteArray(),
+                subscriber.getConfirmedVersion(),
+                frames,
+                states,
+                crowdCounts);
     }
 }

@@ -1,5 +1,6 @@
 package dev.throng.gateway.stream;
 
+import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.RegionStreams;
@@ -18,10 +19,12 @@ public final class StreamPublisher implements RegionStreams {
     /** Times leases and retention. The times that gateways are told come from the node's own clock. */
     final RunningClock runningClock;
 
-    final FrameEncoder.Buffers buffers = new FrameEncoder.Buffers();
+    final FrameEncoder encoder = new FrameEncoder();
+    final FrameCutter cutter = new FrameCutter();
 
     private final NodeEnvironment environment;
     private final Map<Integer, RegionStream> streams = new LinkedHashMap<>();
+    private final ByteWriter replyWriter = new ByteWriter();
     private long nextExpiryNs;
     private long tickTimeNs;
 
@@ -68,12 +71,18 @@ public final class StreamPublisher implements RegionStreams {
         return environment.clock().nanoTime();
     }
 
+    long createSequence() {
+        return environment.random().nextInt();
+    }
+
     long getTickTimeNs() {
         return tickTimeNs;
     }
 
-    void sendMessage(int gatewayId, byte[] message) {
-        environment.transport().send(gatewayId, Service.MIRROR, message);
+    void sendReply(int gatewayId, StreamReply reply) {
+        replyWriter.clear();
+        StreamReply.CODEC.write(replyWriter, reply);
+        environment.transport().send(gatewayId, Service.MIRROR, replyWriter.toByteArray());
     }
 
     void removeStream(int regionId, RegionStream stream) {

@@ -13,39 +13,51 @@ public sealed interface StreamReply {
     /** Names the leader's assignment of slots. Frames of different layouts do not continue each other. */
     long layoutId();
 
-    /** A frame that has just been committed. All subscribers get the same bytes. */
+    /** An update with the frame that has just been committed. */
     @Tag(1)
-    record Tick(int regionId, long layoutId, Timing timing, byte[] frame) implements StreamReply {}
+    record Tick(int regionId, long layoutId, Update update) implements StreamReply {}
 
-    /**
-     * The answer to a {@link StreamRequest.Subscribe}. The first answer to an attempt brings the gateway to {@code
-     * frameNumber}, by the frames that it lacks, or by a {@link Keyframe} with the newest frames that it covers. Both are empty in
-     * later answers, except that each of those can have the next part of a large keyframe.
-     */
+    /** The answer to a {@link StreamRequest.Subscribe}. */
     @Tag(2)
-    record Subscribed(
-            int regionId,
-            long layoutId,
-            long attemptId,
-            long requestTimeNs,
-            long sendTimeNs,
-            Timing timing,
-            long frameNumber,
-            KeyframePart keyframe,
-            List<TimedFrame> frames)
+    record Subscribed(int regionId, long layoutId, long requestTimeNs, long sendTimeNs, Update update)
             implements StreamReply {}
 
-    /** The newest of the requested frames. The leader has none before {@code oldestFrameNumber}. */
+    /** The newest of the requested frames, whole. The leader has none before {@code oldestFrameNumber}. */
     @Tag(3)
     record History(int regionId, long layoutId, long oldestFrameNumber, List<TimedFrame> frames)
             implements StreamReply {}
 
     /**
-     * A range of a {@link Keyframe}. A leader sends each part once, so an empty part's {@code offset} tells the
-     * gateway whether one was lost.
+     * Brings the gateway's copy of {@code coveredSlots} to {@code frameNumber}.
+     *
+     * @param sequence grows by 1 with each update of the attempt, so that the gateway notices a loss
+     * @param coveredSlots the {@link java.util.BitSet} of the slots whose versions the frames have
+     * @param filterVersion the gateway now has every entity that matches this filter; or {@link #NO_FILTER_VERSION}, while states remain to be sent
+     * @param states the {@link StateEntries} of the newly covered slots, and of the retained departures of the filter's new identifiers
+     * @param crowdCounts the {@link CrowdCounts} that have changed, or all of them in an attempt's first update
      */
-    record KeyframePart(boolean first, boolean last, int offset, byte[] bytes) {
-        static final KeyframePart NONE = new KeyframePart(false, false, 0, new byte[0]);
+    record Update(
+            long attemptId,
+            long sequence,
+            Kind kind,
+            Timing timing,
+            long frameNumber,
+            byte[] coveredSlots,
+            long filterVersion,
+            List<TimedFrame> frames,
+            byte[] states,
+            byte[] crowdCounts) {
+        public static final long NO_FILTER_VERSION = 0;
+    }
+
+    /** How an {@link Update} relates to what the gateway has. */
+    enum Kind {
+        /** The first of an attempt. It replaces what the gateway has, and its frames are whole and only history. */
+        KEYFRAME,
+        /** The first of an attempt. Its frames are those that the gateway lacks. */
+        CATCH_UP,
+        /** It follows the previous update of its attempt. */
+        NEXT
     }
 
     /** A retained frame, and the leader's clock when its replica applied it. */

@@ -16,22 +16,23 @@ public sealed interface StreamRequest {
     int regionId();
 
     /**
-     * Opens or renews the gateway's subscription to the region's frames. The answer is a {@link StreamReply.Subscribed}. Only
-     * the first answer to an {@code attemptId} carries what the gateway lacks, so a repeat costs a late leader nothing.
+     * Opens or renews the gateway's subscription, and sets its filter. The answer is a {@link StreamReply.Subscribed}. Only the
+     * first answer to an {@code attemptId} or a {@code filterVersion} carries what the gateway lacks, so a repeat costs a late leader nothing.
      *
      * @param requestTimeNs the gateway's clock, which the answer echoes
      * @param frameNumber the latest frame of {@code layoutId} that the gateway has applied, or -1
-     * @param keyframeOffset the bytes that the gateway has of an incomplete keyframe, which asks for the next part; or 0
+     * @param coveredSlots the {@link StreamReply.Update#coveredSlots} of the latest update that the gateway has applied
+     * @param filter an encoded {@link StreamFilter}
      */
     @Tag(1)
     record Subscribe(
-            int regionId, long attemptId, long requestTimeNs, long layoutId, long frameNumber, int keyframeOffset)
+            int regionId, long attemptId, long requestTimeNs, long layoutId, long frameNumber, byte[] coveredSlots, long filterVersion, byte[] filter)
             implements StreamRequest {}
 
     @Tag(2)
     record Unsubscribe(int regionId) implements StreamRequest {}
 
-    /** Asks for the retained frames in an inclusive range. The answer is a {@link StreamReply.History}. */
+    /** Asks for the whole retained frames in an inclusive range. The answer is a {@link StreamReply.History}. */
     @Tag(3)
     record Fetch(int regionId, long firstFrameNumber, long lastFrameNumber) implements StreamRequest {
         public Fetch union(Fetch other) {

@@ -53,8 +53,6 @@ public final class VersionRecord {
 
     public int step;
 
-    int stateOffset;
-
     static void writeState(
             ByteWriter writer, PublishedEntity entity, long inputCount, boolean first, @Nullable GroupChat groupChat) {
         writer.writeByte(STATE | (first ? FIRST : 0) | getChatFlags(entity, groupChat));
@@ -120,7 +118,6 @@ public final class VersionRecord {
                 : Stream.generate(() -> ChatNotice.CODEC.read(reader))
                         .limit(reader.readLength())
                         .toList();
-        stateOffset = reader.position();
         state = (flags & STATE) == 0 ? null : EntityState.read(reader, frame.regionId, frame.layoutId, slot);
         step = state == null ? (int) reader.readPacked(Integer.BYTES) : 0;
     }

@@ -353,7 +353,11 @@ public final class ClientView {
 
     private void renewDemand() {
         context.demand.addViewer(position);
-        context.demand.addRegion(ownRegionId);
+        if (own.isInWorld() && own.version >= attachedVersion) {
+            context.regions.followEntity(own);
+        } else {
+            context.demand.addEntity(avatarId, ownRegionId);
+        }
         for (ObservedRegion region : marks.getRegions()) {
             context.demand.renewRegion(region.regionId);
         }

@@ -1,5 +1,6 @@
 package dev.throng.gateway.view;
 
+import dev.throng.gateway.stream.CrowdCounts;
 import dev.throng.gateway.mirror.SpatialIndex;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.protocol.client.ViewFormat;
@@ -7,9 +8,9 @@ import dev.throng.protocol.codec.ByteWriter;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes one crowd summary for all of a thread's viewers in a cell, from the {@link SpatialIndex}, which has each avatar once. */
+/** Encodes one crowd summary for all of a thread's viewers in a cell, from {@link SpatialIndex#crowd}. */
 final class CrowdSummaries {
-    private static final int CELL_SIZE = SpatialIndex.CELL_SIZE;
+    private static final int CELL_SIZE = CrowdCounts.SQUARE_SIZE;
     private static final int RADIUS_IN_CELLS = 10;
     private static final int COLUMN_COUNT = 2 * RADIUS_IN_CELLS + 1;
 
@@ -24,7 +25,7 @@ final class CrowdSummaries {
         int column = PackedPosition.getX(position) / CELL_SIZE;
         int row = PackedPosition.getY(position) / CELL_SIZE;
         byte[] command = commandsByCell.computeIfAbsent(
-                SpatialIndex.createCellKey(column, row),
+                CrowdCounts.getSquare(column, row),
                 _ -> encodeCommand(index, column - RADIUS_IN_CELLS, row - RADIUS_IN_CELLS));
         writer.writeRaw(command, 0, command.length);
     }
@@ -35,7 +36,7 @@ final class CrowdSummaries {
         int skipCount = 0;
         for (int row = minRow; row < minRow + COLUMN_COUNT; row++) {
             for (int column = minColumn; column < minColumn + COLUMN_COUNT; column++) {
-                int count = index.countAvatars(column, row);
+                int count = index.crowd.getCount(CrowdCounts.getSquare(column, row));
                 if (count == 0) {
                     skipCount++;
                 } else {

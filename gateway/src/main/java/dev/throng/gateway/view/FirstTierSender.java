@@ -183,6 +183,9 @@ final class FirstTierSender {
             if (entity.status != EntityStatus.LIVE || !isClaimedStranger(index)) {
                 setRegion(index, entity.getNextShardId());
             }
+            if (context.regions.mayLackArrival(entity)) {
+                flagEntry(index, FirstTierList.BEHIND);
+            }
             continueEntry(index, handle, nowMs);
         }
         hasUnresolvedEntry |= list.getHandle(index) == EntityTable.NO_HANDLE;
@@ -209,7 +212,7 @@ final class FirstTierSender {
         }
         long missedMs = absence.timeMs;
         boolean subscribed = demandRegion(index);
-        long confirmedMs = context.regions.getRegion(list.getRegionId(index)).confirmedMs;
+        long confirmedMs = context.regions.getRegion(list.getRegionId(index)).getConfirmedMs(list.entityIds[index]);
         if (!isClaimedStranger(index)) {
             resetRequired |= confirmedMs > missedMs + ABSENCE_CONFIRMATION_MS;
             flagEntry(index, FirstTierList.BEHIND);
@@ -431,7 +434,10 @@ final class FirstTierSender {
             list.setFlag(index, FirstTierList.CLAIMED_REGION, false);
             list.setRegionId(index, regionId);
         }
-        if (entity.status != EntityStatus.LIVE) {
+        if (entity.status == EntityStatus.IN_TRANSIT && regionId == entity.getNextShardId() && regionId == list.getRegionId(index)
+                && !list.hasFlag(index, FirstTierList.CLAIMED_REGION)) {
+            context.regions.followEntity(entity);
+        } else if (entity.status != EntityStatus.LIVE) {
             demandRegion(index);
         }
     }
@@ -444,11 +450,11 @@ final class FirstTierSender {
             if (!subscribed && !interests.closedTrades.isEmpty() && claimedRegionIds.size() < Limits.MAX_OPEN_OFFERS) {
                 claimedRegionIds.add(regionId);
             }
-            if (!claimedRegionIds.contains(regionId)) {
-                return subscribed;
+            if (!subscribed && !claimedRegionIds.contains(regionId)) {
+                return false;
             }
         }
-        context.demand.addRegion(regionId);
+        context.demand.addEntity(list.entityIds[index], regionId);
         return true;
     }
 

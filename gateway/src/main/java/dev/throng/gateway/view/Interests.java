@@ -280,7 +280,7 @@ final class Interests {
         for (Trade trade : openingTimesMsByTrade.keySet()) {
             addIfInWorld(handles, getPartnerId(trade), readAvatar(getPartnerId(trade)), firstRequest);
         }
-        pinnedIds.forEach(pinnedId -> addIfInPinRange(handles, pinnedId, ownPosition));
+        pinnedIds.forEach(pinnedId -> addIfInPinRange(handles, pinnedId, ownPosition, firstRequest));
         for (int handle : index.performerHandles) {
             if (PackedPosition.isWithin(index.findPosition(handle), ownPosition, PERFORMER_RANGE)) {
                 handles.addInt(handle);
@@ -320,7 +320,7 @@ final class Interests {
     private void addIfInWorld(IntArrayList handles, long entityId, int handle, boolean firstRequest) {
         if (context.snapshot.isInWorld()) {
             handles.addInt(handle);
-            context.demand.addRegion(context.snapshot.getNextShardId());
+            context.regions.followEntity(context.snapshot);
         } else {
             absentIds.add(entityId);
             if (mayBeOnline(entityId)) {
@@ -329,11 +329,10 @@ final class Interests {
         }
     }
 
-    private void addIfInPinRange(IntArrayList handles, long entityId, long ownPosition) {
+    /** A pinned avatar is followed at any distance, since nothing else shows when it comes within range. */
+    private void addIfInPinRange(IntArrayList handles, long entityId, long ownPosition, boolean firstRequest) {
         int handle = readAvatar(entityId);
-        if (context.snapshot.isInWorld()
-                && PackedPosition.isWithin(context.snapshot.position, ownPosition, PIN_RANGE)) {
-            handles.addInt(handle);
-        }
+        boolean inRange = PackedPosition.isWithin(context.snapshot.position, ownPosition, PIN_RANGE);
+        addIfInWorld(inRange ? handles : new IntArrayList(), entityId, handle, firstRequest);
     }
 }

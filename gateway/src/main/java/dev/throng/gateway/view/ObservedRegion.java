@@ -1,5 +1,6 @@
 package dev.throng.gateway.view;
 
+import dev.throng.gateway.stream.StreamFilter;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.mirror.RegionMirror;
 import java.util.ArrayList;
@@ -20,8 +21,14 @@ final class ObservedRegion {
     long freshMs = Mirror.NEVER_MS;
     long confirmedMs = Mirror.NEVER_MS;
     long appliedNs;
+    StreamFilter filter = StreamFilter.NONE;
 
     ObservedRegion(int regionId) {
         this.regionId = regionId;
+    }
+
+    /** Returns a time at which the region had nothing more of the entity than the mirror has, or {@link Mirror#NEVER_MS}. */
+    long getConfirmedMs(long entityId) {
+        return filter.entityIds().contains(entityId) ? confirmedMs : Mirror.NEVER_MS;
     }
 }

@@ -1,5 +1,9 @@
 package dev.throng.gateway.view;
 
+import java.util.function.Consumer;
+import dev.throng.gateway.mirror.DemandCollector;
+import dev.throng.gateway.mirror.EntityStatus;
+import dev.throng.gateway.stream.CellSet;
 import dev.throng.gateway.mirror.EntitySnapshot;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.mirror.RegionMirror;
@@ -13,13 +17,16 @@ import org.agrona.collections.Int2ObjectHashMap;
 /** Copies the regions' progress at the start of a poll, so that it never claims more than the rows that views read afterwards. */
 final class ObservedRegions {
     private final Mirror mirror;
+    private final DemandCollector demand;
     private final Int2ObjectHashMap<ObservedRegion> regionsById = new Int2ObjectHashMap<>();
     private final List<ObservedRegion> advancedRegions = new ArrayList<>();
     private final Map<Set<Integer>, RegionSet> setsByRegionIds = new HashMap<>();
     private final RegionObservers observers;
+    private final Consumer<RegionMirror> progressCopier = this::copyProgress;
     private long progressCount;
 
-    ObservedRegions(Mirror mirror, RegionObservers observers) {
+    ObservedRegions(Mirror mirror, DemandCollector demand, RegionObservers observers) {
+        this.demand = demand;
         this.mirror = mirror;
         this.observers = observers;
     }
@@ -41,28 +48,39 @@ final class ObservedRegions {
     /** Returns whether the entity may enter a first tier without a stale mark. */
     boolean isFresh(EntitySnapshot entity, long nowMs) {
         return entity.isInWorld()
+                && !mayLackArrival(entity)
                 && nowMs - getRegion(entity.getNextShardId()).freshMs < ObservedRegion.STALENESS_TIMEOUT_MS;
     }
 
+    /**
+     * Returns whether the entity's handoff can have ended without the mirror's knowledge: the target has had a later tick, and has not
+     * confirmed that it covers the entity. The target's progress then says nothing about the entity.
+     */
+    boolean mayLackArrival(EntitySnapshot entity) {
+        if (entity.status != EntityStatus.IN_TRANSIT) {
+            return false;
+        }
+        ObservedRegion target = getRegion(entity.getNextShardId());
+        return !target.filter.entityIds().contains(entity.base.id) && isArrivalOverdue(entity, target);
+    }
+
+    /** Asks for the next versions of an entity that is in the world, by identifier unless the gateway's cells will deliver them. */
+    void followEntity(EntitySnapshot entity) {
+        ObservedRegion region = getRegion(entity.getNextShardId());
+        if (region.filter.cells().contains(CellSet.findCell(entity.position))
+                && (entity.status == EntityStatus.LIVE || !isArrivalOverdue(entity, region))) {
+            demand.addRegion(region.regionId);
+        } else {
+            demand.addEntity(entity.base.id, region.regionId);
+        }
+    }
+
     void refresh(long nowMs) {
-        long latestProgressCount = mirror.getProgressCount();
-        if (progressCount == latestProgressCount) {
-            return;
+        long latestProgressCount = mirror.progressLog.getCount();
+        if (!mirror.progressLog.tryVisitRegions(progressCount, latestProgressCount, progressCopier)) {
+            mirror.getRegions().forEach(progressCopier);
         }
         progressCount = latestProgressCount;
-        for (RegionMirror source : mirror.getRegions()) {
-            RegionMirror.Progress progress = source.progress;
-            ObservedRegion region = getRegion(source.regionId);
-            if (region.frameNumber != progress.frameNumber()) {
-                region.frameNumber = progress.frameNumber();
-                region.appliedNs = source.appliedNs;
-                // A region that has stopped is answered for with its node's latest tick.
-                region.tickMs = Math.min(progress.tickMs(), progress.freshMs());
-                advancedRegions.add(region);
-            }
-            region.freshMs = progress.freshMs();
-            region.confirmedMs = progress.confirmedMs();
-        }
         for (ObservedRegion region : advancedRegions) {
             observers.onRegionAdvanced(region, nowMs);
         }
@@ -74,5 +92,24 @@ final class ObservedRegions {
         regionsById.values().forEach(region -> region.sets.removeIf(RegionSet::isUnused));
         regionsById.values().removeIf(region -> region.sets.isEmpty());
         progressCount = -1;
+    }
+
+    private boolean isArrivalOverdue(EntitySnapshot entity, ObservedRegion target) {
+        return target.freshMs > mirror.findCommitTimeMs(entity) + ClientView.HALF_TICK_MS;
+    }
+
+    private void copyProgress(RegionMirror source) {
+        RegionMirror.Progress progress = source.progress;
+        ObservedRegion region = getRegion(source.regionId);
+        if (region.frameNumber != progress.frameNumber()) {
+            region.frameNumber = progress.frameNumber();
+            region.appliedNs = source.appliedNs;
+            // A region that has stopped is answered for with its node's latest tick.
+            region.tickMs = Math.min(progress.tickMs(), progress.freshMs());
+            advancedRegions.add(region);
+        }
+        region.freshMs = progress.freshMs();
+        region.confirmedMs = progress.confirmedMs();
+        region.filter = progress.filter();
     }
 }

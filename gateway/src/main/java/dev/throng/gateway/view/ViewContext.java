@@ -59,6 +59,6 @@ final class ViewContext {
         entries = new EntryWriter(table, bits);
         history = new HistoryReader(mirror, demand);
         scheduler = new SendScheduler();
-        regions = new ObservedRegions(mirror, observers);
+        regions = new ObservedRegions(mirror, demand, observers);
     }
 }

@@ -1,5 +1,6 @@
 package dev.throng.gateway.view;
 
+import org.agrona.collections.IntHashSet;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.mirror.Mirror;
@@ -53,15 +54,19 @@ public final class ViewService {
         return new ClientView(context, attached, entries, owner, context.mirror.getNowMs());
     }
 
-    /** Subscribes to the first regions that {@code cursor} names, so that their frames arrive with the owner's answer to the resume. */
+    /** Asks the first regions that {@code cursor} names for its entities, so that they arrive with the owner's answer to the resume. */
     public void prefetchRegions(byte[] cursor) {
         try {
             if (cursor.length > 0) {
-                ViewCursor.CODEC.decode(cursor).entries().stream()
-                        .map(ViewCursor.Entry::regionId)
-                        .distinct()
-                        .limit(MAX_PREFETCHED_REGION_COUNT)
-                        .forEach(context.demand::addRegion);
+                var regionIds = new IntHashSet();
+                for (ViewCursor.Entry entry : ViewCursor.CODEC.decode(cursor).entries()) {
+                    if (regionIds.size() < MAX_PREFETCHED_REGION_COUNT) {
+                        regionIds.add(entry.regionId());
+                    }
+                    if (regionIds.contains(entry.regionId()) && findRegionId(entry.entityId()) == 0) {
+                        context.demand.addEntity(entry.entityId(), entry.regionId());
+                    }
+                }
             }
         } catch (MalformedMessageException _) {
             // openView reports it.

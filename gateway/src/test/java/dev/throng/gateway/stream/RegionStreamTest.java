@@ -36,7 +36,7 @@ class RegionStreamTest {
 
         subscribe();
 
-        assertThat(((StreamReply.Subscribed) replies.getLast()).timing().publishTimeNs())
+        assertThat(((StreamReply.Subscribed) replies.getLast()).update().timing().publishTimeNs())
                 .isLessThanOrEqualTo(nowNs - SECOND_NS);
     }
 
@@ -50,7 +50,7 @@ class RegionStreamTest {
         nowNs += SECOND_NS;
         stream.publishFrame(1, 1, List.of());
 
-        assertThat(((StreamReply.Tick) replies.getLast()).timing().publishTimeNs())
+        assertThat(((StreamReply.Tick) replies.getLast()).update().timing().publishTimeNs())
                 .isEqualTo(tickNs + 2 * Limits.TICK_NS);
     }
 
@@ -73,6 +73,6 @@ class RegionStreamTest {
 
     private void subscribe() {
         publisher.onMessage(
-                2, Service.STREAM, StreamRequest.CODEC.encode(new StreamRequest.Subscribe(REGION_ID, 1, 0, 0, -1, 0)));
+                2, Service.STREAM, StreamRequest.CODEC.encode(new StreamRequest.Subscribe(REGION_ID, 1, 0, 0, -1, new byte[0], 1, StreamFilter.NONE.encode())));
     }
 }

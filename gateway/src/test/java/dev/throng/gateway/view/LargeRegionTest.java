@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A region whose keyframe exceeds a message. Its transfer lasts several ticks, in which a crowd moves. */
+/** A region whose states within reach of one viewer exceed a message. Its transfer lasts several ticks, in which a crowd moves. */
 class LargeRegionTest {
     private static final int IDLE_ENTITY_COUNT = Transport.MAX_MESSAGE_BYTES / Limits.MAX_CUSTOM_BYTES;
     private static final int OBJECT_COUNT = 60_000;
@@ -31,7 +31,7 @@ class LargeRegionTest {
     void addIdleEntities() {
         var customState = new byte[Limits.MAX_CUSTOM_BYTES];
         for (FakeEntity entity :
-                world.addCrowd(IDLE_ENTITY_COUNT, new Rectangle(1_000_000, 1_000_000, 2_000_000, 2_000_000))) {
+                world.addCrowd(IDLE_ENTITY_COUNT, new Rectangle(6_000, 6_000, 7_000, 7_000))) {
             entity.idle = true;
             entity.customState = customState;
         }
@@ -74,7 +74,7 @@ class LargeRegionTest {
         objectWorld.addRegion(Rectangle.WORLD, 1);
         List<FakeEntity> avatars = objectWorld.addCrowd(CROWD_SIZE, new Rectangle(0, 0, 2_000, 2_000));
         List<FakeEntity> objects = IntStream.rangeClosed(1, OBJECT_COUNT)
-                .mapToObj(index -> objectWorld.addEntity(Ids.createAllocatedId(65, index), 1_000_000 + index, 0))
+                .mapToObj(index -> objectWorld.addEntity(Ids.createAllocatedId(65, index), 11_000, index / 100))
                 .toList();
         objects.forEach(object -> object.idle = true);
         objectWorld.network.maxDelayMs = 40;

@@ -24,6 +24,11 @@ public interface RegionStreams extends Component {
 
         void setLeader(boolean leader);
 
+        /** Returns how many gateways asked for a cell near the point, up to 500 ms ago. It costs one lookup, and is not replicated. */
+        default int countSubscribers(int x, int y) {
+            return 0;
+        }
+
         /** Returns the stream's part of a snapshot: its slots and retained frames. Nobody mutates them. */
         List<byte[]> exportFrames();
 

@@ -1,0 +1,164 @@
+package dev.throng.gateway.stream;
+
+import dev.throng.protocol.codec.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.List;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * A leader's record of one attempt of one gateway: its filter, and the slots whose versions it gets. A slot becomes covered only
+ * together with its entity's state, which is either the arrival or an entry of {@link #takeStates}.
+ */
+final class Subscriber {
+    /**
+     * An entity stays covered for one to two of these intervals after it has stopped matching. A view thus gets the version that takes
+     * it out of reach, and has time for a selection.
+     */
+    private static final int REVIEW_INTERVAL_FRAMES = 25;
+
+    /** Ground objects have no limit, and encoding all at once would stall the leader. */
+    private static final int MAX_STATE_BYTES_PER_UPDATE = 320 << 10;
+
+    private record Departure(RegionFrame frame, int slot) {}
+
+    final int nodeId;
+    final long attemptId;
+    final BitSet coveredSlots;
+    long renewedNs;
+
+    private final SlotTable slots;
+    private final CellTracker tracker;
+
+    /** The slots that match the filter, and whose state has not been sent. */
+    private final BitSet pendingSlots = new BitSet();
+
+    /** The covered slots that did not match at the latest review. */
+    private final BitSet expiringSlots = new BitSet();
+
+    private final ArrayDeque<Departure> pendingDepartures = new ArrayDeque<>();
+    private StreamFilter filter = StreamFilter.NONE;
+    private long filterVersion = StreamReply.Update.NO_FILTER_VERSION;
+    private long sequence;
+
+    /** The gateway has the latest version of each of {@code coveredSlots} once it has applied the frames of the first update. */
+    Subscriber(int nodeId, long attemptId, long firstSequence, BitSet coveredSlots, SlotTable slots, CellTracker tracker) {
+        this.nodeId = nodeId;
+        this.attemptId = attemptId;
+        this.coveredSlots = coveredSlots;
+        this.slots = slots;
+        this.tracker = tracker;
+        sequence = firstSequence;
+    }
+
+    CellSet getCells() {
+        return filter.cells();
+    }
+
+    long takeSequence() {
+        return sequence++;
+    }
+
+    /** Returns the filter's version if every matching entity has been sent. */
+    long getConfirmedVersion() {
+        return pendingSlots.isEmpty() && pendingDepartures.isEmpty()
+                ? filterVersion
+                : StreamReply.Update.NO_FILTER_VERSION;
+    }
+
+    void setFilter(long version, byte[] encodedFilter, FrameLog log) {
+        if (version == filterVersion) {
+            return;
+        }
+        StreamFilter previous = filter;
+        filter = StreamFilter.decode(encodedFilter);
+        if (filterVersion == StreamReply.Update.NO_FILTER_VERSION
+                || !filter.cells().equals(previous.cells())) {
+            var uncoveredSlots = (BitSet) slots.usedSlots.clone();
+            uncoveredSlots.andNot(coveredSlots);
+            addMatchingSlots(uncoveredSlots);
+        }
+        filterVersion = version;
+        var addedIds = new LongHashSet();
+        filter.entityIds().forEachLong(entityId -> {
+            if (!previous.entityIds().contains(entityId)) {
+                addedIds.add(entityId);
+                addSlot(slots.findSlot(entityId));
+            }
+        });
+        addDepartures(addedIds.isEmpty() ? List.of() : log.listFrames(0, Long.MAX_VALUE), addedIds);
+    }
+
+    /** Call it before the frame is cut, and before the slots of its departures are released. */
+    void updateCoveredSlots(RegionFrame frame, BitSet arrivalSlots) {
+        for (int slot = -1; (slot = arrivalSlots.nextSetBit(slot + 1)) >= 0; ) {
+            coveredSlots.set(slot, tracker.matchesFilter(slot, filter));
+            expiringSlots.clear(slot);
+        }
+        addMatchingSlots(tracker.movedSlots);
+        for (int index = 0; index < frame.departureCount; index++) {
+            int slot = frame.getDepartureSlot(index);
+            if (pendingSlots.get(slot)) {
+                pendingSlots.clear(slot);
+                coveredSlots.set(slot);
+            }
+        }
+        if ((frame.frameNumber + nodeId) % REVIEW_INTERVAL_FRAMES == 0) {
+            removeExpiredSlots();
+        }
+    }
+
+    /** Returns the encoded {@link StateEntries} that fit one update, and covers their slots. */
+    byte[] takeStates(long frameNumber) {
+        var writer = new ByteWriter(0);
+        while (!pendingDepartures.isEmpty() && writer.size() < MAX_STATE_BYTES_PER_UPDATE) {
+            Departure departure = pendingDepartures.remove();
+            StateEntries.writeEntry(
+                    writer, frameNumber - departure.frame.frameNumber, departure.frame.readState(departure.slot));
+        }
+        for (int slot = -1;
+                writer.size() < MAX_STATE_BYTES_PER_UPDATE && (slot = pendingSlots.nextSetBit(slot + 1)) >= 0; ) {
+            StateEntries.writeEntry(writer, 0, slots.getState(slot));
+            pendingSlots.clear(slot);
+            coveredSlots.set(slot);
+        }
+        return writer.toByteArray();
+    }
+
+    private void addMatchingSlots(BitSet candidates) {
+        for (int slot = -1; (slot = candidates.nextSetBit(slot + 1)) >= 0; ) {
+            if ((!coveredSlots.get(slot) || expiringSlots.get(slot)) && tracker.matchesFilter(slot, filter)) {
+                addSlot(slot);
+            }
+        }
+    }
+
+    private void addSlot(int slot) {
+        if (slot != SlotTable.NO_SLOT) {
+            expiringSlots.clear(slot);
+            pendingSlots.set(slot, !coveredSlots.get(slot));
+        }
+    }
+
+    /** The retained departures lead a gateway to an entity that has left, and to its earlier sessions. */
+    private void addDepartures(List<RegionFrame> frames, LongHashSet entityIds) {
+        for (RegionFrame frame : frames) {
+            for (int index = 0; index < frame.departureCount; index++) {
+                if (entityIds.contains(frame.getDepartedId(index))) {
+                    pendingDepartures.add(new Departure(frame, frame.getDepartureSlot(index)));
+                }
+            }
+        }
+    }
+
+    private void removeExpiredSlots() {
+        coveredSlots.and(slots.usedSlots);
+        for (int slot = -1; (slot = coveredSlots.nextSetBit(slot + 1)) >= 0; ) {
+            boolean matches = tracker.matchesFilter(slot, filter);
+            if (!matches && expiringSlots.get(slot)) {
+                coveredSlots.clear(slot);
+            }
+            expiringSlots.set(slot, !matches);
+        }
+    }
+}

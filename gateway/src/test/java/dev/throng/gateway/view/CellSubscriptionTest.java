@@ -1,0 +1,295 @@
+package dev.throng.gateway.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.gateway.view.fixture.CheckedClient;
+import dev.throng.gateway.view.fixture.FakeEntity;
+import dev.throng.gateway.view.fixture.FakeNode;
+import dev.throng.gateway.view.fixture.FakeRegion;
+import dev.throng.gateway.view.fixture.FakeWorld;
+import dev.throng.protocol.client.Tier;
+import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.node.Rectangle;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway gets only what its views can reach. {@link CheckedClient} fails on any gap, wrong value or missing stale mark. */
+class CellSubscriptionTest {
+    private static final int NODE_COUNT = 3;
+    private static final int GATEWAY_ID = 3;
+    private static final int BORDER_X = 200_000;
+    private static final int Y = 200_000;
+
+    /** Beyond the cells of a viewer, and within the range in which a stranger may be shown. */
+    private static final int MIDDLE_DISTANCE = 30_000;
+
+    private FakeWorld world;
+    private FakeRegion west;
+    private FakeRegion east;
+    private FakeNode gateway;
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("viewSeedCount", 12));
+    }
+
+    @Test
+    void mirrorsOnlyNearbyAvatarsAndPerformersButCountsTheCrowd() {
+        createWorld(1);
+        List<FakeEntity> neighbours = addCrowdAround(50, BORDER_X);
+        addCrowdAround(2_000, BORDER_X + MIDDLE_DISTANCE);
+        FakeEntity performer = world.addEntity(9_000, BORDER_X + 90_000, Y);
+        performer.performer = true;
+        CheckedClient client = connectAndSettle(neighbours.getFirst());
+        long updateCount = gateway.getCounter("streamUpdates");
+        long byteCount = gateway.getCounter("streamBytes");
+
+        client.assertNearestVisible();
+
+        assertThat(gateway.getCounter("mirroredAvatars")).isEqualTo(51);
+        assertThat(gateway.getCounter("streamUpdates") - updateCount).isEqualTo(51 * 20);
+        assertThat(gateway.getCounter("streamBytes") - byteCount).isLessThan(30_000);
+        assertThat(client.findTier(performer)).isEqualTo(Tier.FIRST);
+        assertThat(Arrays.stream(client.summary.counts()).sum()).isEqualTo(2_050);
+    }
+
+    @Test
+    void releasesTheCellsThatItsViewerHasLeft() {
+        createWorld(1);
+        FakeEntity viewer = addCrowdAround(300, BORDER_X).getFirst();
+        addCrowdAround(20, BORDER_X + MIDDLE_DISTANCE);
+        CheckedClient client = connectAndSettle(viewer);
+
+        viewer.addEvent(new EntityEvent.Teleported(1, 0, MIDDLE_DISTANCE, 0, 0));
+        world.runFor(100);
+        client.assertNearestVisible();
+        world.runFor(7_000);
+
+        assertThat(gateway.getCounter("mirroredAvatars")).isEqualTo(21);
+        assertThat(client.staleMarkCount).isZero();
+    }
+
+    @Test
+    void showsStrangerThatWalksIntoReach() {
+        createWorld(1);
+        FakeEntity walker = world.addEntity(2, BORDER_X - 16_000, Y);
+        CheckedClient client = connectAndSettle(world.addEntity(1, BORDER_X - 1_000, Y));
+        assertThat(gateway.getCounter("mirroredAvatars")).isOne();
+
+        world.behaviour = entity -> entity.x += entity.id() == walker.id() ? 50 : 0;
+        world.runFor(6_000);
+
+        client.assertNearestVisible();
+    }
+
+    @Test
+    void showsCrowdThatRunningViewerApproachesWithoutAFetch() {
+        createWorld(1);
+        FakeEntity viewer = world.addEntity(1, BORDER_X - 20_000, Y);
+        world.addCrowd(300, new Rectangle(BORDER_X - 20_000, Y - 9_000, BORDER_X + 20_000, Y + 9_000));
+        CheckedClient client = connectAndSettle(viewer);
+
+        world.behaviour = entity -> entity.x += entity.id() == viewer.id() ? 50 : 0;
+        for (int second = 0; second < 25; second++) {
+            client.assertNearestVisible();
+        }
+
+        assertThat(client.staleMarkCount).isZero();
+        assertThat(gateway.getCounter("streamReplayedRanges")).isZero();
+    }
+
+    /** The target's subscription is fresh, but does not cover the destination. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesOrMarksPinnedAvatarThatArrivesOutsideTheCells(boolean requestsLost) {
+        createWorld(1);
+        FakeEntity pinned = world.addEntity(2, BORDER_X - 2_000, Y);
+        world.addEntity(3, BORDER_X + 2_000, Y);
+        CheckedClient client = connectAndSettle(world.addEntity(1, BORDER_X - 1_000, Y));
+        client.view.setPinned(pinned.id(), true);
+        world.network.blocked = (senderId, _) -> requestsLost && senderId == GATEWAY_ID;
+
+        pinned.addEvent(new EntityEvent.Teleported(1, 0, MIDDLE_DISTANCE, 0, 0));
+        world.runFor(500);
+        assertThat(client.staleMarkCount).isEqualTo(requestsLost ? 1 : 0);
+        world.network.blocked = (_, _) -> false;
+        world.runFor(8_000);
+
+        assertThat(pinned.getRegionId()).isEqualTo(east.regionId);
+        assertCurrent(client, pinned);
+    }
+
+    @Test
+    void continuesAvatarThatLeftTheCellsWhileItsObserverWasUnwritable() {
+        createWorld(1);
+        FakeEntity pinned = world.addEntity(2, BORDER_X - 2_000, Y);
+        CheckedClient client = connectAndSettle(world.addEntity(1, BORDER_X - 1_000, Y));
+        client.view.setPinned(pinned.id(), true);
+
+        client.writable = false;
+        pinned.addEvent(new EntityEvent.Teleported(1, 0, -MIDDLE_DISTANCE, 0, 0));
+        world.runFor(4_000);
+        assertThat(gateway.getCounter("mirroredAvatars")).isOne();
+        pinned.addEvent(new EntityEvent.Emoted(3));
+        world.runFor(500);
+        client.writable = true;
+        world.runFor(500);
+
+        assertCurrent(client, pinned);
+        assertThat(client.events).contains(new EntityEvent.Emoted(3));
+    }
+
+    /** The new gateway already follows the region, for a viewer elsewhere. */
+    @Test
+    void resumeFetchesTheVersionsThatTheNewGatewaysFramesDoNotCover() {
+        createWorld(1);
+        List<FakeEntity> neighbours = addCrowdAround(20, BORDER_X - MIDDLE_DISTANCE);
+        connectAndSettle(world.addEntity(9_000, BORDER_X - 1_000, Y));
+        CheckedClient client = world.connectClient(neighbours.getFirst(), 2);
+        world.runFor(1_000);
+
+        client.disconnect();
+        neighbours.getLast().addEvent(new EntityEvent.Emoted(3));
+        world.runFor(2_000);
+        client.connect(GATEWAY_ID);
+
+        client.assertNearestVisible();
+        assertThat(client.leftIds).isEmpty();
+        assertThat(client.events).contains(new EntityEvent.Emoted(3));
+    }
+
+    @Test
+    void recoversFromLossOfTheAnswerWithTheStatesOfNewCells() {
+        createWorld(1);
+        FakeEntity viewer = world.addEntity(1, BORDER_X - 1_000, Y);
+        addCrowdAround(200, BORDER_X - MIDDLE_DISTANCE);
+        CheckedClient client = connectAndSettle(viewer);
+        var lostLengths = new ArrayList<Integer>();
+        world.network.dropped =
+                message -> message.length > 3_000 && lostLengths.isEmpty() && lostLengths.add(message.length);
+
+        viewer.addEvent(new EntityEvent.Teleported(1, 0, -MIDDLE_DISTANCE, 0, 0));
+        world.runFor(100);
+
+        client.assertNearestVisible();
+        assertThat(gateway.getCounter("streamGaps")).isOne();
+    }
+
+    /** Towns lie 300 m apart, so each teleport changes the cells, and its observers may keep the avatar in their first tier. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsEveryVersionWhileSubscriptionsChangeUnderFaults(long seed) {
+        createWorld(seed);
+        east.phaseMs = world.random.nextInt(seed % 2 == 0 ? 5 : 50);
+        List<FakeEntity> crowd = new ArrayList<>();
+        for (int town = -2; town <= 2; town++) {
+            crowd.addAll(addCrowdAround(40, BORDER_X + town * MIDDLE_DISTANCE));
+        }
+        List<CheckedClient> clients = new ArrayList<>();
+        for (int index = 0; index < 5; index++) {
+            clients.add(world.connectClient(crowd.get(world.random.nextInt(40) + 40 * index), pickNodeId()));
+        }
+        world.behaviour = this::changeAtRandom;
+        world.runFor(1_000);
+        world.network.lossProbability = 0.03;
+        world.network.maxDelayMs = seed % 3 == 0 ? 90 : 5;
+
+        for (int step = 0; step < 40; step++) {
+            CheckedClient client = clients.get(world.random.nextInt(clients.size()));
+            client.view.setPinned(1 + world.random.nextLong(crowd.size()), true);
+            injectFault(client);
+            world.runFor(world.random.nextInt(400));
+            assertThat(clients).allMatch(other -> other.resetCount == 0);
+        }
+        world.behaviour = entity -> world.moveAtRandom(entity, 20);
+        world.network.lossProbability = 0;
+        world.network.maxDelayMs = 2;
+        world.runFor(1_000);
+
+        for (CheckedClient client : clients) {
+            client.assertNearestVisible();
+            assertThat(client.resetCount).isZero();
+        }
+    }
+
+    private void createWorld(long seed) {
+        world = new FakeWorld(seed, NODE_COUNT);
+        west = world.addRegion(new Rectangle(0, 0, BORDER_X, 2 * Y), 1);
+        east = world.addRegion(Rectangle.WORLD, 2);
+        gateway = world.getNode(GATEWAY_ID);
+    }
+
+    private List<FakeEntity> addCrowdAround(int count, int x) {
+        return world.addCrowd(count, Rectangle.ofPoint(x, Y).expand(1_500));
+    }
+
+    private CheckedClient connectAndSettle(FakeEntity avatar) {
+        world.runFor(500);
+        CheckedClient client = world.connectClient(avatar, GATEWAY_ID);
+        world.runFor(5_000);
+        return client;
+    }
+
+    private static void assertCurrent(CheckedClient client, FakeEntity entity) {
+        assertThat(client.resetCount).isZero();
+        assertThat(client.leftIds).doesNotContain(entity.id());
+        assertThat(client.findTier(entity)).isEqualTo(Tier.FIRST);
+        assertThat(client.getLag(entity)).isLessThanOrEqualTo(1);
+    }
+
+    private int pickNodeId() {
+        return 1 + world.random.nextInt(NODE_COUNT);
+    }
+
+    private FakeRegion pickRegion() {
+        return world.random.nextBoolean() ? west : east;
+    }
+
+    private void changeAtRandom(FakeEntity entity) {
+        world.moveAtRandom(entity, 20);
+        switch (world.random.nextInt(150)) {
+            case 0 -> {
+                int x = BORDER_X + world.random.nextInt(-2, 3) * MIDDLE_DISTANCE + world.random.nextInt(-1_500, 1_500);
+                entity.addEvent(new EntityEvent.Teleported(1, 0, x - entity.x, 0, 0));
+            }
+            case 1 -> entity.addEvent(new EntityEvent.Emoted(1));
+            case 2 -> entity.addEvent(new EntityEvent.CustomStateChanged(new byte[] {(byte) entity.version()}));
+            case 3 -> entity.forcedShardId = pickRegion().regionId;
+            default -> {}
+        }
+    }
+
+    private void injectFault(CheckedClient client) {
+        FakeRegion region = pickRegion();
+        switch (world.random.nextInt(5)) {
+            case 0 -> region.changeLeader(pickNodeId());
+            case 1 -> {
+                client.disconnect();
+                world.runFor(world.random.nextInt(2_000));
+                client.connect(pickNodeId());
+            }
+            case 2 -> {
+                client.writable = false;
+                world.runFor(world.random.nextInt(3_500));
+                client.writable = true;
+            }
+            case 3 -> {
+                region.stalled = true;
+                world.runFor(world.random.nextInt(400));
+                region.stalled = false;
+            }
+            default -> {
+                int nodeId = pickNodeId();
+                boolean inbound = world.random.nextBoolean();
+                world.network.blocked = (senderId, receiverId) -> (inbound ? receiverId : senderId) == nodeId;
+                world.runFor(world.random.nextInt(2_500));
+                world.network.blocked = (_, _) -> false;
+            }
+        }
+    }
+}
