@@ -17,7 +17,7 @@ public final class EntitySnapshot {
 
     public int heading;
 
-    /** If it is false, this version has no event for any client, and no chat notice. */
+    /** If it is false, this version has no event for any client. */
     public boolean mayHaveEvents;
 
     /** The low bits of the number of a frame as of which this is the entity's version. */

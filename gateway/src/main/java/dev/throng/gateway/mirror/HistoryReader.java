@@ -21,9 +21,6 @@ public final class HistoryReader {
     /** An entity has no version in some frames, so a fetch asks for this many frames more than versions. */
     private static final int EXTRA_FETCH_COUNT = 8;
 
-    /** The assumed bound on the time from a commit until a follower that keeps up applies it. */
-    private static final long MAX_FOLLOWER_DELAY_MS = 250;
-
     public enum Result {
         COMPLETE,
         /** A frame of {@link #getAwaitedRegionId} has not arrived or does not cover the entity, and has been requested. */
@@ -158,11 +155,6 @@ public final class HistoryReader {
         return count;
     }
 
-    /** Returns {@link #getTimeMs} on the gateway's clock. */
-    public long getPublishTimeNs(int age) {
-        return frames[age].publishTimeNs;
-    }
-
     /** Returns when a found version was committed. */
     public long getTimeMs(int age) {
         return mirror.toMs(frames[age].publishTimeNs);
@@ -172,14 +164,6 @@ public final class HistoryReader {
     public boolean isTimeExact(int age) {
         RegionMirror region = mirror.findRegion(frames[age].regionId);
         return region != null && frames[age].frameNumber >= region.firstLedFrameNumber;
-    }
-
-    /** Returns the earliest time at which a found version can have been committed, or {@link Mirror#NEVER_MS} if it was replayed or restored. */
-    public long getEarliestTimeMs(int age) {
-        if (isTimeExact(age)) {
-            return getTimeMs(age);
-        }
-        return frames[age].appliedOnTime ? getTimeMs(age) - MAX_FOLLOWER_DELAY_MS : Mirror.NEVER_MS;
     }
 
     public int getAwaitedRegionId() {
@@ -207,16 +191,6 @@ public final class HistoryReader {
 
     public long getLastInputSequence(int age) {
         return inputSequences[age];
-    }
-
-    /** Returns the latest time at which {@code reference} can have been committed, as far as the mirror shows without a fetch. */
-    public long findLatestTimeMs(FrameReference reference) {
-        FrameRing ring = mirror.findRing(reference.shardId());
-        if (ring == null || reference.frameNumber() > ring.getLatestFrameNumber()) {
-            return mirror.getNowMs();
-        }
-        RegionFrame frame = ring.findFrame(reference.frameNumber());
-        return frame == null ? estimateLatestTimeMs(ring, reference.frameNumber()) : mirror.toMs(frame.publishTimeNs);
     }
 
     /** Returns the latest time at which a frame that the ring lacks can have been committed, since frames are a tick apart. */

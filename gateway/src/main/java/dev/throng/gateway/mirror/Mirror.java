@@ -51,9 +51,6 @@ public final class Mirror {
     public final LogoutTable logouts;
 
     /** Any thread may read it. */
-    public final EarlyGroupChats earlyGroupChats = new EarlyGroupChats();
-
-    /** Any thread may read it. */
     public final ProgressLog progressLog = new ProgressLog();
 
     final Counters counters;
@@ -89,7 +86,7 @@ public final class Mirror {
         sweepDueNs = originNs;
         runningClock = new RunningClock(environment.clock());
         logouts = new LogoutTable(regions);
-        writer = new MirrorWriter(table, logouts, earlyGroupChats, allocator, regions, runningClock, counters);
+        writer = new MirrorWriter(table, logouts, allocator, regions, runningClock, counters);
         subscriptions = new Subscriptions(environment, directory, this);
         planner = new AreaPlanner(directory, subscriptions);
     }
@@ -126,11 +123,11 @@ public final class Mirror {
         return planner.isCovered(position);
     }
 
-    /** Returns when the frame of the entity's latest version was committed, or {@link #NEVER_MS}. Any thread may call it. */
+    /** Returns when the frame of the entity's latest version was committed, or {@link #NEVER_MS} if that is not certain. Any thread may call it. */
     public long findCommitTimeMs(EntitySnapshot entity) {
         FrameRing ring = findRing(entity.base.regionId);
         RegionFrame frame = ring == null || ring.layoutId != entity.base.layoutId ? null : ring.findFrame(entity.findFrameNumber(ring));
-        return frame == null ? NEVER_MS : toMs(frame.publishTimeNs);
+        return frame == null || !frame.live ? NEVER_MS : toMs(frame.publishTimeNs);
     }
 
     /** Returns a number that grows after each change of a filter and each fetch of old frames. Any thread may call it. */
@@ -170,11 +167,7 @@ public final class Mirror {
 
     /** The answer may be older than the mirror, so it only adds to a filter; versions decide. */
     public void onLocated(WorldNotice.Located located) {
-        long runningNs = runningClock.nanoTime();
-        subscriptions.demandEntity(located.avatarId(), located.regionId(), runningNs);
-        if (ShardIds.isHome(located.senderShardId())) {
-            logouts.addHomeAnswer(located, getNowMs(), runningNs);
-        }
+        subscriptions.demandEntity(located.avatarId(), located.regionId(), runningClock.nanoTime());
     }
 
     /** Asks for a logout that the mirror has not seen. */

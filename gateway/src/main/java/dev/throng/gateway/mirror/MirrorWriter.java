@@ -9,7 +9,6 @@ import java.util.Objects;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.stream.EntityState;
-import dev.throng.gateway.stream.GroupChat;
 import dev.throng.gateway.stream.RegionFrame;
 import dev.throng.gateway.stream.Step;
 import dev.throng.gateway.stream.VersionRecord;
@@ -41,7 +40,6 @@ final class MirrorWriter {
 
     private final EntityTable table;
     private final LogoutTable logouts;
-    private final EarlyGroupChats earlyGroupChats;
     private final HandleAllocator allocator;
     private final RegionTable regions;
     private final Clock runningClock;
@@ -62,14 +60,12 @@ final class MirrorWriter {
     MirrorWriter(
             EntityTable table,
             LogoutTable logouts,
-            EarlyGroupChats earlyGroupChats,
             HandleAllocator allocator,
             RegionTable regions,
             Clock runningClock,
             Counters counters) {
         this.table = table;
         this.logouts = logouts;
-        this.earlyGroupChats = earlyGroupChats;
         this.allocator = allocator;
         this.regions = regions;
         this.runningClock = runningClock;
@@ -147,7 +143,6 @@ final class MirrorWriter {
             }
         }
         logouts.removeLogoutsBefore(nowNs - RETIREMENT_DELAY_NS);
-        earlyGroupChats.removeChatsBefore(nowNs - RETIREMENT_DELAY_NS);
         allocator.endEpoch(retiredHandles, minReaderEpoch);
         counters.set(Counter.MIRROR_HANDLES, allocator.getUsedCount());
     }
@@ -274,20 +269,14 @@ final class MirrorWriter {
     private void applyRecord(RegionMirror region, RegionFrame frame, int slot, int word) {
         record.read(frame, slot, word);
         int handle = region.handlesBySlot[slot];
-        if (record.groupChat != null && record.state != null) {
-            recordEarlyChat(record.state.id(), record.state.groupId(), record.groupChat, frame);
-        } else if (record.groupChat != null && handle != EntityTable.NO_HANDLE) {
-            EntityAttributes speaker = readAttributes(handle);
-            recordEarlyChat(speaker.id, speaker.groupId, record.groupChat, frame);
-        }
         if (record.state != null) {
-            boolean hasEvents = record.reader.readLength() > 0 || !record.chatNotices.isEmpty();
+            boolean hasEvents = record.reader.readLength() > 0;
             applyState(region, record.state, getStatus(record.state), frame.frameNumber, 0, hasEvents);
         } else if (handle != EntityTable.NO_HANDLE) {
             byte[] events = record.copySharedEvents();
             int eventsNumber = events == null
                     ? RecentEvents.NO_NUMBER
-                    : table.recentEvents.addEntry(record.step, events, record.groupChat, frame.publishTimeNs);
+                    : table.recentEvents.addEntry(record.step, events);
             EntityRows.applyStep(
                     table.getRows(),
                     table.getHeadHistory(),
@@ -296,17 +285,6 @@ final class MirrorWriter {
                     record.inputCount,
                     frame.frameNumber,
                     eventsNumber);
-        }
-    }
-
-    /** Records the chat for each avatar in its roster that the mirror has in the world and not in {@code groupId}. */
-    private void recordEarlyChat(long speakerId, long groupId, GroupChat chat, RegionFrame frame) {
-        for (long memberId : chat.memberIds()) {
-            table.readEntity(table.findHandle(memberId), known);
-            if (memberId != speakerId && known.isInWorld() && (groupId == 0 || known.base.groupId != groupId)) {
-                earlyGroupChats.addChat(
-                        memberId, speakerId, new EarlyGroupChats.Chat(frame.publishTimeNs, runningClock.nanoTime()));
-            }
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.throng.gateway.mirror;
 
-import dev.throng.gateway.stream.GroupChat;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecentEvents {
     /** {@code events} has the end of a {@link dev.throng.gateway.stream.VersionRecord}, from the event count on. */
     public record Entry(
-            int number, int step, byte[] events, @Nullable GroupChat groupChat, long publishTimeNs) {}
+            int number, int step, byte[] events) {}
 
     static final int NO_NUMBER = 0;
     static final int NUMBER_BITS = 30;
@@ -39,9 +38,9 @@ public final class RecentEvents {
     }
 
     /** Returns the new entry's number. */
-    int addEntry(int step, byte[] events, @Nullable GroupChat groupChat, long publishTimeNs) {
+    int addEntry(int step, byte[] events) {
         latestNumber = latestNumber % ((1 << NUMBER_BITS) - 1) + 1;
-        entries.setRelease(latestNumber % CAPACITY, new Entry(latestNumber, step, events, groupChat, publishTimeNs));
+        entries.setRelease(latestNumber % CAPACITY, new Entry(latestNumber, step, events));
         return latestNumber;
     }
 }

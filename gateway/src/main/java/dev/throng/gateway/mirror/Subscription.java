@@ -181,7 +181,7 @@ final class Subscription {
         fetching = false;
         FrameRing ring = region.ring;
         if (ring != null && ring.layoutId == history.layoutId()) {
-            createFrames(history.layoutId(), null, history.frames()).forEach(ring::storeFrame);
+            createFrames(history.layoutId(), false, null, history.frames()).forEach(ring::storeFrame);
             ring.setOldestFrameNumber(history.oldestFrameNumber());
             mirror.counters.increment(Counter.STREAM_REPLAYED_RANGES);
             mirror.onRepair();
@@ -208,7 +208,7 @@ final class Subscription {
         BitSet coveredSlots = BitSet.valueOf(update.coveredSlots());
         coveredSlots = coveredSlots.equals(region.coveredSlots) ? region.coveredSlots : coveredSlots;
         boolean keyframe = update.kind() == StreamReply.Kind.KEYFRAME;
-        mirror.writer.applyUpdate(region, layoutId, update, coveredSlots, createFrames(layoutId, keyframe ? null : coveredSlots, update.frames()));
+        mirror.writer.applyUpdate(region, layoutId, update, coveredSlots, createFrames(layoutId, update.kind() == StreamReply.Kind.NEXT, keyframe ? null : coveredSlots, update.frames()));
         if (update.kind() != StreamReply.Kind.NEXT || !update.frames().isEmpty()) {
             region.appliedNs = mirror.nanoTime();
         }
@@ -232,12 +232,12 @@ final class Subscription {
         }
     }
 
-    private List<RegionFrame> createFrames(long layoutId, @Nullable BitSet coveredSlots, List<StreamReply.TimedFrame> frames) {
+    private List<RegionFrame> createFrames(long layoutId, boolean live, @Nullable BitSet coveredSlots, List<StreamReply.TimedFrame> frames) {
         long nowNs = mirror.nanoTime();
         List<RegionFrame> created = new ArrayList<>(frames.size());
         for (StreamReply.TimedFrame frame : frames) {
             long timeNs = leaderClock.isMeasured() ? Math.min(nowNs, frame.publishTimeNs() + leaderClock.getUnbiasedOffsetNs()) : nowNs;
-            created.add(new RegionFrame(region.regionId, layoutId, timeNs, frame.appliedOnTime(), coveredSlots, frame.bytes()));
+            created.add(new RegionFrame(region.regionId, layoutId, timeNs, live, coveredSlots, frame.bytes()));
         }
         return created;
     }

@@ -59,19 +59,13 @@ final class FrameEncoder {
         int dz = entity.z() - PackedPosition.getZ(position);
         long inputCount = entity.lastInputSequence() - slots.getInputSequence(slot);
         List<EntityEvent> events = entity.events();
-        GroupChat groupChat = hasGroupChat(events)
-                ? new GroupChat(
-                        entity.getRoster().version(),
-                        entity.getRoster().memberIds(),
-                        first ? null : slots.getState(slot))
-                : null;
         int recordWord = records.size() << 2;
         if (first
                 || entity.departure() != null
                 || !Step.canEncode(dx, dy, dz)
                 || !slots.hasSameAttributes(slot, entity)
                 || changesCustomState(events)) {
-            VersionRecord.writeState(records, entity, inputCount, first, groupChat);
+            VersionRecord.writeState(records, entity, inputCount, first);
             slots.storeState(slot, entity);
             stateSlots.set(slot);
             return recordWord;
@@ -80,21 +74,11 @@ final class FrameEncoder {
         int step = Step.encode(dx, dy, dz, entity.heading());
         if (inputCount >= 1
                 && inputCount <= Step.MAX_INPUT_COUNT
-                && events.isEmpty()
-                && entity.getChatNotices().isEmpty()) {
+                && events.isEmpty()) {
             return step | (int) inputCount;
         }
-        VersionRecord.writeStep(records, entity, step, inputCount, groupChat);
+        VersionRecord.writeStep(records, entity, step, inputCount);
         return recordWord;
-    }
-
-    private static boolean hasGroupChat(List<EntityEvent> events) {
-        for (int index = 0; index < events.size(); index++) {
-            if (events.get(index) instanceof EntityEvent.Chatted chatted && chatted.groupId() != 0) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private static boolean changesCustomState(List<EntityEvent> events) {

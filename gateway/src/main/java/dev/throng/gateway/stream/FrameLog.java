@@ -58,7 +58,7 @@ final class FrameLog {
             if (byteCount >= maxBytes) {
                 break;
             }
-            newest.addFirst(new StreamReply.TimedFrame(frame.publishTimeNs, frame.appliedOnTime, getBytes.apply(frame)));
+            newest.addFirst(new StreamReply.TimedFrame(frame.publishTimeNs, getBytes.apply(frame)));
             byteCount += newest.getFirst().bytes().length;
         }
         return List.copyOf(newest);

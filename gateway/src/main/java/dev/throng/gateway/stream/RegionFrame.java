@@ -34,8 +34,8 @@ public final class RegionFrame {
     /** When the frame was committed, on the clock of the process that holds this object. */
     public final long publishTimeNs;
 
-    /** Whether {@link #publishTimeNs} comes from a leader, or from a follower that was applying frames at the tick rate. */
-    public final boolean appliedOnTime;
+    /** Whether the frame came straight from its commit. Otherwise {@link #publishTimeNs} can be far too late. */
+    public final boolean live;
 
     public final int blockCount;
     public final int wordCount;
@@ -49,9 +49,9 @@ public final class RegionFrame {
     private final int wordsOffset;
 
     public RegionFrame(
-            int regionId, long layoutId, long publishTimeNs, boolean appliedOnTime, @Nullable BitSet coveredSlots, byte[] bytes) {
+            int regionId, long layoutId, long publishTimeNs, boolean live, @Nullable BitSet coveredSlots, byte[] bytes) {
         this.coveredSlots = coveredSlots;
-        this.appliedOnTime = appliedOnTime;
+        this.live = live;
         this.regionId = regionId;
         this.layoutId = layoutId;
         this.publishTimeNs = publishTimeNs;

@@ -42,7 +42,6 @@ final class RegionStream implements RegionStreams.Stream {
     private final Collection<? extends PublishedEntity> entities;
     private final StreamPublisher publisher;
     private final FrameLog log = new FrameLog();
-    private final FrameRateMonitor frameRate = new FrameRateMonitor();
     private final Map<Integer, Subscriber> subscribersByNodeId = new LinkedHashMap<>();
     private final Int2IntCounterMap subscriberCountsByBlock = new Int2IntCounterMap(0);
     private SlotTable slots = new SlotTable(0);
@@ -67,8 +66,7 @@ final class RegionStream implements RegionStreams.Stream {
         frameNumber = newFrameNumber;
         publishTimeNs = Math.min(publisher.nanoTime(), publisher.getTickTimeNs() + MAX_PUBLISH_DELAY_NS);
         byte[] bytes = publisher.encoder.encodeFrame(frameNumber, changedEntities, slots);
-        boolean appliedOnTime = frameRate.recordFrame(publishTimeNs) || leader;
-        var frame = new RegionFrame(regionId, slots.layoutId, publishTimeNs, appliedOnTime, null, bytes);
+        var frame = new RegionFrame(regionId, slots.layoutId, publishTimeNs, leader, null, bytes);
         log.appendFrame(frame, publisher.runningClock.nanoTime());
         if (tracker != null) {
             byte[] crowdCounts = tracker.applyFrame(frame, publisher.encoder);
@@ -107,7 +105,6 @@ final class RegionStream implements RegionStreams.Stream {
         frameNumber = snapshotFrameNumber;
         removeSubscribers();
         log.clear();
-        frameRate.clear();
         ListIterator<byte[]> remainingChunks = chunks.listIterator();
         slots = chunks.isEmpty()
                 ? SlotTable.createLayout(frameNumber, entities)
@@ -162,7 +159,7 @@ final class RegionStream implements RegionStreams.Stream {
     private void sendTick(Subscriber subscriber, RegionFrame frame, byte[] crowdCounts) {
         subscriber.updateCoveredSlots(frame, publisher.encoder.arrivalSlots);
         byte[] states = subscriber.takeStates(frameNumber);
-        var part = new StreamReply.TimedFrame(publishTimeNs, true, publisher.cutter.cutFrame(frame, subscriber.coveredSlots));
+        var part = new StreamReply.TimedFrame(publishTimeNs, publisher.cutter.cutFrame(frame, subscriber.coveredSlots));
         publisher.sendReply(
                 subscriber.nodeId,
                 new StreamReply.Tick(regionId, slots.layoutId, createUpdate(subscriber, StreamReply.Kind.NEXT, List.of(part), states, crowdCounts)));

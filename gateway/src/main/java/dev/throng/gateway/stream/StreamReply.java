@@ -61,7 +61,7 @@ public sealed interface StreamReply {
     }
 
     /** A retained frame, and the leader's clock when its replica applied it. */
-    record TimedFrame(long publishTimeNs, boolean appliedOnTime, byte[] bytes) {}
+    record TimedFrame(long publishTimeNs, byte[] bytes) {}
 
     /** The leader's clock at its node's latest tick, and when it published the region's latest frame. It has led since {@code firstLedFrameNumber}. */
     record Timing(long tickTimeNs, long publishTimeNs, long firstLedFrameNumber) {}

@@ -3,14 +3,12 @@ package dev.throng.gateway.stream;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.EntityEvent;
-import dev.throng.protocol.node.ChatNotice;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.PublishedEntity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,22 +17,18 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * u8 flags, varint inputCount,
  * with FIRST: varint sourceShardId, varint sourceFrameNumber,
- * with GROUP_CHAT: a {@link GroupChat},
- * with CHAT_NOTICES: varint count, and each {@link ChatNotice},
  * with STATE: an {@link EntityState}; without it: u32 step,
  * varint eventCount, and for each event: signed audience, bytes event
  * </pre>
  */
 public final class VersionRecord {
-    /** An audience is one of these two values, or a group identifier. */
+    /** An audience is one of these two values. */
     public static final long AUDIENCE_ALL = 0;
 
     public static final long AUDIENCE_OWN_CLIENT = -1;
 
     private static final int FIRST = 1;
     private static final int STATE = 2;
-    private static final int GROUP_CHAT = 4;
-    private static final int CHAT_NOTICES = 8;
     private static final FrameReference NO_SOURCE = new FrameReference(0, 0);
 
     /** After {@link #read}, it stands at the event count. */
@@ -45,8 +39,6 @@ public final class VersionRecord {
     /** For an entity's first version in a region, where the previous one is. The shard is 0 for a new object. */
     public @Nullable FrameReference source;
 
-    public @Nullable GroupChat groupChat;
-    public List<ChatNotice> chatNotices = List.of();
 
     /** If it is null, the version is {@link #step}. */
     public @Nullable EntityState state;
@@ -54,52 +46,30 @@ public final class VersionRecord {
     public int step;
 
     static void writeState(
-            ByteWriter writer, PublishedEntity entity, long inputCount, boolean first, @Nullable GroupChat groupChat) {
-        writer.writeByte(STATE | (first ? FIRST : 0) | getChatFlags(entity, groupChat));
+            ByteWriter writer, PublishedEntity entity, long inputCount, boolean first) {
+        writer.writeByte(STATE | (first ? FIRST : 0));
         writer.writeVarint(inputCount);
         if (first) {
             FrameReference source = Objects.requireNonNullElse(entity.arrival(), NO_SOURCE);
             writer.writeVarint(source.shardId());
             writer.writeVarint(source.frameNumber());
         }
-        writeChatFields(writer, entity, groupChat);
         EntityState.write(writer, entity);
         writeEvents(writer, entity.events());
     }
 
     static void writeStep(
-            ByteWriter writer, PublishedEntity entity, int step, long inputCount, @Nullable GroupChat groupChat) {
-        writer.writeByte(getChatFlags(entity, groupChat));
+            ByteWriter writer, PublishedEntity entity, int step, long inputCount) {
+        writer.writeByte(0);
         writer.writeVarint(inputCount);
-        writeChatFields(writer, entity, groupChat);
         writer.writePacked(step, Integer.BYTES);
         writeEvents(writer, entity.events());
-    }
-
-    private static int getChatFlags(PublishedEntity entity, @Nullable GroupChat groupChat) {
-        return (groupChat == null ? 0 : GROUP_CHAT) | (entity.getChatNotices().isEmpty() ? 0 : CHAT_NOTICES);
-    }
-
-    private static void writeChatFields(ByteWriter writer, PublishedEntity entity, @Nullable GroupChat groupChat) {
-        if (groupChat != null) {
-            groupChat.write(writer);
-        }
-        List<ChatNotice> notices = entity.getChatNotices();
-        if (!notices.isEmpty()) {
-            writer.writeVarint(notices.size());
-            notices.forEach(notice -> ChatNotice.CODEC.write(writer, notice));
-        }
     }
 
     private static void writeEvents(ByteWriter writer, List<EntityEvent> events) {
         writer.writeVarint(events.size());
         for (EntityEvent event : events) {
-            writer.writeSigned(
-                    switch (event) {
-                        case EntityEvent.Private _ -> AUDIENCE_OWN_CLIENT;
-                        case EntityEvent.Chatted chatted -> chatted.groupId();
-                        default -> AUDIENCE_ALL;
-                    });
+            writer.writeSigned(event instanceof EntityEvent.Private ? AUDIENCE_OWN_CLIENT : AUDIENCE_ALL);
             writer.writeBytes(EntityEvent.CODEC.encode(event));
         }
     }
@@ -112,12 +82,6 @@ public final class VersionRecord {
         source = (flags & FIRST) == 0
                 ? null
                 : new FrameReference(reader.readBounded(Integer.MAX_VALUE), reader.readVarint());
-        groupChat = (flags & GROUP_CHAT) == 0 ? null : GroupChat.read(reader, frame, slot);
-        chatNotices = (flags & CHAT_NOTICES) == 0
-                ? List.of()
-                : Stream.generate(() -> ChatNotice.CODEC.read(reader))
-                        .limit(reader.readLength())
-                        .toList();
         state = (flags & STATE) == 0 ? null : EntityState.read(reader, frame.regionId, frame.layoutId, slot);
         step = state == null ? (int) reader.readPacked(Integer.BYTES) : 0;
     }

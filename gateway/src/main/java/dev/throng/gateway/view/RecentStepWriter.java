@@ -20,11 +20,12 @@ final class RecentStepWriter {
         this.context = context;
     }
 
-    /** Writes another entity's entry if the heads lead to all the versions that the client lacks, and each is a step. */
+    /** Writes another entity's entry if it is live, the heads lead to all the versions that the client lacks, and each is a step. */
     boolean tryWriteEntry(FirstTierList list, int index, int maxVersionCount) {
         long[] rows = context.table.getRows();
-        int gap = EntityRows.getHeadGap(EntityRows.getHead(rows, list.getHandle(index)), list.getSentVersion(index));
-        if (gap == 0 || gap > maxVersionCount) {
+        long head = EntityRows.getHead(rows, list.getHandle(index));
+        int gap = EntityRows.getHeadGap(head, list.getSentVersion(index));
+        if (gap == 0 || gap > maxVersionCount || !EntityRows.isLive(head)) {
             return false;
         }
         for (int offset = 0; offset < gap; offset++) {

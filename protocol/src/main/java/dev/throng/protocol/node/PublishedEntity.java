@@ -34,11 +34,6 @@ public interface PublishedEntity {
 
     long groupId();
 
-    /** Returns the roster of {@link #groupId}. A stream reads it only from a frame's changed entities. */
-    default Roster getRoster() {
-        return Roster.NONE;
-    }
-
     boolean performer();
 
     /** Returns the item of a ground object, or 0 for an avatar. */
@@ -48,11 +43,6 @@ public interface PublishedEntity {
 
     /** Returns the events of this version; usually empty. */
     List<EntityEvent> events();
-
-    /** Returns the notices that the avatar has received in this version; usually empty. */
-    default List<ChatNotice> getChatNotices() {
-        return List.of();
-    }
 
     /** Returns the source of the handoff that this version completes (a home shard for a login), or null. */
     @Nullable

@@ -23,27 +23,9 @@ public sealed interface WorldNotice {
     /**
      * Where {@code senderShardId} last knew the avatar to be, or to be going. From the home shard, {@code regionId} 0
      * means offline; from a region it means unknown, which includes an avatar that is still on its way there.
-     *
-     * @param lastVersion if the home shard reports the avatar offline, the version of its last logout, and otherwise 0
-     * @param loginAgeMs the time since the home shard's replica last brought the avatar online, or {@link #NO_RECENT_LOGIN}
-     * @param loginSessionEpoch the epoch of the first session after that login, or 0. The home shard has no time for one that replaces it
      */
     @Tag(3)
-    record Located(
-            int senderShardId,
-            long avatarId,
-            int regionId,
-            long ownershipEpoch,
-            long lastVersion,
-            int loginAgeMs,
-            int loginSessionEpoch)
-            implements WorldNotice {
-        public static final int NO_RECENT_LOGIN = -1;
-
-        public Located(int senderShardId, long avatarId, int regionId, long ownershipEpoch) {
-            this(senderShardId, avatarId, regionId, ownershipEpoch, 0, NO_RECENT_LOGIN, 0);
-        }
-    }
+    record Located(int senderShardId, long avatarId, int regionId, long ownershipEpoch) implements WorldNotice {}
 
     @Tag(4)
     record LoginRefused(long avatarId, long sessionId) implements WorldNotice {}
@@ -105,20 +87,9 @@ public sealed interface WorldNotice {
 
     /**
      * A recent session of the avatar ended with {@code version} in {@code regionId}. It precedes the home shard's {@link Located}.
-     *
-     * @param ageMs the time since the home shard's leader applied the logout
-     * @param inherited whether it did so as a follower or in a replay, so that the logout can be older
      */
     @Tag(20)
-    record LoggedOut(long avatarId, int regionId, long version, int ageMs, boolean inherited) implements WorldNotice {
-        public LoggedOut(long avatarId, int regionId, long version) {
-            this(avatarId, regionId, version, 0, false);
-        }
-
-        public LoggedOut withAge(int newAgeMs, boolean newInherited) {
-            return new LoggedOut(avatarId, regionId, version, newAgeMs, newInherited);
-        }
-    }
+    record LoggedOut(long avatarId, int regionId, long version) implements WorldNotice {}
 
     /** Asks the gateway to repeat a login with {@code challenge}, if the client still awaits it. */
     @Tag(40)

@@ -62,10 +62,6 @@ public final class EntityCursor extends EntityRow {
         return peekEntity().itemId();
     }
 
-    @Override
-    public Roster getRoster() {
-        return peekEntity() instanceof Avatar avatar ? avatar.getRoster() : Roster.NONE;
-    }
 
     @Override
     public byte[] customState() {
