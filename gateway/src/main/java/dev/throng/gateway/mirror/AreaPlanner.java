@@ -135,7 +135,9 @@ final class AreaPlanner {
     }
 
     private List<Advertisement.Shard> listRegionsNear(BitSet viewerTiles) {
-        return grid.findRegionIds(viewerTiles.stream().mapToObj(Tiles::getOrigin).toList()).stream()
+        return grid
+                .findRegionIds(viewerTiles.stream().mapToObj(Tiles::getOrigin).toList())
+                .stream()
                 .map(regionId -> Objects.requireNonNull(directory.findShard(regionId)))
                 .toList();
     }

@@ -1,12 +1,12 @@
 package dev.throng.gateway.mirror;
 
-import org.agrona.collections.Int2ObjectHashMap;
 import dev.throng.gateway.stream.StreamRequest;
 import dev.throng.protocol.node.GatewayRequest;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.LongHashSet;
 

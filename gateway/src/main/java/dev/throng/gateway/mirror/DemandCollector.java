@@ -1,10 +1,10 @@
 package dev.throng.gateway.mirror;
 
 import dev.throng.gateway.stream.CellSet;
-import org.agrona.collections.LongHashSet;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.gateway.stream.StreamRequest;
 import dev.throng.protocol.node.GatewayRequest;
+import org.agrona.collections.LongHashSet;
 
 /**
  * One session thread's requests to the mirror. Each is a lease or is repeated until the mirror shows its effect. Renewals travel
@@ -32,7 +32,9 @@ public final class DemandCollector {
 
     /** Asks the region for the entity wherever it stands, for its arrival there, and for its retained departures from there. */
     public void addEntity(long entityId, int regionId) {
-        if (demand.entityIdsByRegionId.computeIfAbsent(regionId, _ -> new LongHashSet()).add(entityId)) {
+        if (demand.entityIdsByRegionId
+                .computeIfAbsent(regionId, _ -> new LongHashSet())
+                .add(entityId)) {
             RegionMirror region = mirror.findRegion(regionId);
             urgent |= region == null || !region.progress.filter().entityIds().contains(entityId);
         }

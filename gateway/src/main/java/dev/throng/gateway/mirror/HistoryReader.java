@@ -6,7 +6,6 @@ import dev.throng.gateway.stream.Step;
 import dev.throng.gateway.stream.StreamRequest;
 import dev.throng.gateway.stream.VersionRecord;
 import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.ShardIds;
 import org.jspecify.annotations.Nullable;
 

@@ -42,7 +42,8 @@ public final class LogoutTable {
         }
         RegionMirror region = regions.find(logout.regionId);
         RegionMirror.Progress progress = region == null ? RegionMirror.Progress.NONE : region.progress;
-        return progress.confirmedMs() < logout.reportedMs || !progress.filter().entityIds().contains(avatarId);
+        return progress.confirmedMs() < logout.reportedMs
+                || !progress.filter().entityIds().contains(avatarId);
     }
 
     void addLogout(EntityState state, long frameNumber, long runningNs) {

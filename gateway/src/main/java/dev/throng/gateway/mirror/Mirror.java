@@ -1,11 +1,10 @@
 package dev.throng.gateway.mirror;
 
-import java.util.Objects;
-import dev.throng.gateway.stream.CrowdCounts;
-import dev.throng.gateway.stream.RegionFrame;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
+import dev.throng.gateway.stream.CrowdCounts;
 import dev.throng.gateway.stream.PackedPosition;
+import dev.throng.gateway.stream.RegionFrame;
 import dev.throng.gateway.stream.StreamReply;
 import dev.throng.gateway.stream.StreamRequest;
 import dev.throng.protocol.game.Limits;
@@ -14,10 +13,10 @@ import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.RunningClock;
-import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.protocol.telemetry.StageRecorder;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -68,7 +67,8 @@ public final class Mirror {
     private final AtomicLong repairCount = new AtomicLong();
     private final Subscriptions subscriptions;
     private final AreaPlanner planner;
-    private volatile SpatialIndex index = Objects.requireNonNull(new IndexBuilder(new long[0], new CrowdCounts(), 0, false).runSteps());
+    private volatile SpatialIndex index =
+            Objects.requireNonNull(new IndexBuilder(new long[0], new CrowdCounts(), 0, false).runSteps());
     private @Nullable IndexBuilder indexBuilder;
     private long keyframeCount;
     private long tickTimeNs;
@@ -126,7 +126,9 @@ public final class Mirror {
     /** Returns when the frame of the entity's latest version was committed, or {@link #NEVER_MS} if that is not certain. Any thread may call it. */
     public long findCommitTimeMs(EntitySnapshot entity) {
         FrameRing ring = findRing(entity.base.regionId);
-        RegionFrame frame = ring == null || ring.layoutId != entity.base.layoutId ? null : ring.findFrame(entity.findFrameNumber(ring));
+        RegionFrame frame = ring == null || ring.layoutId != entity.base.layoutId
+                ? null
+                : ring.findFrame(entity.findFrameNumber(ring));
         return frame == null || !frame.live ? NEVER_MS : toMs(frame.publishTimeNs);
     }
 
@@ -287,7 +289,8 @@ public final class Mirror {
             sweepDueNs = nowNs + SWEEP_INTERVAL_NS;
             sweep(runningNs);
         }
-        indexBuilder = new IndexBuilder(writer.copyPositions(), writer.copyCrowd(), keyframeCount, index.keyframeCount != keyframeCount);
+        indexBuilder = new IndexBuilder(
+                writer.copyPositions(), writer.copyCrowd(), keyframeCount, index.keyframeCount != keyframeCount);
         planner.prepareCoverage();
         indexDueNs = TickPhase.findNextTimeNs(
                 tickTimeNs + INDEX_PHASE_NS, nowNs + INDEX_INTERVAL_TICKS * Limits.TICK_NS - Limits.TICK_NS / 2);

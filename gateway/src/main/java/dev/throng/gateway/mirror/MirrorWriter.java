@@ -1,16 +1,13 @@
 package dev.throng.gateway.mirror;
 
-import dev.throng.gateway.stream.StateEntries;
-import dev.throng.gateway.stream.StreamReply;
-import dev.throng.gateway.stream.CrowdCounts;
-import dev.throng.gateway.stream.CellSet;
-import java.util.List;
-import java.util.Objects;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
+import dev.throng.gateway.stream.CrowdCounts;
 import dev.throng.gateway.stream.EntityState;
 import dev.throng.gateway.stream.RegionFrame;
+import dev.throng.gateway.stream.StateEntries;
 import dev.throng.gateway.stream.Step;
+import dev.throng.gateway.stream.StreamReply;
 import dev.throng.gateway.stream.VersionRecord;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
@@ -18,6 +15,8 @@ import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.ShardIds;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntArrayList;
 
@@ -73,7 +72,12 @@ final class MirrorWriter {
     }
 
     /** Applies an update that continues the region, or a keyframe. {@code coveredSlots} and {@code frames} are the update's. */
-    void applyUpdate(RegionMirror region, long layoutId, StreamReply.Update update, BitSet coveredSlots, List<RegionFrame> frames) {
+    void applyUpdate(
+            RegionMirror region,
+            long layoutId,
+            StreamReply.Update update,
+            BitSet coveredSlots,
+            List<RegionFrame> frames) {
         if (update.kind() == StreamReply.Kind.KEYFRAME) {
             applyKeyframe(region, layoutId, update, frames);
         } else {
@@ -162,7 +166,8 @@ final class MirrorWriter {
         return target != null && target.demandTimesNsById.containsKey(entity.id) ? MAX_TRANSIT_NS : RETIREMENT_DELAY_NS;
     }
 
-    private void applyKeyframe(RegionMirror region, long layoutId, StreamReply.Update update, List<RegionFrame> history) {
+    private void applyKeyframe(
+            RegionMirror region, long layoutId, StreamReply.Update update, List<RegionFrame> history) {
         FrameRing ring = region.ring;
         if (ring == null || ring.layoutId != layoutId) {
             ring = new FrameRing(layoutId, update.frameNumber());
@@ -175,7 +180,8 @@ final class MirrorWriter {
         region.handlesBySlot = new int[previousHandles.length];
         applyStates(region, layoutId, update);
         for (int handle : previousHandles) {
-            if (EntityRows.isLive(EntityRows.getHead(table.getRows(), handle)) && !isBound(region, handle, readAttributes(handle))) {
+            if (EntityRows.isLive(EntityRows.getHead(table.getRows(), handle))
+                    && !isBound(region, handle, readAttributes(handle))) {
                 markUnknown(handle);
             }
         }
@@ -203,7 +209,8 @@ final class MirrorWriter {
                 update.states(),
                 region.regionId,
                 layoutId,
-                (state, ageInFrames) -> applyStateEntry(region, state, update.frameNumber() - ageInFrames, ageInFrames * Limits.TICK_NS));
+                (state, ageInFrames) -> applyStateEntry(
+                        region, state, update.frameNumber() - ageInFrames, ageInFrames * Limits.TICK_NS));
     }
 
     /** Stops following the entities outside {@code remainingSlots}, so that no view takes them for unchanged. */
@@ -274,9 +281,8 @@ final class MirrorWriter {
             applyState(region, record.state, getStatus(record.state), frame.frameNumber, 0, hasEvents);
         } else if (handle != EntityTable.NO_HANDLE) {
             byte[] events = record.copySharedEvents();
-            int eventsNumber = events == null
-                    ? RecentEvents.NO_NUMBER
-                    : table.recentEvents.addEntry(record.step, events);
+            int eventsNumber =
+                    events == null ? RecentEvents.NO_NUMBER : table.recentEvents.addEntry(record.step, events);
             EntityRows.applyStep(
                     table.getRows(),
                     table.getHeadHistory(),

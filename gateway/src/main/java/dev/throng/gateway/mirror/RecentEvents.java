@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecentEvents {
     /** {@code events} has the end of a {@link dev.throng.gateway.stream.VersionRecord}, from the event count on. */
-    public record Entry(
-            int number, int step, byte[] events) {}
+    public record Entry(int number, int step, byte[] events) {}
 
     static final int NO_NUMBER = 0;
     static final int NUMBER_BITS = 30;

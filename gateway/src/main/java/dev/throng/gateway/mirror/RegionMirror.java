@@ -2,9 +2,9 @@ package dev.throng.gateway.mirror;
 
 import dev.throng.gateway.stream.CrowdCounts;
 import dev.throng.gateway.stream.StreamFilter;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.agrona.collections.Long2LongHashMap;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The mirror's part of one subscribed region. The mirror's thread writes, and any thread may use the public members. */
@@ -18,7 +18,8 @@ public final class RegionMirror {
      * @param filter the rows have every entity of the region that matches it, and the retained departures of its identifiers
      */
     public record Progress(long frameNumber, long tickMs, long freshMs, long confirmedMs, StreamFilter filter) {
-        public static final Progress NONE = new Progress(-1, Mirror.NEVER_MS, Mirror.NEVER_MS, Mirror.NEVER_MS, StreamFilter.NONE);
+        public static final Progress NONE =
+                new Progress(-1, Mirror.NEVER_MS, Mirror.NEVER_MS, Mirror.NEVER_MS, StreamFilter.NONE);
     }
 
     public final int regionId;

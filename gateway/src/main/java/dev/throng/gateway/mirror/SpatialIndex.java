@@ -2,8 +2,6 @@ package dev.throng.gateway.mirror;
 
 import dev.throng.gateway.stream.CrowdCounts;
 import dev.throng.gateway.stream.PackedPosition;
-import org.agrona.collections.Int2IntCounterMap;
-import org.agrona.collections.IntArrayList;
 
 /** The mirror's positions at one moment, from which all views select and count. It is immutable, and has each entity once. */
 public final class SpatialIndex {
@@ -25,7 +23,13 @@ public final class SpatialIndex {
     private final long[] positionsByHandle;
 
     SpatialIndex(
-            long[] positionsByHandle, PointRows avatars, PointRows objects, int[] performerHandles, CrowdCounts crowd, long keyframeCount, boolean followsKeyframe) {
+            long[] positionsByHandle,
+            PointRows avatars,
+            PointRows objects,
+            int[] performerHandles,
+            CrowdCounts crowd,
+            long keyframeCount,
+            boolean followsKeyframe) {
         this.positionsByHandle = positionsByHandle;
         this.avatars = avatars;
         this.objects = objects;

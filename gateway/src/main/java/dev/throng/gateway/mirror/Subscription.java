@@ -1,16 +1,15 @@
 package dev.throng.gateway.mirror;
 
-import java.util.ArrayList;
-import dev.throng.gateway.stream.CellSet;
-import dev.throng.gateway.stream.StreamFilter;
-import java.util.BitSet;
 import dev.throng.gateway.metrics.Counter;
+import dev.throng.gateway.stream.CellSet;
 import dev.throng.gateway.stream.RegionFrame;
+import dev.throng.gateway.stream.StreamFilter;
 import dev.throng.gateway.stream.StreamReply;
 import dev.throng.gateway.stream.StreamRequest;
 import dev.throng.protocol.telemetry.Stage;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -151,7 +150,8 @@ final class Subscription {
                 filters.getVersion(),
                 filters.getEncodedFilter()));
         requestDueNs = Long.MAX_VALUE;
-        scheduleRequest(nowNs + (answered && !fetching && !filters.isInFlight() ? RENEWAL_INTERVAL_NS : RETRY_INTERVAL_NS));
+        scheduleRequest(
+                nowNs + (answered && !fetching && !filters.isInFlight() ? RENEWAL_INTERVAL_NS : RETRY_INTERVAL_NS));
     }
 
     private void onTick(StreamReply.Tick tick) {
@@ -208,7 +208,16 @@ final class Subscription {
         BitSet coveredSlots = BitSet.valueOf(update.coveredSlots());
         coveredSlots = coveredSlots.equals(region.coveredSlots) ? region.coveredSlots : coveredSlots;
         boolean keyframe = update.kind() == StreamReply.Kind.KEYFRAME;
-        mirror.writer.applyUpdate(region, layoutId, update, coveredSlots, createFrames(layoutId, update.kind() == StreamReply.Kind.NEXT, keyframe ? null : coveredSlots, update.frames()));
+        mirror.writer.applyUpdate(
+                region,
+                layoutId,
+                update,
+                coveredSlots,
+                createFrames(
+                        layoutId,
+                        update.kind() == StreamReply.Kind.NEXT,
+                        keyframe ? null : coveredSlots,
+                        update.frames()));
         if (update.kind() != StreamReply.Kind.NEXT || !update.frames().isEmpty()) {
             region.appliedNs = mirror.nanoTime();
         }
@@ -232,11 +241,14 @@ final class Subscription {
         }
     }
 
-    private List<RegionFrame> createFrames(long layoutId, boolean live, @Nullable BitSet coveredSlots, List<StreamReply.TimedFrame> frames) {
+    private List<RegionFrame> createFrames(
+            long layoutId, boolean live, @Nullable BitSet coveredSlots, List<StreamReply.TimedFrame> frames) {
         long nowNs = mirror.nanoTime();
         List<RegionFrame> created = new ArrayList<>(frames.size());
         for (StreamReply.TimedFrame frame : frames) {
-            long timeNs = leaderClock.isMeasured() ? Math.min(nowNs, frame.publishTimeNs() + leaderClock.getUnbiasedOffsetNs()) : nowNs;
+            long timeNs = leaderClock.isMeasured()
+                    ? Math.min(nowNs, frame.publishTimeNs() + leaderClock.getUnbiasedOffsetNs())
+                    : nowNs;
             created.add(new RegionFrame(region.regionId, layoutId, timeNs, live, coveredSlots, frame.bytes()));
         }
         return created;

@@ -1,8 +1,5 @@
 package dev.throng.gateway.mirror;
 
-import java.util.PriorityQueue;
-import java.util.Comparator;
-import java.util.Collection;
 import dev.throng.gateway.stream.StreamReply;
 import dev.throng.gateway.stream.StreamRequest;
 import dev.throng.protocol.node.Advertisement;
@@ -10,9 +7,12 @@ import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.ShardIds;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,8 @@ final class Subscriptions {
     private final Map<Integer, Subscription> byRegionId = new LinkedHashMap<>();
 
     /** An element is obsolete once its subscription has another due time. */
-    private final PriorityQueue<ScheduledRequest> schedule = new PriorityQueue<>(Comparator.comparingLong(ScheduledRequest::dueNs));
+    private final PriorityQueue<ScheduledRequest> schedule =
+            new PriorityQueue<>(Comparator.comparingLong(ScheduledRequest::dueNs));
 
     Subscriptions(NodeEnvironment environment, Directory directory, Mirror mirror) {
         this.environment = environment;

@@ -1,8 +1,8 @@
 package dev.throng.gateway.stream;
 
-import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Rectangle;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -147,8 +147,8 @@ public final class CellSet {
                     toBlockIndex(area.maxX()) + 1,
                     toBlockIndex(area.maxY()) + 1);
             if ((blocks.maxX() - blocks.minX()) * (blocks.maxY() - blocks.minY()) > masksByBlock.size()) {
-                masksByBlock.forEachLong((block, mask) ->
-                        clipped.addCells(block, blocks.contains(getColumn((int) block), getRow((int) block)) ? mask : 0));
+                masksByBlock.forEachLong((block, mask) -> clipped.addCells(
+                        block, blocks.contains(getColumn((int) block), getRow((int) block)) ? mask : 0));
                 continue;
             }
             for (int row = blocks.minY(); row < blocks.maxY(); row++) {
@@ -175,7 +175,9 @@ public final class CellSet {
     static CellSet read(ByteReader reader) {
         var cells = new CellSet();
         for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-            cells.addCells(reader.readBounded(Integer.MAX_VALUE), reader.readPacked(Integer.BYTES) | reader.readPacked(Integer.BYTES) << Integer.SIZE);
+            cells.addCells(
+                    reader.readBounded(Integer.MAX_VALUE),
+                    reader.readPacked(Integer.BYTES) | reader.readPacked(Integer.BYTES) << Integer.SIZE);
         }
         return cells;
     }

@@ -1,10 +1,10 @@
 package dev.throng.gateway.stream;
 
-import org.agrona.collections.IntArrayList;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Ids;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.IntHashSet;
 
 /** Tracks the cell of each slot and the region's crowd, once for all subscribers. Only a leader has one. */

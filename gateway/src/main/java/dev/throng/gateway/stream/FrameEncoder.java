@@ -72,9 +72,7 @@ final class FrameEncoder {
         }
         slots.storeStep(slot, entity);
         int step = Step.encode(dx, dy, dz, entity.heading());
-        if (inputCount >= 1
-                && inputCount <= Step.MAX_INPUT_COUNT
-                && events.isEmpty()) {
+        if (inputCount >= 1 && inputCount <= Step.MAX_INPUT_COUNT && events.isEmpty()) {
             return step | (int) inputCount;
         }
         VersionRecord.writeStep(records, entity, step, inputCount);

@@ -1,9 +1,9 @@
 package dev.throng.gateway.stream;
 
-import java.util.function.Function;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** The recent frames of one region replica, without a gap. */
 final class FrameLog {

@@ -1,13 +1,13 @@
 package dev.throng.gateway.stream;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One committed tick of a region, or the part of it that a gateway has asked for. It is immutable, and gives the version of any slot
@@ -49,7 +49,12 @@ public final class RegionFrame {
     private final int wordsOffset;
 
     public RegionFrame(
-            int regionId, long layoutId, long publishTimeNs, boolean live, @Nullable BitSet coveredSlots, byte[] bytes) {
+            int regionId,
+            long layoutId,
+            long publishTimeNs,
+            boolean live,
+            @Nullable BitSet coveredSlots,
+            byte[] bytes) {
         this.coveredSlots = coveredSlots;
         this.live = live;
         this.regionId = regionId;

@@ -1,17 +1,17 @@
 package dev.throng.gateway.stream;
 
-import java.util.BitSet;
-import org.agrona.collections.Int2IntCounterMap;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.RegionStreams;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /** The stream of one region replica: it retains every frame, and serves gateways while the replica leads. */
@@ -113,7 +113,8 @@ final class RegionStream implements RegionStreams.Stream {
         for (int index = remainingChunks.nextIndex(); index < chunks.size(); index++) {
             // A snapshot has no times, so each frame gets the latest that is possible.
             long timeNs = publisher.nanoTime() - (chunks.size() - 1 - index) * Limits.TICK_NS;
-            log.appendFrame(new RegionFrame(regionId, slots.layoutId, timeNs, false, null, chunks.get(index)), runningNs);
+            log.appendFrame(
+                    new RegionFrame(regionId, slots.layoutId, timeNs, false, null, chunks.get(index)), runningNs);
         }
     }
 
@@ -137,7 +138,10 @@ final class RegionStream implements RegionStreams.Stream {
                                 slots.layoutId,
                                 frameNumber - log.size() + 1,
                                 log.listNewestFrames(
-                                        fetch.firstFrameNumber(), fetch.lastFrameNumber(), MAX_REPLY_FRAME_BYTES, frame -> frame.bytes)));
+                                        fetch.firstFrameNumber(),
+                                        fetch.lastFrameNumber(),
+                                        MAX_REPLY_FRAME_BYTES,
+                                        frame -> frame.bytes)));
         }
     }
 
@@ -145,7 +149,9 @@ final class RegionStream implements RegionStreams.Stream {
         long leaseNs = TimeUnit.MILLISECONDS.toNanos(StreamRequest.LEASE_MS);
         subscribersByNodeId.values().removeIf(subscriber -> runningNs - subscriber.renewedNs > leaseNs);
         subscriberCountsByBlock.clear();
-        subscribersByNodeId.values().forEach(subscriber -> subscriber.getCells().forEachBlock(subscriberCountsByBlock::incrementAndGet));
+        subscribersByNodeId
+                .values()
+                .forEach(subscriber -> subscriber.getCells().forEachBlock(subscriberCountsByBlock::incrementAndGet));
         if (entities.isEmpty()) {
             log.expireFrames(runningNs);
         }
@@ -162,7 +168,10 @@ final class RegionStream implements RegionStreams.Stream {
         var part = new StreamReply.TimedFrame(publishTimeNs, publisher.cutter.cutFrame(frame, subscriber.coveredSlots));
         publisher.sendReply(
                 subscriber.nodeId,
-                new StreamReply.Tick(regionId, slots.layoutId, createUpdate(subscriber, StreamReply.Kind.NEXT, List.of(part), states, crowdCounts)));
+                new StreamReply.Tick(
+                        regionId,
+                        slots.layoutId,
+                        createUpdate(subscriber, StreamReply.Kind.NEXT, List.of(part), states, crowdCounts)));
     }
 
     private void onSubscribe(int nodeId, StreamRequest.Subscribe request) {
@@ -171,7 +180,8 @@ final class RegionStream implements RegionStreams.Stream {
         if (subscriber != null && subscriber.attemptId == request.attemptId()) {
             subscriber.renewedNs = publisher.runningClock.nanoTime();
             subscriber.setFilter(request.filterVersion(), request.filter(), log);
-            update = createUpdate(subscriber, StreamReply.Kind.NEXT, List.of(), subscriber.takeStates(frameNumber), NO_BYTES);
+            update = createUpdate(
+                    subscriber, StreamReply.Kind.NEXT, List.of(), subscriber.takeStates(frameNumber), NO_BYTES);
         } else if (request.layoutId() == slots.layoutId && request.frameNumber() > frameNumber) {
             // The gateway repeats its request until this replica has applied that frame.
             return;
@@ -179,12 +189,16 @@ final class RegionStream implements RegionStreams.Stream {
             update = startAttempt(nodeId, request);
         }
         publisher.sendReply(
-                nodeId, new StreamReply.Subscribed(regionId, slots.layoutId, request.requestTimeNs(), publisher.nanoTime(), update));
+                nodeId,
+                new StreamReply.Subscribed(
+                        regionId, slots.layoutId, request.requestTimeNs(), publisher.nanoTime(), update));
     }
 
     private StreamReply.Update startAttempt(int nodeId, StreamRequest.Subscribe request) {
         long missingCount = frameNumber - request.frameNumber();
-        if (request.frameNumber() >= 0 && request.layoutId() == slots.layoutId && missingCount <= Math.min(log.size(), MAX_CATCH_UP_FRAME_COUNT)) {
+        if (request.frameNumber() >= 0
+                && request.layoutId() == slots.layoutId
+                && missingCount <= Math.min(log.size(), MAX_CATCH_UP_FRAME_COUNT)) {
             StreamReply.Update update = addSubscriber(nodeId, request, StreamReply.Kind.CATCH_UP, missingCount);
             if (update.frames().size() == missingCount) {
                 return update;
@@ -194,24 +208,33 @@ final class RegionStream implements RegionStreams.Stream {
     }
 
     /** Returns the subscriber's first update, with up to {@code frameCount} of the newest frames. */
-    private StreamReply.Update addSubscriber(int nodeId, StreamRequest.Subscribe request, StreamReply.Kind kind, long frameCount) {
+    private StreamReply.Update addSubscriber(
+            int nodeId, StreamRequest.Subscribe request, StreamReply.Kind kind, long frameCount) {
         tracker = tracker == null ? new CellTracker(slots) : tracker;
         byte[] crowdCounts = tracker.crowd.encode();
         boolean keyframe = kind == StreamReply.Kind.KEYFRAME;
         BitSet coveredSlots = keyframe ? new BitSet() : BitSet.valueOf(request.coveredSlots());
         // An attempt whose lease has expired starts again, and its updates must not seem to continue the earlier ones.
-        var subscriber = new Subscriber(nodeId, request.attemptId(), publisher.createSequence(), coveredSlots, slots, tracker);
+        var subscriber =
+                new Subscriber(nodeId, request.attemptId(), publisher.createSequence(), coveredSlots, slots, tracker);
         subscribersByNodeId.put(nodeId, subscriber);
         subscriber.renewedNs = publisher.runningClock.nanoTime();
         subscriber.setFilter(request.filterVersion(), request.filter(), log);
         byte[] states = subscriber.takeStates(frameNumber);
         List<StreamReply.TimedFrame> frames = log.listNewestFrames(
-                frameNumber - frameCount + 1, frameNumber, MAX_REPLY_FRAME_BYTES, frame -> keyframe ? frame.bytes : publisher.cutter.cutFrame(frame, coveredSlots));
+                frameNumber - frameCount + 1,
+                frameNumber,
+                MAX_REPLY_FRAME_BYTES,
+                frame -> keyframe ? frame.bytes : publisher.cutter.cutFrame(frame, coveredSlots));
         return createUpdate(subscriber, kind, frames, states, crowdCounts);
     }
 
     private StreamReply.Update createUpdate(
-            Subscriber subscriber, StreamReply.Kind kind, List<StreamReply.TimedFrame> frames, byte[] states, byte[] crowdCounts) {
+            Subscriber subscriber,
+            StreamReply.Kind kind,
+            List<StreamReply.TimedFrame> frames,
+            byte[] states,
+            byte[] crowdCounts) {
         return new StreamReply.Update(
                 subscriber.attemptId,
                 subscriber.takeSequence(),

@@ -26,7 +26,14 @@ public sealed interface StreamRequest {
      */
     @Tag(1)
     record Subscribe(
-            int regionId, long attemptId, long requestTimeNs, long layoutId, long frameNumber, byte[] coveredSlots, long filterVersion, byte[] filter)
+            int regionId,
+            long attemptId,
+            long requestTimeNs,
+            long layoutId,
+            long frameNumber,
+            byte[] coveredSlots,
+            long filterVersion,
+            byte[] filter)
             implements StreamRequest {}
 
     @Tag(2)

@@ -42,7 +42,8 @@ final class Subscriber {
     private long sequence;
 
     /** The gateway has the latest version of each of {@code coveredSlots} once it has applied the frames of the first update. */
-    Subscriber(int nodeId, long attemptId, long firstSequence, BitSet coveredSlots, SlotTable slots, CellTracker tracker) {
+    Subscriber(
+            int nodeId, long attemptId, long firstSequence, BitSet coveredSlots, SlotTable slots, CellTracker tracker) {
         this.nodeId = nodeId;
         this.attemptId = attemptId;
         this.coveredSlots = coveredSlots;

@@ -39,14 +39,12 @@ public final class VersionRecord {
     /** For an entity's first version in a region, where the previous one is. The shard is 0 for a new object. */
     public @Nullable FrameReference source;
 
-
     /** If it is null, the version is {@link #step}. */
     public @Nullable EntityState state;
 
     public int step;
 
-    static void writeState(
-            ByteWriter writer, PublishedEntity entity, long inputCount, boolean first) {
+    static void writeState(ByteWriter writer, PublishedEntity entity, long inputCount, boolean first) {
         writer.writeByte(STATE | (first ? FIRST : 0));
         writer.writeVarint(inputCount);
         if (first) {
@@ -58,8 +56,7 @@ public final class VersionRecord {
         writeEvents(writer, entity.events());
     }
 
-    static void writeStep(
-            ByteWriter writer, PublishedEntity entity, int step, long inputCount) {
+    static void writeStep(ByteWriter writer, PublishedEntity entity, int step, long inputCount) {
         writer.writeByte(0);
         writer.writeVarint(inputCount);
         writer.writePacked(step, Integer.BYTES);

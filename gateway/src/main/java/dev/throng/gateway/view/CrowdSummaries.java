@@ -1,7 +1,7 @@
 package dev.throng.gateway.view;
 
-import dev.throng.gateway.stream.CrowdCounts;
 import dev.throng.gateway.mirror.SpatialIndex;
+import dev.throng.gateway.stream.CrowdCounts;
 import dev.throng.gateway.stream.PackedPosition;
 import dev.throng.protocol.client.ViewFormat;
 import dev.throng.protocol.codec.ByteWriter;

@@ -183,14 +183,24 @@ final class FirstTierSender {
             if (entity.status != EntityStatus.LIVE || !isClaimedStranger(index)) {
                 setRegion(index, entity.getNextShardId());
             }
-            if (context.regions.mayLackArrival(entity)) {
-                flagEntry(index, FirstTierList.BEHIND);
-            }
             continueEntry(index, handle, nowMs);
+            checkCoverage(index);
         }
         hasUnresolvedEntry |= list.getHandle(index) == EntityTable.NO_HANDLE;
         if (list.getSentVersion(index) == sentVersion) {
             context.entries.writeHeader(ViewFormat.UNCHANGED);
+        }
+    }
+
+    /** A region's progress dates an entry only if that region delivers the entity's next version. */
+    private void checkCoverage(int index) {
+        boolean lastVersion =
+                entity.status == EntityStatus.GONE && (int) entity.version - list.getSentVersion(index) >= 0;
+        if (!lastVersion
+                && !list.hasFlag(index, FirstTierList.BEHIND | FirstTierList.ENDED)
+                && !context.regions.isCoveredBy(entity, list.getRegionId(index))) {
+            demandRegion(index);
+            flagEntry(index, FirstTierList.BEHIND);
         }
     }
 
@@ -430,12 +440,12 @@ final class FirstTierSender {
 
     /** The region of an older version than the client's says nothing about its next one, and neither does a home shard. */
     private void setRegion(int index, int regionId) {
-        if (!ShardIds.isHome(regionId) && (int) entity.version - list.getSentVersion(index) >= 0) {
+        boolean current = !ShardIds.isHome(regionId) && (int) entity.version - list.getSentVersion(index) >= 0;
+        if (current) {
             list.setFlag(index, FirstTierList.CLAIMED_REGION, false);
             list.setRegionId(index, regionId);
         }
-        if (entity.status == EntityStatus.IN_TRANSIT && regionId == entity.getNextShardId() && regionId == list.getRegionId(index)
-                && !list.hasFlag(index, FirstTierList.CLAIMED_REGION)) {
+        if (entity.status == EntityStatus.IN_TRANSIT && current) {
             context.regions.followEntity(entity);
         } else if (entity.status != EntityStatus.LIVE) {
             demandRegion(index);

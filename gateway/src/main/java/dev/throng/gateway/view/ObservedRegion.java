@@ -1,8 +1,8 @@
 package dev.throng.gateway.view;
 
-import dev.throng.gateway.stream.StreamFilter;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.mirror.RegionMirror;
+import dev.throng.gateway.stream.StreamFilter;
 import java.util.ArrayList;
 import java.util.List;
 

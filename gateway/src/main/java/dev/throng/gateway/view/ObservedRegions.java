@@ -1,17 +1,17 @@
 package dev.throng.gateway.view;
 
-import java.util.function.Consumer;
 import dev.throng.gateway.mirror.DemandCollector;
-import dev.throng.gateway.mirror.EntityStatus;
-import dev.throng.gateway.stream.CellSet;
 import dev.throng.gateway.mirror.EntitySnapshot;
+import dev.throng.gateway.mirror.EntityStatus;
 import dev.throng.gateway.mirror.Mirror;
 import dev.throng.gateway.mirror.RegionMirror;
+import dev.throng.gateway.stream.CellSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Copies the regions' progress at the start of a poll, so that it never claims more than the rows that views read afterwards. */
@@ -48,20 +48,23 @@ final class ObservedRegions {
     /** Returns whether the entity may enter a first tier without a stale mark. */
     boolean isFresh(EntitySnapshot entity, long nowMs) {
         return entity.isInWorld()
-                && !mayLackArrival(entity)
+                && isCoveredBy(entity, entity.getNextShardId())
                 && nowMs - getRegion(entity.getNextShardId()).freshMs < ObservedRegion.STALENESS_TIMEOUT_MS;
     }
 
     /**
-     * Returns whether the entity's handoff can have ended without the mirror's knowledge: the target has had a later tick, and has not
-     * confirmed that it covers the entity. The target's progress then says nothing about the entity.
+     * Returns whether the mirror has the region's versions of the entity, as far as the region's progress goes. That is in doubt after a
+     * handoff, once the target has had a later tick without the arrival, until it confirms the identifier.
      */
-    boolean mayLackArrival(EntitySnapshot entity) {
-        if (entity.status != EntityStatus.IN_TRANSIT) {
-            return false;
+    boolean isCoveredBy(EntitySnapshot entity, int regionId) {
+        if (entity.status == EntityStatus.LIVE && entity.base.regionId == regionId) {
+            return true;
         }
-        ObservedRegion target = getRegion(entity.getNextShardId());
-        return !target.filter.entityIds().contains(entity.base.id) && isArrivalOverdue(entity, target);
+        ObservedRegion region = getRegion(regionId);
+        return region.filter.entityIds().contains(entity.base.id)
+                || (entity.status == EntityStatus.IN_TRANSIT
+                        && entity.base.targetShardId == regionId
+                        && !isArrivalOverdue(entity, region));
     }
 
     /** Asks for the next versions of an entity that is in the world, by identifier unless the gateway's cells will deliver them. */

@@ -1,6 +1,5 @@
 package dev.throng.gateway.view;
 
-import org.agrona.collections.IntHashSet;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.mirror.Mirror;
@@ -10,6 +9,7 @@ import dev.throng.protocol.node.RunningClock;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.agrona.collections.IntHashSet;
 
 /**
  * The views of one session thread. {@link ObservedRegions} tells the views that a region has advanced, the {@link SendScheduler}

@@ -29,8 +29,10 @@ class PointRowsTest {
             int radius = random.nextInt(Math.min(size, MAX_RADIUS) + 1);
             var keys = new long[positions.length];
 
-            int count = new IndexBuilder(positions, new CrowdCounts(), 0, false).runSteps()
-                    .objects.collectWithin(PackedPosition.getX(centre), PackedPosition.getY(centre), radius, keys);
+            int count = new IndexBuilder(positions, new CrowdCounts(), 0, false)
+                    .runSteps()
+                    .objects
+                    .collectWithin(PackedPosition.getX(centre), PackedPosition.getY(centre), radius, keys);
 
             int[] expected = IntStream.range(1, positions.length)
                     .filter(handle -> PackedPosition.isWithin(positions[handle], centre, radius))

@@ -44,7 +44,8 @@ class CellSetTest {
             CellSet clipped = cells.clipToAreas(List.of(area));
 
             assertThat(clipped.subtract(cells).isEmpty()).isTrue();
-            assertThat(StreamFilter.decode(new StreamFilter(clipped, new LongHashSet()).encode()).cells())
+            assertThat(StreamFilter.decode(new StreamFilter(clipped, new LongHashSet()).encode())
+                            .cells())
                     .isEqualTo(clipped);
             for (int index = 0; index < 300; index++) {
                 long point = pickPosition(100_000);

@@ -36,7 +36,10 @@ class RegionStreamTest {
 
         subscribe();
 
-        assertThat(((StreamReply.Subscribed) replies.getLast()).update().timing().publishTimeNs())
+        assertThat(((StreamReply.Subscribed) replies.getLast())
+                        .update()
+                        .timing()
+                        .publishTimeNs())
                 .isLessThanOrEqualTo(nowNs - SECOND_NS);
     }
 
@@ -73,6 +76,9 @@ class RegionStreamTest {
 
     private void subscribe() {
         publisher.onMessage(
-                2, Service.STREAM, StreamRequest.CODEC.encode(new StreamRequest.Subscribe(REGION_ID, 1, 0, 0, -1, new byte[0], 1, StreamFilter.NONE.encode())));
+                2,
+                Service.STREAM,
+                StreamRequest.CODEC.encode(new StreamRequest.Subscribe(
+                        REGION_ID, 1, 0, 0, -1, new byte[0], 1, StreamFilter.NONE.encode())));
     }
 }

@@ -30,8 +30,7 @@ class LargeRegionTest {
     @BeforeEach
     void addIdleEntities() {
         var customState = new byte[Limits.MAX_CUSTOM_BYTES];
-        for (FakeEntity entity :
-                world.addCrowd(IDLE_ENTITY_COUNT, new Rectangle(6_000, 6_000, 7_000, 7_000))) {
+        for (FakeEntity entity : world.addCrowd(IDLE_ENTITY_COUNT, new Rectangle(6_000, 6_000, 7_000, 7_000))) {
             entity.idle = true;
             entity.customState = customState;
         }

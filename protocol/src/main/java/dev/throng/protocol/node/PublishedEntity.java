@@ -1,7 +1,6 @@
 package dev.throng.protocol.node;
 
 import dev.throng.protocol.game.EntityEvent;
-import dev.throng.protocol.game.Roster;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

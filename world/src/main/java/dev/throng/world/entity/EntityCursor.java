@@ -1,7 +1,6 @@
 package dev.throng.world.entity;
 
 import dev.throng.protocol.game.EntityEvent;
-import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.FrameReference;
 import java.util.List;
 import java.util.Objects;
@@ -61,7 +60,6 @@ public final class EntityCursor extends EntityRow {
     public long itemId() {
         return peekEntity().itemId();
     }
-
 
     @Override
     public byte[] customState() {
