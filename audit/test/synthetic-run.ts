@@ -238,6 +238,7 @@ function createAttached(
     openTrades: [],
     recentResults: [],
     customState: "",
+    roles: [],
   };
   return { type: "received", message: { type: "Attached", sessionEpoch, state } };
 }

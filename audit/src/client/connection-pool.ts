@@ -211,7 +211,7 @@ export class ConnectionPool {
     if (!this.connections.has(connection)) return;
     const endsSession =
       connection === this.active
-        ? code >= CloseCode.LOGGED_OUT && code <= CloseCode.RATE_LIMITED
+        ? code >= CloseCode.LOGGED_OUT && code <= CloseCode.BANNED && code !== CloseCode.UNAVAILABLE
         : this.connections.size === 1 && (code === CloseCode.UNAUTHORIZED || code === CloseCode.UNSUPPORTED_VERSION);
     this.closeConnection(connection);
     this.standbysDueMs = Math.max(this.standbysDueMs, this.getTimeMs() + this.random.nextInteger(1000, 3000));

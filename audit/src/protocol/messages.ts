@@ -35,6 +35,7 @@ export const CloseCode = {
   UNSUPPORTED_VERSION: 4006,
   RATE_LIMITED: 4007,
   UNAVAILABLE: 4008,
+  BANNED: 4009,
 } as const;
 
 const status = createEnum([
@@ -55,6 +56,8 @@ const status = createEnum([
   "ALREADY_IN_GROUP",
   "NOT_INVITED",
   "REJECTED_BY_RULES",
+  "FORBIDDEN",
+  "RATE_LIMITED",
 ]);
 const ints = createArray(int);
 const position = createStruct({ x: int, y: int, z: int });
@@ -72,6 +75,23 @@ const avatarState = createStruct({
   openTrades: createArray(trade),
   recentResults: createArray(createStruct({ sequence: int, status })),
   customState: bytes,
+  roles: createArray(string),
+});
+
+const accessArea = createStruct({
+  name: string,
+  minX: int,
+  minY: int,
+  maxX: int,
+  maxY: int,
+  wall: bool,
+  requiredRoles: createArray(string),
+  forbiddenActions: createArray(
+    createEnum(["CHAT", "EMOTE", "PUSH", "TRADE", "DROP", "PICKUP", "INVITE", "CUSTOM", "TELEPORT"]),
+  ),
+  exemptRoles: createArray(string),
+  floorZ: int,
+  ceilingZ: int,
 });
 
 export const action = createUnion({
@@ -107,6 +127,8 @@ export const entityEvent = createUnion({
   Invited: [11, { groupId: int, inviterId: int }],
   GroupChanged: [12, { roster }],
   SessionStarted: [13, { sessionEpoch: int }],
+  RolesChanged: [160, { roles: createArray(string) }],
+  Kicked: [161, { banned: bool, reason: string }],
 });
 
 const input = createStruct({
@@ -159,6 +181,7 @@ export const gatewayMessage = createUnion({
   GroupPosition: [100, { cursor: groupCursor, gap: bool }],
   GroupChat: [101, { groupId: int, sequence: int, speakerId: int, inputSequence: int, text: string }],
   GroupEnded: [102, { groupId: int, gap: bool }],
+  AccessAreas: [160, { settingsVersion: int, areas: createArray(accessArea) }],
 });
 
 export type Status = Decoded<typeof status>;

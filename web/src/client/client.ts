@@ -1,3 +1,4 @@
+import type { AccessArea } from "./access.js";
 import type { AvatarState, Input } from "./game.js";
 import { MAX_AVATAR_ID, MAX_PIN_COUNT, MAX_VOICE_BYTES, requireRange, TICK_MS } from "./limits.js";
 import { type ClientListener, ListenerSet } from "./listener.js";
@@ -72,6 +73,10 @@ export class ThrongClient {
     return this.session.avatar?.state;
   }
 
+  getAccessAreas(): readonly AccessArea[] {
+    return this.session.access.areas;
+  }
+
   getEntities(): Iterable<EntityView> {
     return this.session.view?.getEntities() ?? [];
   }
@@ -82,7 +87,7 @@ export class ThrongClient {
 
   /** Returns the own avatar's committed pose plus its unacknowledged inputs, or undefined before login. */
   getPredictedPose(): Pose | undefined {
-    return this.session.avatar?.predictPose();
+    return this.session.avatar?.predictPose(this.getAccessAreas());
   }
 
   /** Returns the pose to draw now: interpolated between updates, and predicted for the own avatar. */
@@ -108,6 +113,6 @@ export class ThrongClient {
 
   private getTarget(entity: EntityView): Pose {
     const { avatar } = this.session;
-    return entity.id === avatar?.state.avatarId ? avatar.predictPose() : entity;
+    return entity.id === avatar?.state.avatarId ? avatar.predictPose(this.getAccessAreas()) : entity;
   }
 }

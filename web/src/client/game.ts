@@ -63,6 +63,8 @@ const actionStatusCodec = enumOf([
   "ALREADY_IN_GROUP",
   "NOT_INVITED",
   "REJECTED_BY_RULES",
+  "FORBIDDEN",
+  "RATE_LIMITED",
 ]);
 /** The outcome of an action. All but `PENDING` are final. */
 export type ActionStatus = Decoded<typeof actionStatusCodec>;
@@ -106,6 +108,8 @@ export const entityEventCodec = unionOf("EntityEvent", {
   Invited: [11, { groupId: long, inviterId: long }],
   GroupChanged: [12, { roster: rosterCodec }],
   SessionStarted: [13, { sessionEpoch: long }],
+  RolesChanged: [160, { roles: listOf(string()) }],
+  Kicked: [161, { banned: boolean, reason: string() }],
 });
 /** Something that happened in one version of an entity. */
 export type EntityEvent = Decoded<typeof entityEventCodec>;
@@ -121,6 +125,7 @@ export const avatarStateCodec = recordOf({
   openTrades: listOf(tradeCodec),
   recentResults: listOf(recordOf(actionResultFields)),
   customState: bytes(),
+  roles: listOf(string()),
 });
 /** Everything that an avatar's own client may know, as of `version`. */
 export type AvatarState = Decoded<typeof avatarStateCodec>;

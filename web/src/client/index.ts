@@ -1,3 +1,4 @@
+export { type AccessArea, constrainMove, isAreaClosed } from "./access.js";
 export { login, type ThrongClient } from "./client.js";
 export type { Socket } from "./connection.js";
 export type { Action, ActionStatus, AvatarState, EntityEvent, Input, Position, Roster, Trade } from "./game.js";

@@ -1,4 +1,6 @@
 import type { ActionStatus, AvatarState, EntityEvent } from "./game.js";
+import type { AccessArea } from "./access.js";
+
 import type { CloseReason } from "./messages.js";
 import type { EntityView, ViewListener } from "./view.js";
 
@@ -19,6 +21,8 @@ export interface ClientListener extends ViewListener {
   onGroupChat?(speaker: EntityView, chat: EntityEvent & { type: "Chatted" }): void;
   /** Reports that chats to the group may have been missed, for example in an absence of over 30 s. */
   onGroupChatGap?(groupId: number): void;
+  /** Reports the access areas when they arrive, about with the login, and after each change. */
+  onAccessAreas?(areas: readonly AccessArea[]): void;
   onVoice?(speakerId: number, frame: Uint8Array): void;
   /** Reports the gateway that serves the session from now on: after login, a migration, a failover or a reconnect. */
   onGatewayChange?(nodeId: number): void;

@@ -1,5 +1,6 @@
 /** The session messages of docs/protocol.md. */
 
+import { accessAreaCodec } from "./access.js";
 import { boolean, bytes, type Codec, type Decoded, int, listOf, long, recordOf, string, unionOf } from "./codec.js";
 import { avatarStateCodec, type Input, inputCodec, positionCodec } from "./game.js";
 import { MAX_VOICE_BYTES } from "./limits.js";
@@ -69,6 +70,7 @@ export const gatewayMessageCodec = unionOf("GatewayMessage", {
   GroupPosition: [100, { cursor: groupCursorCodec, gap: boolean }],
   GroupChat: [101, { groupId: long, sequence: long, speakerId: long, inputSequence: long, text: string() }],
   GroupEnded: [102, { groupId: long, gap: boolean }],
+  AccessAreas: [160, { settingsVersion: long, areas: listOf(accessAreaCodec) }],
 });
 export type GatewayMessage = Decoded<typeof gatewayMessageCodec>;
 
@@ -82,10 +84,12 @@ const FINAL_CLOSE_REASONS = [
   "PROTOCOL_ERROR",
   "UNSUPPORTED_VERSION",
   "RATE_LIMITED",
+  undefined,
+  "BANNED",
 ] as const;
 
 /** Why a session has ended. */
-export type CloseReason = (typeof FINAL_CLOSE_REASONS)[number] | "CLOSED_BY_APPLICATION";
+export type CloseReason = NonNullable<(typeof FINAL_CLOSE_REASONS)[number]> | "KICKED" | "CLOSED_BY_APPLICATION";
 
 /** Returns the reason for a WebSocket close code, or undefined if the session may go on elsewhere. */
 export function findCloseReason(code: number): CloseReason | undefined {

@@ -1,5 +1,5 @@
+import { type AccessArea, constrainMove } from "./access.js";
 import type { Input, Position } from "./game.js";
-import { WORLD_HEIGHT, WORLD_SIZE } from "./limits.js";
 
 /** A position in centimetres and a heading in 1/256 turns. Interpolated values are fractional. */
 export interface Pose extends Position {
@@ -47,14 +47,14 @@ export function getShortestTurn(fromHeading: number, toHeading: number): number 
 }
 
 /** Applies unacknowledged inputs to the committed pose, as the owning server will. */
-export function predictPose(committed: Pose, inputs: Iterable<Input>): Pose {
-  const pose = copyPose(committed);
-  for (const input of inputs) {
-    pose.x = Math.max(0, Math.min(WORLD_SIZE, pose.x + input.dx));
-    pose.y = Math.max(0, Math.min(WORLD_SIZE, pose.y + input.dy));
-    pose.z = Math.max(0, Math.min(WORLD_HEIGHT, pose.z + input.dz));
-    pose.heading = input.heading;
-  }
+export function predictPose(
+  committed: Pose,
+  inputs: Iterable<Input>,
+  areas: readonly AccessArea[] = [],
+  roles: readonly string[] = [],
+): Pose {
+  let pose = copyPose(committed);
+  for (const input of inputs) pose = { ...constrainMove(areas, roles, pose, input), heading: input.heading };
   return pose;
 }
 

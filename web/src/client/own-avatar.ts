@@ -1,3 +1,4 @@
+import type { AccessArea } from "./access.js";
 import { MalformedMessageError } from "./bytes.js";
 import { decode, encode } from "./codec.js";
 import { type ActionStatus, type AvatarState, type EntityEvent, type Input, inputCodec } from "./game.js";
@@ -58,8 +59,8 @@ export class OwnAvatar {
     return messages;
   }
 
-  predictPose(): Pose {
-    return predictPose({ ...this.state.position, heading: this.state.heading }, this.inputs);
+  predictPose(areas: readonly AccessArea[]): Pose {
+    return predictPose({ ...this.state.position, heading: this.state.heading }, this.inputs, areas, this.state.roles);
   }
 
   /** Applies the next version, and returns the results to report. */
@@ -128,6 +129,8 @@ function applyEvent(state: AvatarState, event: EntityEvent): AvatarState {
       );
       return { ...state, openTrades };
     }
+    case "RolesChanged":
+      return { ...state, roles: event.roles };
     case "GroupChanged":
       return { ...state, roster: event.roster };
     default:

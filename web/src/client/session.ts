@@ -1,3 +1,4 @@
+import type { AccessArea } from "./access.js";
 import { MalformedMessageError } from "./bytes.js";
 import { encode } from "./codec.js";
 import type { Connection, ConnectionOptions } from "./connection.js";
@@ -34,6 +35,7 @@ export interface LoginOptions extends ConnectionOptions {
 export class Session implements RoutedSession {
   avatar: OwnAvatar | undefined;
   view: ViewDecoder | undefined;
+  access = { settingsVersion: 0, areas: [] as AccessArea[] };
   readonly pinnedIds = new Set<number>();
   private readonly groupCursors: GroupCursors;
   private readonly router: Router;
@@ -180,6 +182,10 @@ export class Session implements RoutedSession {
       this.resetRequired = true;
       // `onLoggedIn` can have called `close` or `reconnect`.
       if (this.router.active) this.attach(this.router.active);
+    } else if (message.type === "AccessAreas" && message.settingsVersion > this.access.settingsVersion) {
+      const changed = JSON.stringify(message.areas) !== JSON.stringify(this.access.areas);
+      this.access = message;
+      if (changed) this.events.emit("onAccessAreas", message.areas);
     } else if (message.type === "Voice") {
       this.onVoice(message);
     } else if (message.type === "GroupPosition" || message.type === "GroupChat" || message.type === "GroupEnded") {
@@ -233,7 +239,7 @@ export class Session implements RoutedSession {
   private sendKeepaliveInput(): void {
     if (typeof document === "undefined" || !document.hidden) return;
     if (this.open && this.avatar?.canAddInput() && performance.now() - this.lastInputMs >= KEEPALIVE_INPUT_INTERVAL_MS)
-      this.sendInput({ dx: 0, dy: 0, dz: 0, heading: this.avatar.predictPose().heading });
+      this.sendInput({ dx: 0, dy: 0, dz: 0, heading: this.avatar.predictPose([]).heading });
   }
 
   private onServed(): void {
@@ -299,6 +305,8 @@ export class Session implements RoutedSession {
     if (entityEvents) this.events.emit("onUpdate", entity, entityEvents);
     this.events.emit("onAcknowledged", entity, lastInputSequence);
     this.reportResults(results);
+    const kick = entityEvents?.find((event) => event.type === "Kicked");
+    if (kick) this.end(kick.banned ? "BANNED" : "KICKED", kick.reason);
   }
 
   private endAsFenced(newEpoch: number): void {

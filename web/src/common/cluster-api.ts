@@ -109,6 +109,26 @@ export interface Settings extends Record<string, unknown> {
   version: number;
 }
 
+export interface AvatarDescription {
+  avatarId: number;
+  online: boolean;
+  position: { x: number; y: number; z: number };
+  groupId: number;
+  roles: string[];
+  commandRoles: string[];
+  muted: boolean;
+  banned: boolean;
+  banReason: string;
+  itemCount: number;
+  itemIds: number[];
+}
+
+export type AvatarCommand =
+  | { type: "setRoles"; roles: string[] }
+  | { type: "mute" | "unmute" | "unban" }
+  | { type: "kick" | "ban"; reason: string }
+  | { type: "revokeItem"; itemId: number };
+
 const READ_TIMEOUT_MS = 5_000;
 /** A node waits 10 s for a commit, and then says so. */
 const WRITE_TIMEOUT_MS = 15_000;
@@ -118,6 +138,9 @@ export function getRoleName(server: NodeDescriptor): "node" | "gateway" {
 }
 
 export class UnauthorizedError extends Error {}
+
+/** The request has had no effect. After any other error, its outcome is unknown. */
+export class RejectedError extends Error {}
 
 export class AdminApi {
   constructor(
@@ -130,14 +153,25 @@ export class AdminApi {
   }
 
   /** `avatarId` 0 selects a random avatar. */
-  createLoginToken(avatarId: number): Promise<{ token: string; gatewayAddresses: string[] }> {
+  createLoginToken(avatarId: number, roles: string[] = []): Promise<{ token: string; gatewayAddresses: string[] }> {
     return sendRequest(
       new URL("api/tokens", this.baseUrl),
       "admin",
       this.adminToken,
       "POST",
-      JSON.stringify({ avatarId }),
+      JSON.stringify({ avatarId, roles }),
     );
+  }
+
+  async fetchAvatar(avatarId: number): Promise<AvatarDescription> {
+    if (!Number.isSafeInteger(avatarId) || avatarId < 1)
+      throw new RejectedError("An avatar's identifier is a positive integer.");
+    return sendRequest(new URL(`api/avatars/${avatarId}`, this.baseUrl), "admin", this.adminToken);
+  }
+
+  sendCommand(avatarId: number, requestId: string, command: AvatarCommand): Promise<AvatarDescription> {
+    const url = new URL(`api/avatars/${avatarId}/commands`, this.baseUrl);
+    return sendRequest(url, "admin", this.adminToken, "POST", JSON.stringify({ requestId, ...command }));
   }
 
   fetchSettings(): Promise<Settings> {
@@ -176,7 +210,9 @@ async function sendRequest<T>(
   if (response.status === 401 || response.status === 403) throw wrongToken;
   if (!response.ok) {
     const { error } = (await response.json().catch(() => ({}))) as { error?: string };
-    throw new Error(error ?? `The server at ${url.host} answered with status ${response.status}.`);
+    throw new (response.status < 500 ? RejectedError : Error)(
+      error ?? `The server at ${url.host} answered with status ${response.status}.`,
+    );
   }
   return (await response.json()) as T;
 }

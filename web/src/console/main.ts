@@ -3,6 +3,7 @@ import { AdminApi, type NodeDescriptor, UnauthorizedError } from "../common/clus
 import { createElement, formatCount, getElement, getErrorMessage, updateChildren } from "../common/dom.js";
 import { FragmentToken } from "../common/fragment-token.js";
 import { type Shard, union } from "../common/regions.js";
+import { AvatarDialog } from "./avatar-dialog.js";
 import { ClusterModel } from "./cluster-model.js";
 import { WORLD_BOUNDS } from "./map-viewport.js";
 import { renderMetricTiles } from "./metric-tiles.js";
@@ -119,6 +120,7 @@ async function openViewer(): Promise<void> {
 getElement("outage").addEventListener("click", () =>
   showBusiestShard(model.shards.filter((shard) => shard.unavailable)),
 );
+new AvatarDialog(createApi);
 getElement("open-viewer").addEventListener("click", openViewer);
 followButton.addEventListener("click", () => map.setFollowing(followButton.ariaPressed !== "true"));
 getElement("show-world").addEventListener("click", () => map.showBounds(WORLD_BOUNDS));

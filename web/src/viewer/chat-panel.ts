@@ -34,11 +34,13 @@ export class ChatPanel {
       event.preventDefault();
       this.submitDraft();
     });
+    const appendChat = (className: string, speakerId: number, text: string) =>
+      appendLog(className, createElement("b", "", `#${speakerId} `), text);
     client.addListener({
-      onUpdate(entity, events) {
-        for (const { groupId, text } of events.filter((event) => event.type === "Chatted"))
-          appendLog(groupId === 0 ? "" : "healthy", createElement("b", "", `#${entity.id} `), text);
-      },
+      onUpdate: ({ id }, events) =>
+        events.forEach((event) => event.type === "Chatted" && appendChat("", id, event.text)),
+      onGroupChat: ({ id }, { text }) => appendChat("healthy", id, text),
+      onGroupChatGap: () => appendLog("warning", "Some messages of your group were missed."),
     });
     this.renderOutbox();
   }

@@ -69,8 +69,9 @@ async function joinWorld(token: string): Promise<void> {
     onClosed(reason, detail) {
       console.info(`The session ended with reason=${reason}: ${detail}`);
       if (client.getState()) joinButton.textContent = "Join again";
+      const explanation = reason === "KICKED" || reason === "BANNED" ? ` ${detail}` : "";
       showFailure(
-        `${client.getState() ? "The session has ended. " : ""}${CLOSE_TEXTS[reason]}`,
+        `${client.getState() ? "The session has ended. " : ""}${CLOSE_TEXTS[reason]}${explanation}`,
         reason === "UNAUTHORIZED",
       );
     },

@@ -39,6 +39,8 @@ export const STATUS_TEXTS: Record<ActionStatus, string> = {
   ALREADY_IN_GROUP: "you are in a group already",
   NOT_INVITED: "the invitation is no longer valid",
   REJECTED_BY_RULES: "the game does not allow that",
+  FORBIDDEN: "not allowed",
+  RATE_LIMITED: "you are sending too fast",
 };
 
 export const CLOSE_TEXTS: Record<CloseReason, string> = {
@@ -50,5 +52,7 @@ export const CLOSE_TEXTS: Record<CloseReason, string> = {
   PROTOCOL_ERROR: "This page and the server did not understand each other.",
   UNSUPPORTED_VERSION: "This page is older or newer than the server.",
   RATE_LIMITED: "This page sent too much.",
+  KICKED: "An operator has removed you.",
+  BANNED: "You are banned.",
   CLOSED_BY_APPLICATION: "The page has closed the connection.",
 };

@@ -1,6 +1,8 @@
 import type { EntityView, ThrongClient } from "../client/index.js";
 import type { MapRegion } from "../common/cluster-api.js";
 import { createElement, formatCount, getElement, updateChildren } from "../common/dom.js";
+import { AreaLayer } from "./area-layer.js";
+import { AreaNotices } from "./area-notices.js";
 import { ChatPanel } from "./chat-panel.js";
 import { CrowdLayer } from "./crowd-layer.js";
 import { EntityLayer } from "./entity-layer.js";
@@ -28,6 +30,8 @@ export class Viewer {
   private readonly crowdLayer: CrowdLayer;
   private readonly regionLayer: RegionLayer;
   private readonly labelLayer: LabelLayer;
+  private readonly areaLayer: AreaLayer;
+  private readonly areaNotices = new AreaNotices();
   private readonly player: Player;
   private readonly panel: SocialPanel;
   private overlayVisible = false;
@@ -42,6 +46,7 @@ export class Viewer {
     this.entityLayer = new EntityLayer(stage);
     this.crowdLayer = new CrowdLayer(stage);
     this.regionLayer = new RegionLayer(stage);
+    this.areaLayer = new AreaLayer(stage);
     this.labelLayer = new LabelLayer(stage, getElement("labels"));
     this.player = new Player(client, () => this.stage.yaw);
     this.panel = new SocialPanel(client, this.player);
@@ -139,6 +144,7 @@ export class Viewer {
     this.entityLayer.update(this.client, highlights, nowMs);
     this.labelLayer.update(this.client, highlights, nowMs);
     this.regionLayer.update(this.overlayVisible ? this.regions : [], origin);
+    this.areaLayer.update(this.client.getAccessAreas(), this.client.getState()!.roles, origin);
     this.crowdLayer.update();
     this.stage.render();
   }
@@ -155,6 +161,7 @@ export class Viewer {
   private renderPanels(): void {
     this.renderConnection();
     this.panel.render();
+    this.areaNotices.update(this.client);
     const own = this.findOwnAvatar();
     if (!own) return;
     const entities = [...this.client.getEntities()];
@@ -162,6 +169,7 @@ export class Viewer {
     const fields = [
       ["Avatar", `#${own.id}`],
       ["Position", `${formatCount(own.x / 100)} / ${formatCount(own.y / 100)} m`],
+      ["Roles", this.client.getState()!.roles.join(", ") || "none"],
       ["Owner", `node ${own.ownerNodeId}, region ${own.regionId}`],
       ["Gateway", `node ${this.gatewayNodeId}`],
       ["Every version", formatMatchCount((entity) => entity.tier === "FIRST")],

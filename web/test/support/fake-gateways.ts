@@ -23,6 +23,7 @@ export const INITIAL_STATE: AvatarState = {
   openTrades: [],
   recentResults: [],
   customState: new Uint8Array(),
+  roles: [],
 };
 
 /** Nodes 1 and 2 share a failure domain, as do 3 and 4, and 5 and 6. */

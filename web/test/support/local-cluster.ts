@@ -40,6 +40,16 @@ export class LocalCluster {
     return new AdminApi(this.getAdminAddress(), this.adminToken);
   }
 
+  resolvePath(name: string): string {
+    return join(this.directory, name);
+  }
+
+  /** Runs a subcommand of the CLI against a live node, and returns its output. */
+  async runAdminCommand(subcommand: string[], options: string[]): Promise<string> {
+    const credentials = ["--credentials", this.resolvePath("credentials")];
+    return (await runCommand(LAUNCHER, [...subcommand, this.getAdminAddress(), ...options, ...credentials])).stdout;
+  }
+
   getConsoleUrl(): string {
     return `${this.getAdminAddress()}/console.html#token=${this.adminToken}`;
   }

@@ -28,6 +28,7 @@ import picocli.CommandLine.Command;
             DecommissionCommand.class,
             GrantCommand.class,
             SettingsCommand.class,
+            AvatarCommands.class,
             BackupCommand.class,
             RestoreCommand.class,
             SimulateCommand.class,

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.throng.server.UsageException;
 import dev.throng.server.admin.AdminClient;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -22,12 +21,8 @@ final class SettingsCommand {
             @Parameters(paramLabel = "ADMIN_URL", description = ADDRESS_DESCRIPTION) String address)
             throws IOException {
         try (var admin = new AdminClient(credentials.getCredentials())) {
-            // JSON is UTF-8, whatever the locale.
-            System.out.writeBytes(
-                    (admin.fetchSettings(address).toPrettyString() + "\n").getBytes(StandardCharsets.UTF_8));
-            System.out.flush();
+            return AvatarCommands.printJson(admin.fetchSettings(address));
         }
-        return 0;
     }
 
     @Command(

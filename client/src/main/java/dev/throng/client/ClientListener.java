@@ -1,5 +1,6 @@
 package dev.throng.client;
 
+import dev.throng.protocol.access.AccessArea;
 import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.client.ViewListener;
 import dev.throng.protocol.game.ActionStatus;
@@ -20,7 +21,11 @@ public interface ClientListener extends ViewListener {
         EXPIRED,
         UNAUTHORIZED,
         PROTOCOL_ERROR,
-        CLOSED_BY_APPLICATION
+        CLOSED_BY_APPLICATION,
+        /** An operator has ended the session. The detail is the operator's reason. */
+        KICKED,
+        /** As {@link #KICKED}, and every login ends so until the ban is lifted. */
+        BANNED
     }
 
     default void onLoginPending() {}
@@ -46,6 +51,8 @@ public interface ClientListener extends ViewListener {
 
     /** Reports that chats to the group may have been missed, for example in an absence of over 30 s. Later ones are complete again. */
     default void onGroupChatGap(long groupId) {}
+    /** Reports the access areas when they arrive, about with the login, and after each change. */
+    default void onAccessAreas(List<AccessArea> areas) {}
 
     default void onVoice(long speakerId, byte[] frame) {}
 

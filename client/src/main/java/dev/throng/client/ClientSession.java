@@ -1,6 +1,7 @@
 package dev.throng.client;
 
 import dev.throng.client.ClientListener.CloseReason;
+import dev.throng.protocol.access.AccessArea;
 import dev.throng.protocol.client.ClientMessage;
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.EntityView;
@@ -50,6 +51,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     private final long[] inputTimesNs = new long[32];
 
     private final UnresolvedActions actions = new UnresolvedActions();
+    private final MovePredictor predictor = new MovePredictor();
     private final VoiceFilter voiceFilter = new VoiceFilter();
     private final GroupCursors groupCursors;
     private final Set<Long> pinnedIds = new LinkedHashSet<>();
@@ -61,6 +63,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     /** The login's answer, which takes effect with the first frame. Without a frame there is no cursor to resume from. */
     private GatewayMessage.@Nullable Attached pendingAttached;
 
+    private EntityEvent.@Nullable Kicked kick;
     private int sessionEpoch;
     private long attachRequestNs;
     private long voiceSequence;
@@ -150,6 +153,16 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     }
 
     @Override
+    public @Nullable Position getPredictedPosition() {
+        return avatar == null ? null : predictor.predictPosition(avatar.getState(), inputs);
+    }
+
+    @Override
+    public List<AccessArea> getAccessAreas() {
+        return predictor.getAreas();
+    }
+
+    @Override
     public Collection<? extends EntityView> getEntities() {
         return decoder == null ? List.of() : decoder.getEntities();
     }
@@ -214,6 +227,8 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         requestPoll(Math.min(silence.getDeadlineNs(), decoder.checkStaleness(nowNs)));
         if (loggedOut) {
             end(CloseReason.LOGGED_OUT, "logged out");
+        } else if (kick != null) {
+            end(kick.banned() ? CloseReason.BANNED : CloseReason.KICKED, kick.reason());
         } else if (decoder.getGatewayClock().tryStartRequest(nowNs) || probeDue) {
             sendMessage(new ClientMessage.ClockRequest(TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNs)));
         }
@@ -267,6 +282,8 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
                 resetRequired = true;
                 sendResume(link, avatar, new byte[0]);
             }
+            case GatewayMessage.AccessAreas areas
+            when predictor.updateAreas(areas) -> listener.onAccessAreas(areas.areas());
             case GatewayMessage.Voice voice
             when voiceFilter.accept(voice) -> listener.onVoice(voice.speakerId(), voice.frame());
             case GatewayMessage.GroupPosition position -> groupCursors.onPosition(position);
@@ -290,6 +307,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
                     case CloseCode.FENCED -> CloseReason.FENCED;
                     case CloseCode.EXPIRED -> CloseReason.EXPIRED;
                     case CloseCode.UNAUTHORIZED -> CloseReason.UNAUTHORIZED;
+                    case CloseCode.BANNED -> CloseReason.BANNED;
                     default -> CloseReason.PROTOCOL_ERROR;
                 },
                 reason);
@@ -323,6 +341,8 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
             if (events.get(index) instanceof EntityEvent.SessionStarted started
                     && started.sessionEpoch() > sessionEpoch) {
                 end(loggedOut ? CloseReason.LOGGED_OUT : CloseReason.FENCED, "another login has taken the avatar");
+            } else if (events.get(index) instanceof EntityEvent.Kicked kicked) {
+                kick = kicked;
             }
         }
         if (!closed) {

@@ -195,7 +195,7 @@ final class LinkSelector implements GatewayLink.Owner {
     @Override
     public void onClosed(GatewayLink link, int code, String reason) {
         boolean endsSession = link == active
-                ? code >= CloseCode.LOGGED_OUT && code <= CloseCode.RATE_LIMITED
+                ? CloseCode.isFinal(code)
                 : (code == CloseCode.UNAUTHORIZED || code == CloseCode.UNSUPPORTED_VERSION)
                         && rejections.recordRejection(link.getAddress(), pool.listGatewayAddresses(), clock.nanoTime())
                         && !pool.hasLiveLink(clock.nanoTime());

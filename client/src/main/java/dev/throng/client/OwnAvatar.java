@@ -28,6 +28,7 @@ final class OwnAvatar {
     private int heading;
     private Roster roster;
     private byte[] customState;
+    private List<String> roles;
     private @Nullable AvatarState snapshot;
 
     OwnAvatar(AvatarState state) {
@@ -43,6 +44,7 @@ final class OwnAvatar {
         heading = state.heading();
         roster = state.roster();
         customState = state.customState();
+        roles = state.roles();
         snapshot = state;
     }
 
@@ -67,7 +69,8 @@ final class OwnAvatar {
                     List.copyOf(itemIds),
                     List.copyOf(openTrades),
                     List.copyOf(recentResults),
-                    customState);
+                    customState,
+                    roles);
         }
         return snapshot;
     }
@@ -103,6 +106,7 @@ final class OwnAvatar {
                 openTrades.removeIf(trade ->
                         trade.offererId() == closed.offererId() && trade.offerSequence() == closed.offerSequence());
             case EntityEvent.GroupChanged changed -> roster = changed.roster();
+            case EntityEvent.RolesChanged changed -> roles = changed.roles();
             case EntityEvent.CustomStateChanged changed -> customState = changed.state();
             case EntityEvent.ActionResult result
             when result.status() != ActionStatus.PENDING -> {

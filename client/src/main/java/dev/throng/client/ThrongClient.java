@@ -1,9 +1,12 @@
 package dev.throng.client;
 
+import dev.throng.protocol.access.AccessArea;
 import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Input;
+import dev.throng.protocol.game.Position;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,16 @@ public interface ThrongClient {
     /** Returns the own avatar's state as of its latest version, or null before login. */
     @Nullable
     AvatarState getState();
+
+    /** Returns the committed position plus every unacknowledged step, within the access areas, or null before login. */
+    default @Nullable Position getPredictedPosition() {
+        AvatarState state = getState();
+        return state == null ? null : state.position();
+    }
+
+    default List<AccessArea> getAccessAreas() {
+        return List.of();
+    }
 
     Collection<? extends EntityView> getEntities();
 

@@ -249,6 +249,8 @@ public final class Gateway implements Component {
             case WorldNotice.LoggedOut logout -> context.mirror().onLoggedOut(logout);
             case WorldNotice.LoginChallenged challenged ->
                 avatars.notifySessions(challenged.avatarId(), session -> session.onLoginChallenged(challenged));
+            case WorldNotice.LoginBanned banned ->
+                avatars.notifySessions(banned.avatarId(), session -> session.onLoginBanned(banned));
             case WorldNotice.LoginRefused refused ->
                 avatars.notifySessions(refused.avatarId(), session -> session.onLoginRefused(refused.sessionId()));
             case WorldNotice.LoginSuperseded superseded ->
@@ -266,6 +268,9 @@ public final class Gateway implements Component {
     }
 
     private void onAdvertisement(Advertisement advertisement) {
+        if (advertisement instanceof Advertisement.CommittedSettings && directory.update(advertisement)) {
+            shared.settings = directory.getSettings();
+        }
         if (advertisement instanceof Advertisement.Shard shard) {
             Advertisement.Shard previous = directory.findShard(shard.shardId());
             if (directory.update(shard)) {

@@ -306,6 +306,12 @@ final class Session implements ViewOwner {
         }
     }
 
+    void onLoginBanned(WorldNotice.LoginBanned banned) {
+        if (state == State.LOGGING_IN && banned.sessionId() == sessionId) {
+            channel.close(CloseCode.BANNED, banned.reason());
+        }
+    }
+
     void onLoginSuperseded(long supersededSessionId) {
         if (state == State.LOGGING_IN && supersededSessionId == sessionId) {
             closeFenced();
@@ -437,6 +443,7 @@ final class Session implements ViewOwner {
     void close() {
         state = State.CLOSED;
         placement.close();
+        context.accessAreas().removeSession(this);
         search = null;
         voice.setRoster(Roster.NONE);
         groups.close();
@@ -614,6 +621,7 @@ final class Session implements ViewOwner {
             channel.sendMessage(new GatewayMessage.Resumed());
         }
         voice.start(logoutConfirmed ? Roster.NONE : attached.state().roster(), resumed);
+        context.accessAreas().addSession(this);
         relay.start(attached);
         if (resumed) {
             groups.startResume(attached, groupCursors);
@@ -697,7 +705,7 @@ final class Session implements ViewOwner {
                 : 0;
     }
 
-    private boolean isAttached() {
+    boolean isAttached() {
         return state == State.STREAMING || state == State.RESET_REQUIRED;
     }
 

@@ -22,6 +22,7 @@ record SessionContext(
         ViewService views,
         InputBuffer inputs,
         ConnectionTable connections,
+        AccessAreaSender accessAreas,
         HealthReporter health,
         Counters counters,
         TaskQueue tasks,
@@ -30,6 +31,7 @@ record SessionContext(
     static SessionContext create(
             SharedState shared, ClusterContext cluster, Clock clock, RandomGenerator random, Runnable wake) {
         var counters = new Counters();
+        var connections = new ConnectionTable(shared);
         var runningClock = new RunningClock(clock);
         return new SessionContext(
                 shared,
@@ -39,7 +41,8 @@ record SessionContext(
                 random,
                 new ViewService(cluster.mirror(), wake, random, runningClock, counters),
                 cluster.batcher().createBuffer(),
-                new ConnectionTable(shared),
+                connections,
+                new AccessAreaSender(shared, connections),
                 new HealthReporter(cluster),
                 counters,
                 new TaskQueue(wake),

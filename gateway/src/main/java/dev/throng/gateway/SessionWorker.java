@@ -72,6 +72,7 @@ public final class SessionWorker implements DutyCycle {
             context.connections().sweepChannels(channel -> channel.checkTimeouts(runningNs));
         }
         if (!sessions.isEmpty()) {
+            context.accessAreas().sendAreas(nowNs);
             if (nowNs >= sessionSweepDueNs) {
                 if (sessionSweepScheduled) {
                     stages.recordDuration(Stage.SESSION_LAG, nowNs - sessionSweepDueNs, 1);

@@ -2,6 +2,7 @@ package dev.throng.gateway;
 
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.HomeMap;
+import dev.throng.protocol.settings.VersionedSettings;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,6 +22,9 @@ final class SharedState {
 
     /** Whether {@link #shardIds} has held every region that has had leaves, so that no other has created an object. */
     volatile boolean directoryComplete;
+
+    /** The cluster thread publishes its directory's settings here. */
+    volatile VersionedSettings settings = VersionedSettings.INITIAL;
 
     /** The cluster thread publishes its directory's map here. */
     volatile HomeMap homeMap;

@@ -5,16 +5,14 @@ import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeState;
 import dev.throng.protocol.node.WorldStatus;
-import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.server.admin.NodeControl;
 import dev.throng.server.admin.ProcessIdentity;
 import dev.throng.server.net.ComponentLoop;
 import dev.throng.server.registry.NodeRegistry;
 import dev.throng.server.registry.RegistryEntry;
-import dev.throng.world.GrantResult;
+import dev.throng.world.WorldNode;
 import dev.throng.world.cluster.ShardAvailability;
-import dev.throng.world.settings.SettingsClient;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -71,11 +69,8 @@ abstract class Components implements NodeRegistry.Member {
 
     abstract void requestDecommission(boolean decommissioning);
 
-    abstract GrantResult grantItem(long avatarId, long itemId);
-
-    /** Starts {@code request} on the world thread, and waits for its result. */
-    abstract VersionedSettings callSettingsClient(
-            BiConsumer<SettingsClient, CompletableFuture<VersionedSettings>> request);
+    /** Starts {@code request} on the world thread, which repeats it until its result is done, and waits for that. */
+    abstract <T> T callWorld(String description, BiConsumer<WorldNode, CompletableFuture<T>> request);
 
     int getNodeId() {
         return context.descriptor().nodeId();

@@ -3,11 +3,9 @@ package dev.throng.server;
 import dev.throng.gateway.Gateway;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
-import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.server.admin.ApiException;
-import dev.throng.world.GrantResult;
+import dev.throng.world.WorldNode;
 import dev.throng.world.cluster.ShardAvailability;
-import dev.throng.world.settings.SettingsClient;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -105,15 +103,9 @@ final class GatewayComponents extends Components {
     }
 
     @Override
-    GrantResult grantItem(long avatarId, long itemId) {
+    <T> T callWorld(String description, BiConsumer<WorldNode, CompletableFuture<T>> request) {
         throw new ApiException(
-                ApiException.BAD_REQUEST, "nodeId=%d is a gateway; send the grant to a node".formatted(getNodeId()));
-    }
-
-    @Override
-    VersionedSettings callSettingsClient(BiConsumer<SettingsClient, CompletableFuture<VersionedSettings>> request) {
-        throw new ApiException(
-                ApiException.BAD_REQUEST, "nodeId=%d is a gateway; ask a node for the settings".formatted(getNodeId()));
+                ApiException.BAD_REQUEST, "nodeId=%d is a gateway; send the request to a node".formatted(getNodeId()));
     }
 
     @Override

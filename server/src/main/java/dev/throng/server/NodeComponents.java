@@ -2,14 +2,11 @@ package dev.throng.server;
 
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
-import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.protocol.telemetry.StageRecorder;
 import dev.throng.server.net.PeerTransport;
-import dev.throng.world.GrantResult;
 import dev.throng.world.WorldNode;
 import dev.throng.world.cluster.NodeLifecycle;
 import dev.throng.world.cluster.ShardAvailability;
-import dev.throng.world.settings.SettingsClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +15,6 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,20 +87,9 @@ final class NodeComponents extends Components {
     }
 
     @Override
-    GrantResult grantItem(long avatarId, long itemId) {
-        return waitForShard("the grant", result -> world.grantItem(avatarId, itemId, result));
-    }
-
-    @Override
-    VersionedSettings callSettingsClient(BiConsumer<SettingsClient, CompletableFuture<VersionedSettings>> request) {
-        return waitForShard(
-                "the home shard that owns the settings", result -> request.accept(world.getSettingsClient(), result));
-    }
-
-    /** The world repeats {@code request} until its result is done. */
-    private <T> T waitForShard(String description, Consumer<CompletableFuture<T>> request) {
+    <T> T callWorld(String description, BiConsumer<WorldNode, CompletableFuture<T>> request) {
         var result = new CompletableFuture<T>();
-        directoryLoop.execute(() -> request.accept(result));
+        directoryLoop.execute(() -> request.accept(world, result));
         try {
             return LoopCalls.waitForResult(result, REQUEST_TIMEOUT, description);
         } finally {

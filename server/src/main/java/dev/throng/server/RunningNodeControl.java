@@ -14,7 +14,8 @@ import dev.throng.server.net.NetworkCounters;
 import dev.throng.server.net.PeerAddresses;
 import dev.throng.server.registry.Coordination;
 import dev.throng.world.GrantResult;
-import dev.throng.world.settings.SettingsClient;
+import dev.throng.world.admin.AvatarCommand;
+import dev.throng.world.admin.AvatarReport;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -38,6 +39,8 @@ record RunningNodeControl(
 
         @Nullable NetworkPartition partition)
         implements NodeControl {
+    private static final String SETTINGS_OWNER = "the home shard that owns the settings";
+    private static final String AVATAR_OWNER = "the shard that owns the avatar";
     private static final Path PROCESS_STATUS_FILE = Path.of("/proc/self/status");
     private static final TelemetryProbe TELEMETRY_PROBE = new TelemetryProbe();
 
@@ -113,17 +116,38 @@ record RunningNodeControl(
 
     @Override
     public GrantResult grantItem(long avatarId, long itemId) {
-        return requireStarted().grantItem(avatarId, itemId);
+        return requireStarted().callWorld("the grant", (world, result) -> world.grantItem(avatarId, itemId, result));
     }
 
     @Override
     public VersionedSettings readSettings() {
-        return requireStarted().callSettingsClient(SettingsClient::readSettings);
+        return requireStarted()
+                .callWorld(
+                        SETTINGS_OWNER,
+                        (world, result) -> world.getSettingsClient().readSettings(result));
     }
 
     @Override
     public VersionedSettings proposeSettings(VersionedSettings proposal) {
-        return requireStarted().callSettingsClient((client, result) -> client.proposeSettings(proposal, result));
+        return requireStarted()
+                .callWorld(
+                        SETTINGS_OWNER,
+                        (world, result) -> world.getSettingsClient().proposeSettings(proposal, result));
+    }
+
+    @Override
+    public AvatarReport describeAvatar(long avatarId) {
+        return requireStarted()
+                .callWorld(
+                        AVATAR_OWNER, (world, result) -> world.getAvatarClient().describeAvatar(avatarId, result));
+    }
+
+    @Override
+    public AvatarReport applyCommand(long avatarId, long requestKey, AvatarCommand command) {
+        return requireStarted()
+                .callWorld(
+                        AVATAR_OWNER,
+                        (world, result) -> world.getAvatarClient().applyCommand(avatarId, requestKey, command, result));
     }
 
     @Override

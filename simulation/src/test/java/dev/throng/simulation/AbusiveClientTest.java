@@ -108,7 +108,9 @@ class AbusiveClientTest {
 
     @Test
     void floodersAndSlowReadersDelayNobodyAndUseBoundedMemory() {
-        runForSeconds(10);
+        runForSeconds(1);
+        StudioCluster.removeChatLimit(cluster);
+        runForSeconds(9);
         List<Player> ordinary = createPlayers(5, 1, true);
         runForSeconds(2);
         List<Player> slowReaders = createPlayers(20, 1, false);
@@ -141,7 +143,9 @@ class AbusiveClientTest {
         var replicatedBytes = new AtomicLong();
         cluster.getPeerNetwork()
                 .observeDeliveries(Service.REPLICATION, (message, _) -> replicatedBytes.addAndGet(message.length));
-        runForSeconds(10);
+        runForSeconds(1);
+        StudioCluster.removeChatLimit(cluster);
+        runForSeconds(9);
         List<Player> flooders = createPlayers(20, 2, true);
         flooders.forEach(player -> player.actionsOnly = true);
         runForSeconds(20);

@@ -133,7 +133,9 @@ final class ChatCluster {
     ChatCluster(long seed, ClusterProfile profile) {
         random = new SplittableRandom(seed);
         cluster = new SimulatedCluster(loop, profile, random.split());
-        runForMs(5_000);
+        runForMs(1_000);
+        StudioCluster.removeChatLimit(cluster);
+        runForMs(4_000);
         loop.schedulePeriodically(Limits.TICK_NS, () -> List.copyOf(members).forEach(Member::runTick));
     }
 

@@ -18,6 +18,7 @@ import dev.throng.replication.Replica;
 import dev.throng.replication.ShardHost;
 import dev.throng.replication.StateMachine;
 import dev.throng.replication.storage.BlobStore;
+import dev.throng.world.admin.AvatarClient;
 import dev.throng.world.cluster.Advertiser;
 import dev.throng.world.cluster.Gossip;
 import dev.throng.world.cluster.InitialLayout;
@@ -63,6 +64,7 @@ public final class WorldNode implements Component {
     private final Partitioner partitioner;
     private final ItemGrants itemGrants;
     private final SettingsClient settingsClient;
+    private final AvatarClient avatarClient;
     private final Map<Integer, Leadership> leaderships = new TreeMap<>();
     private final Set<ShardReplica> newShards = new LinkedHashSet<>();
     private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
@@ -97,6 +99,7 @@ public final class WorldNode implements Component {
         this.partitioner = new Partitioner(context, nodeLoad, advertiser);
         this.itemGrants = new ItemGrants(context);
         this.settingsClient = new SettingsClient(context);
+        this.avatarClient = new AvatarClient(context);
         this.backgroundWindow = new BackgroundWindow(context.nanoTime());
         this.lastTickNs = context.nanoTime() - Limits.TICK_NS;
         this.pollDueNs = context.nanoTime();
@@ -261,6 +264,10 @@ public final class WorldNode implements Component {
         itemGrants.add(avatarId, itemId, result);
     }
 
+    public AvatarClient getAvatarClient() {
+        return avatarClient;
+    }
+
     public SettingsClient getSettingsClient() {
         return settingsClient;
     }
@@ -330,6 +337,7 @@ public final class WorldNode implements Component {
         advertiser.onTick(leaderships.values());
         itemGrants.onTick();
         settingsClient.onTick();
+        avatarClient.onTick();
         context.getRulesVerifier().reportDifferences();
     }
 
@@ -347,6 +355,7 @@ public final class WorldNode implements Component {
             case WorldMessage.CreateShard create -> host.createShard(create.definition());
             case WorldMessage.GrantReply reply -> itemGrants.onReply(reply);
             case WorldMessage.SettingsReply reply -> settingsClient.onReply(reply);
+            case WorldMessage.AvatarReply reply -> avatarClient.onReply(reply);
         }
     }
 

@@ -31,6 +31,7 @@ public final class JwtTokens implements TokenVerifier {
 
     private static final String AUDIENCE = "throng";
     private static final String PERFORMER_CLAIM = "performer";
+    private static final String ROLES_CLAIM = "roles";
     private static final String PARTY_CLAIM = "party";
     private static final String MEMBERS_CLAIM = "members";
     private static final JWSHeader HEADER = new JWSHeader(JWSAlgorithm.HS256);
@@ -66,6 +67,9 @@ public final class JwtTokens implements TokenVerifier {
                 .expirationTime(Date.from(now.plus(lifetime)));
         if (identity.performer()) {
             claims.claim(PERFORMER_CLAIM, true);
+        }
+        if (!identity.roles().isEmpty()) {
+            claims.claim(ROLES_CLAIM, identity.roles());
         }
         if (identity.party().groupId() != 0) {
             claims.claim(PARTY_CLAIM, identity.party().groupId());
@@ -108,7 +112,8 @@ public final class JwtTokens implements TokenVerifier {
                     performer,
                     readParty(claims),
                     readIssuedAtMs(payload.json, now, expiry),
-                    expiry.getTime());
+                    expiry.getTime(),
+                    readRoles(claims));
         } catch (ParseException | IllegalArgumentException e) {
             throw new InvalidTokenException("token has an invalid claim: " + e.getMessage());
         }
@@ -140,6 +145,14 @@ public final class JwtTokens implements TokenVerifier {
         }
         Limits.requireRange("iat", seconds.longValue(), 0, expiry.toInstant().getEpochSecond());
         return Math.round(seconds.doubleValue() * 1000);
+    }
+
+    private static List<String> readRoles(JWTClaimsSet claims) throws ParseException {
+        List<String> roles = Objects.requireNonNullElse(claims.getStringListClaim(ROLES_CLAIM), List.of());
+        if (roles.stream().anyMatch(Objects::isNull)) {
+            throw new IllegalArgumentException("roles must be strings");
+        }
+        return roles;
     }
 
     private static Roster readParty(JWTClaimsSet claims) throws ParseException {

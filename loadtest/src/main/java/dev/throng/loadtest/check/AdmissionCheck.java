@@ -191,7 +191,7 @@ final class AdmissionCheck implements Check {
                                         && (other.logoutSentUs <= timeUs
                                                 || Math.max(other.dueUs, other.currentUs) < expiredBeforeUs))
                         || run.excuses.isExpiryExcused(login, timeUs);
-            case REFUSED, UNAUTHORIZED, PROTOCOL_ERROR -> false;
+            case REFUSED, UNAUTHORIZED, PROTOCOL_ERROR, KICKED, BANNED -> false;
         };
     }
 

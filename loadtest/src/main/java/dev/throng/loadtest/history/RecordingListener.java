@@ -1,6 +1,7 @@
 package dev.throng.loadtest.history;
 
 import dev.throng.client.ClientListener;
+import dev.throng.protocol.access.AccessArea;
 import dev.throng.protocol.client.CrowdSummary;
 import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.client.UpdateBatch;
@@ -17,6 +18,11 @@ public final class RecordingListener implements ClientListener {
     public RecordingListener(BotRecorder recorder, ClientListener bot) {
         this.recorder = recorder;
         this.bot = bot;
+    }
+
+    @Override
+    public void onAccessAreas(List<AccessArea> areas) {
+        bot.onAccessAreas(areas);
     }
 
     @Override

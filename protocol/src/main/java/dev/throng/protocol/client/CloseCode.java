@@ -14,5 +14,12 @@ public final class CloseCode {
     /** The gateway is starting, draining or full, or the connection has timed out. The session is unaffected. */
     public static final int UNAVAILABLE = 4008;
 
+    public static final int BANNED = 4009;
+
     private CloseCode() {}
+
+    /** Returns whether {@code code} ends the session if it closes the active connection. */
+    public static boolean isFinal(int code) {
+        return code >= LOGGED_OUT && code <= BANNED && code != UNAVAILABLE;
+    }
 }

@@ -1,5 +1,6 @@
 package dev.throng.protocol.client;
 
+import dev.throng.protocol.access.AccessArea;
 import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.protocol.codec.Tag;
 import dev.throng.protocol.game.AvatarState;
@@ -83,4 +84,7 @@ public sealed interface GatewayMessage {
     /** Removes the client's cursor in a group's stream. {@code gap} is as in {@link GroupPosition}. */
     @Tag(102)
     record GroupEnded(long groupId, boolean gap) implements GatewayMessage {}
+    /** Replaces the client's access areas, unless it has those of a later version. */
+    @Tag(160)
+    record AccessAreas(long settingsVersion, List<AccessArea> areas) implements GatewayMessage {}
 }

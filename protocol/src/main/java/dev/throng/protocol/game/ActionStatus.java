@@ -21,5 +21,9 @@ public enum ActionStatus {
     NOT_IN_GROUP,
     ALREADY_IN_GROUP,
     NOT_INVITED,
-    REJECTED_BY_RULES
+    REJECTED_BY_RULES,
+    /** An access area, the target's role or a mute forbids the action. */
+    FORBIDDEN,
+    /** The avatar has exceeded the rate of chat. */
+    RATE_LIMITED
 }

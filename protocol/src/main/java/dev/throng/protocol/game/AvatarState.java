@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param recentResults the newest final results, oldest first: {@link Limits#MAX_UNRESOLVED_ACTIONS}, and among them up to as
  *     many that arrived after their session had ended
+ * @param roles those of the token and those that a command has set, sorted
  */
 public record AvatarState(
         long avatarId,
@@ -18,7 +19,34 @@ public record AvatarState(
         List<Long> itemIds,
         List<Trade> openTrades,
         List<EntityEvent.ActionResult> recentResults,
-        byte[] customState) {
+        byte[] customState,
+        List<String> roles) {
+    /** Creates the state of an avatar without roles. */
+    public AvatarState(
+            long avatarId,
+            long version,
+            long lastInputSequence,
+            Position position,
+            int heading,
+            Roster roster,
+            List<Long> itemIds,
+            List<Trade> openTrades,
+            List<EntityEvent.ActionResult> recentResults,
+            byte[] customState) {
+        this(
+                avatarId,
+                version,
+                lastInputSequence,
+                position,
+                heading,
+                roster,
+                itemIds,
+                openTrades,
+                recentResults,
+                customState,
+                List.of());
+    }
+
     public AvatarState {
         openTrades = openTrades.stream().map(Trade::toSafeIntegers).toList();
     }

@@ -2,9 +2,10 @@ package dev.throng.protocol.game;
 
 import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.protocol.codec.Tag;
+import java.util.List;
 
 /**
- * Something that happened in one version of an entity. Away from the world's bounds, a version's position is the
+ * Something that happened in one version of an entity. Away from the world's bounds and from access areas, a version's position is the
  * previous one plus the displacements of its inputs and of its {@link Pushed} and {@link Teleported} events.
  */
 public sealed interface EntityEvent {
@@ -60,4 +61,11 @@ public sealed interface EntityEvent {
     /** A login has taken the avatar. Later inputs and results belong to the session with {@code sessionEpoch}. */
     @Tag(13)
     record SessionStarted(int sessionEpoch) implements Private {}
+
+    @Tag(160)
+    record RolesChanged(List<String> roles) implements Private {}
+
+    /** A command has ended the session, with {@code reason} for the player. This is the session's last version. */
+    @Tag(161)
+    record Kicked(boolean banned, String reason) implements Private {}
 }

@@ -30,6 +30,9 @@ public sealed interface WorldNotice {
     @Tag(4)
     record LoginRefused(long avatarId, long sessionId) implements WorldNotice {}
 
+    @Tag(160)
+    record LoginBanned(long avatarId, long sessionId, String reason) implements WorldNotice {}
+
     /**
      * {@code state} is the avatar's latest version, which {@code ownerNodeId} wrote.
      *
@@ -80,7 +83,8 @@ public sealed interface WorldNotice {
                     state.itemIds(),
                     state.openTrades(),
                     state.recentResults(),
-                    state.customState());
+                    state.customState(),
+                    state.roles());
             return new Attached(end.regionId(), 0, sessionId, sessionEpoch, lastState, end.membershipChanges());
         }
     }

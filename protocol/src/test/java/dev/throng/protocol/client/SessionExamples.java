@@ -1,5 +1,7 @@
 package dev.throng.protocol.client;
 
+import dev.throng.protocol.access.AccessArea;
+import dev.throng.protocol.access.ActionKind;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
@@ -65,7 +67,21 @@ final class SessionExamples {
             new GatewayMessage.ClockReply(1000, 300),
             new GatewayMessage.GroupPosition(new GroupCursor(5, 70, 51), true),
             new GatewayMessage.GroupChat(5, 71, 8, 900, "héllo 🎵"),
-            new GatewayMessage.GroupEnded(5, false));
+            new GatewayMessage.GroupEnded(5, false),
+            new GatewayMessage.AccessAreas(
+                    3,
+                    List.of(new AccessArea(
+                            "stage",
+                            100,
+                            200,
+                            300,
+                            400,
+                            false,
+                            List.of("performer"),
+                            List.of(ActionKind.PUSH),
+                            List.of("crew"),
+                            150,
+                            30_000))));
 
     static final List<Action> ACTIONS = List.of(
             new Action.Emote(3),
@@ -98,7 +114,9 @@ final class SessionExamples {
             new EntityEvent.TradeClosed(7, 12, ActionStatus.DECLINED),
             new EntityEvent.Invited(5, 8),
             new EntityEvent.GroupChanged(ROSTER),
-            new EntityEvent.SessionStarted(2));
+            new EntityEvent.SessionStarted(2),
+            new EntityEvent.RolesChanged(List.of("ticket")),
+            new EntityEvent.Kicked(true, "spam"));
 
     /** The inputs with sequence numbers 1 and 2. */
     static final List<Input> INPUTS =

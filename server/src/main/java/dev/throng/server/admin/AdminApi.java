@@ -9,12 +9,10 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.Json;
 import dev.throng.server.security.Credentials;
-import dev.throng.world.GrantResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +25,7 @@ public final class AdminApi {
     /** The lifetime of a login token that an operator issues for the viewer. */
     public static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
 
-    /** A waiting grant holds one of the port's 512 connections. The others remain for probes and metrics. */
-    static final int MAX_CONCURRENT_GRANTS = 448;
-
-    private final Semaphore grantPermits = new Semaphore(MAX_CONCURRENT_GRANTS);
+    private final WaitingRequests waiting = new WaitingRequests();
     private final NodeControl node;
     private final DuplicateProcessGuard guard;
     private final JwtTokens tokens;
@@ -47,7 +42,8 @@ public final class AdminApi {
     }
 
     public Map<String, AdminServer.Route> createRoutes(boolean faultInjection) {
-        Map<String, AdminServer.Route> routes = new HashMap<>(new SettingsRoutes(node).createRoutes());
+        Map<String, AdminServer.Route> routes = new HashMap<>(new SettingsRoutes(node, waiting).createRoutes());
+        routes.putAll(new AvatarRoutes(node, waiting).createRoutes());
         routes.put("GET /health", _ -> run(node::checkHealth));
         routes.put("GET /health/cluster", _ -> run(this::requireAvailableShards));
         routes.put("GET /ready", _ -> run(this::requireReady));
@@ -105,7 +101,7 @@ public final class AdminApi {
     private void grantItem(AdminMessages.ItemGrant grant) {
         Limits.requireRange("avatarId", grant.avatarId(), 1, Ids.MAX_STUDIO_ID);
         Limits.requireRange("itemId", grant.itemId(), Ids.MIN_GRANTED_ITEM_ID, Ids.MIN_ALLOCATED_ID - 1);
-        switch (waitForGrant(grant)) {
+        switch (waiting.waitForWorld(() -> node.grantItem(grant.avatarId(), grant.itemId()))) {
             case GRANTED -> {}
             case GRANTED_TO_ANOTHER_AVATAR ->
                 throw new ApiException(
@@ -118,29 +114,17 @@ public final class AdminApi {
         }
     }
 
-    private GrantResult waitForGrant(AdminMessages.ItemGrant grant) {
-        if (!grantPermits.tryAcquire()) {
-            throw new ApiException(
-                    ApiException.UNAVAILABLE,
-                    "maxConcurrentGrants=%d are waiting at this node; repeat the request later"
-                            .formatted(MAX_CONCURRENT_GRANTS));
-        }
-        try {
-            return node.grantItem(grant.avatarId(), grant.itemId());
-        } finally {
-            grantPermits.release();
-        }
-    }
-
     private AdminMessages.TokenResponse issueToken(AdminMessages.TokenRequest request) {
         long avatarId = request.avatarId() == 0
                 ? ThreadLocalRandom.current().nextLong(1L << 32, Ids.MAX_STUDIO_ID)
                 : request.avatarId();
-        String token = tokens.issueToken(new Identity(avatarId, request.performer(), Roster.NONE), TOKEN_LIFETIME);
+        String token = tokens.issueToken(
+                new Identity(avatarId, request.performer(), Roster.NONE).withRoles(request.roles()), TOKEN_LIFETIME);
 
         LOG.atInfo()
                 .addKeyValue("avatarId", avatarId)
                 .addKeyValue("performer", request.performer())
+                .addKeyValue("roles", request.roles())
                 .log("Issued a login token");
         return new AdminMessages.TokenResponse(
                 avatarId, token, WorldMaps.selectGatewayAddresses(node.listAvailableGateways()));

@@ -77,8 +77,25 @@ public final class AdminClient implements AutoCloseable {
 
     /** Sends {@code patch}, a JSON document, and returns the new settings. Invalid settings throw {@link UsageException}. */
     public JsonNode changeSettings(String address, byte[] patch) throws IOException {
-        HttpRequest request = createRequest(address, SettingsRoutes.PATH)
-                .method("PATCH", HttpRequest.BodyPublishers.ofByteArray(patch))
+        return sendChange(address, "PATCH", SettingsRoutes.PATH, patch);
+    }
+
+    public JsonNode fetchAvatar(String address, long avatarId) throws IOException {
+        return Json.MAPPER.readTree(send(createRequest(address, AvatarRoutes.PATH_PREFIX + avatarId)));
+    }
+
+    /** Returns the avatar after {@code command}. An invalid command throws {@link UsageException}. */
+    public JsonNode sendCommand(String address, long avatarId, Map<String, Object> command) throws IOException {
+        return sendChange(
+                address,
+                "POST",
+                AvatarRoutes.PATH_PREFIX + avatarId + "/commands",
+                Json.MAPPER.writeValueAsBytes(command));
+    }
+
+    private JsonNode sendChange(String address, String method, String path, byte[] body) throws IOException {
+        HttpRequest request = createRequest(address, path)
+                .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
                 .build();
         HttpResponse<byte[]> response = exchange(request);
         if (response.statusCode() == ApiException.BAD_REQUEST) {

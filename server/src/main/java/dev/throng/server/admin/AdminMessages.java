@@ -5,6 +5,7 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.UnavailableShard;
 import java.util.List;
+import java.util.Objects;
 
 /** The JSON bodies of the admin API, other than {@link NodeStatus}. */
 public final class AdminMessages {
@@ -35,7 +36,14 @@ public final class AdminMessages {
     public record ItemGrant(long avatarId, long itemId) {}
 
     /** The request of {@code POST /api/tokens}. {@code avatarId} 0 selects a random one. */
-    public record TokenRequest(long avatarId, boolean performer) {}
+    public record TokenRequest(long avatarId, boolean performer, List<String> roles) {
+        public TokenRequest {
+            roles = roles == null ? List.of() : roles;
+            if (roles.stream().anyMatch(Objects::isNull)) {
+                throw new IllegalArgumentException("roles must be strings");
+            }
+        }
+    }
 
     /** The answer of {@code POST /api/tokens}. */
     public record TokenResponse(long avatarId, String token, List<String> gatewayAddresses) {}

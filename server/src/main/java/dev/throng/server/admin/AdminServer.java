@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +37,8 @@ public final class AdminServer implements AutoCloseable {
     /** The one route that a player's login token opens. Every other route that is not public needs the admin token. */
     static final String MAP_ROUTE = "GET /api/map";
 
+    private static final Pattern ID_SEGMENT = Pattern.compile("(?<=/)[0-9]{1,18}(?=/|$)");
+
     private static final String BEARER_PREFIX = "Bearer ";
 
     /** Answers one method and path. */
@@ -43,6 +47,16 @@ public final class AdminServer implements AutoCloseable {
 
         default int getMaxRequestBytes() {
             return MAX_REQUEST_BYTES;
+        }
+    }
+
+    /** Answers a path whose segment {@code ID} stands for a number. */
+    public interface IdRoute extends Route {
+        Response answer(long id, byte[] requestBody) throws IOException;
+
+        @Override
+        default Response answer(byte[] requestBody) {
+            throw new ApiException(ApiException.BAD_REQUEST, "replace ID in the path by a number");
         }
     }
 
@@ -119,7 +133,10 @@ public final class AdminServer implements AutoCloseable {
 
     private Response answer(HttpExchange exchange) throws IOException {
         String path = exchange.getRequestURI().getRawPath();
-        String routeName = exchange.getRequestMethod() + " " + path;
+        Matcher idSegment = ID_SEGMENT.matcher(path);
+        boolean hasId = idSegment.find();
+        String routeName = exchange.getRequestMethod() + " "
+                + (hasId ? path.substring(0, idSegment.start()) + "ID" + path.substring(idSegment.end()) : path);
         Route route = routes.get(routeName);
         if (route == null && exchange.getRequestMethod().equals("GET") && !path.startsWith("/api/")) {
             return pages.read(path);
@@ -135,7 +152,9 @@ public final class AdminServer implements AutoCloseable {
             throw new ApiException(
                     ApiException.TOO_LARGE, "request body exceeds maxBytes=" + route.getMaxRequestBytes());
         }
-        return route.answer(body);
+        return hasId && route instanceof IdRoute idRoute
+                ? idRoute.answer(Long.parseLong(idSegment.group()), body)
+                : route.answer(body);
     }
 
     private void requireToken(HttpExchange exchange, boolean loginTokenAccepted) {

@@ -4,6 +4,8 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.UnavailableShard;
 import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.world.GrantResult;
+import dev.throng.world.admin.AvatarCommand;
+import dev.throng.world.admin.AvatarReport;
 import java.util.List;
 
 /** What the admin API does to its node. A method throws {@link ApiException} while the node cannot answer. */
@@ -45,6 +47,11 @@ public interface NodeControl {
 
     /** Commits {@code proposal} if it is the next version, and returns the settings after that. */
     VersionedSettings proposeSettings(VersionedSettings proposal);
+
+    AvatarReport describeAvatar(long avatarId);
+
+    /** Waits until the command's outcome is committed. */
+    AvatarReport applyCommand(long avatarId, long requestKey, AvatarCommand command);
 
     void setPartition(AdminMessages.Partition request);
 

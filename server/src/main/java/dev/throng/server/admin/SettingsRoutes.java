@@ -18,13 +18,19 @@ final class SettingsRoutes {
     static final int MAX_REQUEST_BYTES = 1 << 20;
 
     private final NodeControl node;
+    private final WaitingRequests waiting;
 
-    SettingsRoutes(NodeControl node) {
+    SettingsRoutes(NodeControl node, WaitingRequests waiting) {
+        this.waiting = waiting;
         this.node = node;
     }
 
     Map<String, AdminServer.Route> createRoutes() {
-        return Map.of("GET " + PATH, _ -> createResponse(node.readSettings()), "PATCH " + PATH, new PatchRoute());
+        return Map.of(
+                "GET " + PATH,
+                _ -> createResponse(waiting.waitForWorld(node::readSettings)),
+                "PATCH " + PATH,
+                new PatchRoute());
     }
 
     private static Response createResponse(VersionedSettings settings) throws IOException {
@@ -54,7 +60,8 @@ final class SettingsRoutes {
     private final class PatchRoute implements AdminServer.Route {
         @Override
         public Response answer(byte[] requestBody) throws IOException {
-            return createResponse(applyPatch(SettingsJson.parsePatch(requestBody)));
+            SettingsJson.Patch patch = SettingsJson.parsePatch(requestBody);
+            return createResponse(waiting.waitForWorld(() -> applyPatch(patch)));
         }
 
         @Override

@@ -20,6 +20,9 @@ import dev.throng.server.security.Credentials;
 import dev.throng.server.security.TlsContexts;
 import dev.throng.testing.ExpectedFailure;
 import dev.throng.world.GrantResult;
+import dev.throng.world.admin.AvatarCommand;
+import dev.throng.world.admin.AvatarReport;
+import dev.throng.world.admin.CommandStatus;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -163,6 +166,18 @@ class AdminApiTest {
         public VersionedSettings proposeSettings(VersionedSettings proposal) {
             calls.add("proposeSettings");
             return proposal;
+        }
+
+        @Override
+        public AvatarReport describeAvatar(long avatarId) {
+            calls.add("describe " + avatarId);
+            return AvatarReport.NOT_FOUND;
+        }
+
+        @Override
+        public AvatarReport applyCommand(long avatarId, long requestKey, AvatarCommand command) {
+            calls.add(avatarId + " " + command);
+            return new AvatarReport(CommandStatus.ITEM_NOT_OWNED, 1, List.of());
         }
 
         @Override
@@ -356,6 +371,37 @@ class AdminApiTest {
     }
 
     @Test
+    void passesOnlyValidCommandsToTheAvatarOfThePath() throws Exception {
+        Map<String, String> errorsByFields = Map.of(
+                "'type': 'mute'",
+                "requestId must be a string",
+                "'requestId': 'a', 'type': 'smite'",
+                "type=smite must be one of ban, kick,",
+                "'requestId': 'a', 'type': 'mute', 'reason': ''",
+                "reason is unknown",
+                "'requestId': 'a', 'type': 'setRoles'",
+                "roles must be an array",
+                "'requestId': 'a', 'type': 'setRoles', 'roles': ['performer']",
+                "roles must not contain performer",
+                "'requestId': 'a', 'type': 'ban', 'reason': '%s'".formatted("é".repeat(61)),
+                "reason.byteLength=122");
+        for (Map.Entry<String, String> error : errorsByFields.entrySet()) {
+            HttpResponse<String> response = sendAsAdmin(
+                    "POST /api/avatars/7/commands", "{" + error.getKey().replace('\'', '"') + "}");
+            assertThat(response.statusCode()).as(error.getKey()).isEqualTo(400);
+            assertThat(response.body()).contains(error.getValue());
+        }
+        assertThat(sendAsAdmin("GET /api/avatars/0", "").statusCode()).isEqualTo(400);
+        assertThat(control.calls).isEmpty();
+
+        assertThat(sendAsAdmin("GET /api/avatars/7", "").statusCode()).isEqualTo(404);
+        String command = "{\"requestId\": \"a\", \"type\": \"revokeItem\", \"itemId\": 5}";
+        assertThat(sendAsAdmin("POST /api/avatars/8/commands", command).statusCode())
+                .isEqualTo(409);
+        assertThat(control.calls).containsExactly("describe 7", "8 RevokeItem[itemId=5]");
+    }
+
+    @Test
     void issuesVerifiableToken() throws Exception {
         JsonNode answer = Json.MAPPER.readTree(sendAsAdmin("POST /api/tokens", "{\"avatarId\":9,\"performer\":true}")
                 .body());
@@ -408,17 +454,17 @@ class AdminApiTest {
         };
         try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
             try {
-                for (int index = 0; index < AdminApi.MAX_CONCURRENT_GRANTS; index++) {
+                for (int index = 0; index < WaitingRequests.MAX_COUNT; index++) {
                     var _ = executor.submit(() -> route.answer(body.getBytes(StandardCharsets.UTF_8)));
                 }
-                assertThat(started.tryAcquire(AdminApi.MAX_CONCURRENT_GRANTS, 1, TimeUnit.MINUTES))
+                assertThat(started.tryAcquire(WaitingRequests.MAX_COUNT, 1, TimeUnit.MINUTES))
                         .isTrue();
                 control.onGrant = () -> {};
 
                 var response = sendAsAdmin("POST /api/items", body);
 
                 assertThat(response.statusCode()).isEqualTo(503);
-                assertThat(response.body()).contains("maxConcurrentGrants=448");
+                assertThat(response.body()).contains("maxWaitingRequests=448");
                 assertThat(response.headers().firstValue("Connection")).contains("close");
             } finally {
                 outageEnd.complete(true);
@@ -434,7 +480,7 @@ class AdminApiTest {
         var loopback = InetAddress.getLoopbackAddress();
         try (AdminServer plainServer = AdminServer.start(
                 new InetSocketAddress(loopback, 0), null, credentials.readAdminToken(), tokens, routes)) {
-            for (int index = 0; index < AdminApi.MAX_CONCURRENT_GRANTS; index++) {
+            for (int index = 0; index < WaitingRequests.MAX_COUNT; index++) {
                 sockets.add(new Socket(loopback, plainServer.getPort()));
                 assertThat(requestHealth(sockets.getLast())).contains("200");
             }

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.throng.protocol.access.AccessArea;
 import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.server.Json;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -20,15 +22,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SettingsRoutesTest {
     private VersionedSettings stored = VersionedSettings.INITIAL;
 
-    private final Map<String, AdminServer.Route> routes = new SettingsRoutes((NodeControl) Proxy.newProxyInstance(
-                    getClass().getClassLoader(), new Class<?>[] {NodeControl.class}, (_, _, arguments) -> {
-                        if (arguments != null
-                                && arguments[0] instanceof VersionedSettings proposal
-                                && proposal.version() == stored.version() + 1) {
-                            stored = proposal;
-                        }
-                        return stored;
-                    }))
+    private final Map<String, AdminServer.Route> routes = new SettingsRoutes(
+                    (NodeControl) Proxy.newProxyInstance(
+                            getClass().getClassLoader(), new Class<?>[] {NodeControl.class}, (_, _, arguments) -> {
+                                if (arguments != null
+                                        && arguments[0] instanceof VersionedSettings proposal
+                                        && proposal.version() == stored.version() + 1) {
+                                    stored = proposal;
+                                }
+                                return stored;
+                            }),
+                    new WaitingRequests())
             .createRoutes();
 
     @Test
@@ -42,9 +46,12 @@ class SettingsRoutesTest {
 
     @Test
     void keepsOmittedFields() throws IOException {
-        sendPatch("{'groundObjectLifetimeSeconds': 30}");
+        sendPatch("{'groundObjectLifetimeSeconds': 30, 'accessAreas': [{AREA}]}");
 
         assertThat(sendPatch("{}").path("groundObjectLifetimeSeconds").asInt()).isEqualTo(30);
+        assertThat(stored.values().accessAreas())
+                .containsExactly(
+                        new AccessArea("Bühne", 1, 2, 3, 4, false, List.of(), List.of(), List.of(), 0, 30_000));
     }
 
     @Test
@@ -81,6 +88,17 @@ class SettingsRoutesTest {
             {'groundObjectLifetimeSeconds': null}        | groundObjectLifetimeSeconds must be an integer
             {'groundObjectLifetimeSeconds': 4294967356}  | groundObjectLifetimeSeconds: Numeric value (4294967356) out of range
             {'groundObjectLifetime': 60}                 | groundObjectLifetime is unknown; the fields are
+            {'chatBurst': 0}                             | chatBurst=0 must be in 1..10000
+            {'unpushableRoles': 'crew'}                  | unpushableRoles must be an array
+            {'unpushableRoles': [7]}                     | unpushableRoles[0] must be a string
+            {'unpushableRoles': ['a', 'b c']}            | unpushableRoles[1] must have 1 to 32 of the characters
+            {'accessAreas': [null]}                      | accessAreas[0] must be an object
+            {'accessAreas': [{'name': 'a'}]}             | accessAreas[0].minX must be an integer
+            {'accessAreas': [{AREA}, {AREA, 'floorZ': -1}]}        | accessAreas[1].floorZ=-1 must be in 0..30000
+            {'accessAreas': [{AREA, 'wal': true}]}                 | accessAreas[0].wal is unknown; the fields are
+            {'accessAreas': [{AREA, 'wall': 1}]}                   | accessAreas[0].wall must be true or false
+            {'accessAreas': [{AREA, 'forbiddenActions': ['FLY']}]} | accessAreas[0].forbiddenActions[0] must be one of CHAT,
+            {'accessAreas': [{AREA, 'wall': true, 'requiredRoles': ['a']}]} | accessAreas[0].requiredRoles must be empty
             {'version': '0'}                             | must be an integer of at least 0
             {'version': 0, 'version': 0}                 | Duplicate field 'version'
             {'version': 0,}                              | invalid JSON at line=1
@@ -96,7 +114,12 @@ class SettingsRoutesTest {
     }
 
     private JsonNode sendPatch(String singleQuotedJson) throws IOException {
-        return sendRequest("PATCH", singleQuotedJson.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+        return sendRequest(
+                "PATCH",
+                singleQuotedJson
+                        .replace("AREA", "'name': 'Bühne', 'minX': 1, 'minY': 2, 'maxX': 3, 'maxY': 4")
+                        .replace('\'', '"')
+                        .getBytes(StandardCharsets.UTF_8));
     }
 
     private JsonNode sendRequest(String method, byte[] body) throws IOException {

@@ -30,12 +30,14 @@ public final class Actions {
     private final Host host;
     private final MessageSender sender;
     private final Trades trades;
+    private final AccessControl access;
     private final Memberships memberships;
 
     public Actions(Host host, Interactions interactions) {
         this.host = host;
         this.sender = interactions.getSender();
         this.trades = interactions.getTrades();
+        this.access = interactions.getAccess();
         this.memberships = interactions.getMemberships();
     }
 
@@ -55,6 +57,10 @@ public final class Actions {
         if (action instanceof Action.Targeted targeted
                 && (targeted.targetId() == actor.id || targeted.targetId() <= 0)) {
             return ActionStatus.NOT_FOUND;
+        }
+        ActionStatus admission = access.admitAction(actor, action);
+        if (admission != ActionStatus.OK) {
+            return admission;
         }
         return switch (action) {
             case Action.Emote emote -> {

@@ -62,6 +62,9 @@ public final class Avatar extends Entity {
     private static final int HAS_PENDING_ACTIONS_FLAG = 16;
     private static final int HAS_MEMBERSHIP_CHANGES_FLAG = 128;
     private static final int HAS_RULES_CALLS_FLAG = 64;
+    private static final int HAS_PERMISSIONS_FLAG = 1 << 10;
+    private static final int HAS_COMMAND_HISTORY_FLAG = 1 << 11;
+    private static final int HAS_CHAT_DEBT_FLAG = 1 << 12;
     private static final long NO_EXPIRY_MS = -1;
 
     /** Encodes an unannounced offer in the field {@code remainingMs}, which is unused at an offerer. */
@@ -91,6 +94,12 @@ public final class Avatar extends Entity {
     private List<OpenTrade> trades = List.of();
 
     Invitations invitations = Invitations.NONE;
+    private Permissions permissions = Permissions.NONE;
+    CommandHistory commandHistory = CommandHistory.NONE;
+
+    /** The time until the avatar may send a whole burst of chat again. */
+    int chatDebtMs;
+
     private Roster roster = Roster.NONE;
 
     /** The session's recent changes of {@link #roster}, oldest first. A resumed view learns from them who was a member, and when. */
@@ -176,7 +185,12 @@ public final class Avatar extends Entity {
     }
 
     boolean hasTimers() {
-        return pendingTeleport != null || !trades.isEmpty() || isLoggingOut() || !membershipChanges.isEmpty();
+
+        return chatDebtMs > 0
+                || pendingTeleport != null
+                || !trades.isEmpty()
+                || isLoggingOut()
+                || !membershipChanges.isEmpty();
     }
 
     /** Returns whether a logout waits for results. No later input applies then. */
@@ -234,7 +248,7 @@ public final class Avatar extends Entity {
 
     /**
      * Returns the claims that a login with {@code token} applies, or null if the avatar has had a newer token. A token without an
-     * issue time that expires before an earlier login's may be older or newer, so it can remove the role and the party but add neither.
+     * issue time that expires before an earlier login's may be older or newer, so it can remove roles and the party but add neither.
      */
     public @Nullable Identity findEffectiveClaims(Identity token) {
         if (token.issuedAtMs() != 0) {
@@ -244,7 +258,15 @@ public final class Avatar extends Entity {
             return token;
         }
         Roster party = token.party().groupId() == getClaimedPartyId() ? token.party() : Roster.NONE;
-        return new Identity(id, token.performer() && performer(), party, 0, token.expiresAtMs());
+        return new Identity(
+                id,
+                token.performer() && performer(),
+                party,
+                0,
+                token.expiresAtMs(),
+                token.roles().stream()
+                        .filter(permissions.tokenRoles()::contains)
+                        .toList());
     }
 
     /** Returns whether {@code token} has an issue time, and an earlier login's token has a later one. */
@@ -277,14 +299,48 @@ public final class Avatar extends Entity {
                 : Math.max(minExpiresAtMs, token.expiresAtMs()) + 1;
     }
 
-    /** Takes the role from {@code token}, which supersedes the tokens of earlier logins. */
+    /** Takes the roles from {@code token}, which supersedes the tokens of earlier logins. */
     void acceptToken(Identity token) {
         minIssuedAtMs = token.issuedAtMs() != 0 ? token.issuedAtMs() : minIssuedAtMs + 1;
-        setPerformer(token.performer());
+        setPermissions(permissions.withTokenRoles(token.roles()), token.performer());
+    }
+
+    public Permissions getPermissions() {
+        return permissions;
+    }
+
+    public List<String> listRoles() {
+        return permissions.listRoles(performer());
+    }
+
+    /** Returns the roles after a login with {@code token}. */
+    public List<String> predictRoles(Identity token) {
+        Identity claims = findEffectiveClaims(token);
+        return claims == null
+                ? listRoles()
+                : permissions.withTokenRoles(claims.roles()).listRoles(claims.performer());
+    }
+
+    void setPermissions(Permissions newPermissions, boolean performer) {
+        List<String> formerRoles = listRoles();
+        permissions = newPermissions;
+        setPerformer(performer);
+        if (!listRoles().equals(formerRoles)) {
+            AccessControl.invalidateRoleMask(this);
+            emit(new EntityEvent.RolesChanged(listRoles()));
+        }
     }
 
     private void setPerformer(boolean performer) {
         setFlags(PERFORMER_FLAG, performer);
+    }
+
+    /** Ends the current or the expired session for ever. The epoch grows by two, so that no resume takes this for a logout. */
+    void terminateSession() {
+        sessionId = sessionId == 0 ? expiredSessionId : sessionId;
+        expiredSessionId = 0;
+        endSession();
+        expireSession();
     }
 
     /** Fences the current session for ever. */
@@ -349,7 +405,7 @@ public final class Avatar extends Entity {
     /** Prepares an offline avatar for its handoff to a region. */
     public void spawn(Position position) {
         expiredSessionId = 0;
-        move(position.x() - x(), position.y() - y(), position.z() - z());
+        moveTo(position);
         Movements.resetBudget(this);
     }
 
@@ -435,7 +491,8 @@ public final class Avatar extends Entity {
                         .map(open -> open.trade)
                         .toList(),
                 results.list(),
-                customState);
+                customState,
+                listRoles());
     }
 
     @Override
@@ -443,11 +500,15 @@ public final class Avatar extends Entity {
         writer.writeVarint(sessionId);
         writer.writeVarint(getSessionEpoch());
         boolean hasClaims = minIssuedAtMs != 0;
+        boolean hasPermissions = !permissions.equals(Permissions.NONE);
         writer.writeVarint((performer() ? IS_PERFORMER_FLAG : 0)
                 | (hasClaims ? HAS_CLAIMS_FLAG : 0)
                 | (minExpiresAtMs != NO_EXPIRY_MS ? HAS_EXPIRY_FLAG : 0)
                 | (pendingRulesCalls.calls().isEmpty() ? 0 : HAS_RULES_CALLS_FLAG)
                 | (invitations.isEmpty() ? 0 : HAS_INVITATIONS_FLAG)
+                | (hasPermissions ? HAS_PERMISSIONS_FLAG : 0)
+                | (commandHistory.count() == 0 ? 0 : HAS_COMMAND_HISTORY_FLAG)
+                | (chatDebtMs == 0 ? 0 : HAS_CHAT_DEBT_FLAG)
                 | (membershipChanges.isEmpty() ? 0 : HAS_MEMBERSHIP_CHANGES_FLAG)
                 | (pendingActions.isEmpty() ? 0 : HAS_PENDING_ACTIONS_FLAG));
         if (hasClaims) {
@@ -469,6 +530,15 @@ public final class Avatar extends Entity {
         }
         if (!pendingRulesCalls.calls().isEmpty()) {
             PendingRulesCalls.CODEC.write(writer, pendingRulesCalls);
+        }
+        if (hasPermissions) {
+            Permissions.CODEC.write(writer, permissions);
+        }
+        if (commandHistory.count() != 0) {
+            CommandHistory.CODEC.write(writer, commandHistory);
+        }
+        if (chatDebtMs != 0) {
+            writer.writeVarint(chatDebtMs);
         }
         writer.writeBytes(customState);
         LongLists.write(writer, itemIds);
@@ -528,6 +598,10 @@ public final class Avatar extends Entity {
         if ((flags & HAS_RULES_CALLS_FLAG) != 0) {
             pendingRulesCalls = PendingRulesCalls.CODEC.read(reader);
         }
+        permissions = (flags & HAS_PERMISSIONS_FLAG) != 0 ? Permissions.CODEC.read(reader) : Permissions.NONE;
+        commandHistory =
+                (flags & HAS_COMMAND_HISTORY_FLAG) != 0 ? CommandHistory.CODEC.read(reader) : CommandHistory.NONE;
+        chatDebtMs = (flags & HAS_CHAT_DEBT_FLAG) != 0 ? (int) reader.readVarint() : 0;
         customState = reader.readBytes();
         LongLists.read(reader, itemIds);
         LongLists.read(reader, endedSessionIds);

@@ -4,6 +4,7 @@ import dev.throng.protocol.codec.Tag;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
+import dev.throng.world.admin.AvatarCall;
 
 /** A message for an entity, which reaches its owner exactly once wherever the entity moves. */
 public sealed interface EntityMessage {
@@ -54,6 +55,9 @@ public sealed interface EntityMessage {
     /** A grant that is acknowledged only after the avatar has accepted it. */
     @Tag(75)
     record GrantOffer(long itemId) implements EntityMessage {}
+
+    @Tag(160)
+    record AdminCall(AvatarCall call) implements EntityMessage {}
 
     /** Carries the offered item into escrow. */
     @Tag(12)

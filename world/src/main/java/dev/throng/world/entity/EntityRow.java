@@ -50,6 +50,11 @@ public abstract sealed class EntityRow implements PublishedEntity permits Entity
 
     private static final int DISPLACED_FLAG = 64;
 
+    /** The bits above this flag hold the avatar's role mask for the region's access areas. It is not replicated. */
+    static final int ROLE_MASK_VALID_FLAG = 1 << 15;
+
+    static final int ROLE_MASK_SHIFT = 16;
+
     int[] cells;
     int offset;
 
@@ -151,6 +156,13 @@ public abstract sealed class EntityRow implements PublishedEntity permits Entity
         setInt(X, Math.clamp(x() + dx, 0, Limits.WORLD_SIZE));
         setInt(Y, Math.clamp(y() + dy, 0, Limits.WORLD_SIZE));
         setInt(Z, Math.clamp(z() + dz, 0, Limits.WORLD_HEIGHT));
+        markChanged();
+    }
+
+    public final void moveTo(Position position) {
+        setInt(X, position.x());
+        setInt(Y, position.y());
+        setInt(Z, position.z());
         markChanged();
     }
 

@@ -11,6 +11,8 @@ public final class Interactions {
     private final MessageSender sender;
     private final Trades trades;
     private final Memberships memberships;
+    private final AccessControl access = new AccessControl();
+    private final AvatarCommands commands = new AvatarCommands();
 
     public Interactions(MessageSender sender) {
         this.sender = sender;
@@ -24,6 +26,14 @@ public final class Interactions {
 
     public Memberships getMemberships() {
         return memberships;
+    }
+
+    public AccessControl getAccess() {
+        return access;
+    }
+
+    public AvatarCommands getCommands() {
+        return commands;
     }
 
     MessageSender getSender() {
@@ -83,6 +93,7 @@ public final class Interactions {
             case EntityMessage.TradeOutcome outcome -> trades.onOutcome(requireAvatar(entity, message), outcome);
             case EntityMessage.GroupReply reply -> memberships.onReply(requireAvatar(entity, message), reply);
             case EntityMessage.ItemGrant grant -> requireAvatar(entity, message).addItem(grant.itemId());
+            case EntityMessage.AdminCall admin -> commands.applyCall((Avatar) entity, admin.call());
             case EntityMessage.GrantOffer offer ->
                 sender.sendGrantOutcome(
                         offer.itemId(), requireAvatar(entity, message).tryAddGrantedItem(offer.itemId()));
@@ -99,7 +110,10 @@ public final class Interactions {
                 if (!target.isWithin(origin.x(), origin.y(), Limits.PUSH_REACH)) {
                     return ActionStatus.OUT_OF_REACH;
                 }
-                target.move(push.dx(), push.dy(), 0);
+                if (!access.canBePushed((Avatar) target)) {
+                    return ActionStatus.FORBIDDEN;
+                }
+                access.moveAvatar(target, push.dx(), push.dy(), 0);
                 target.emit(new EntityEvent.Pushed(origin.actorId(), origin.sequence(), push.dx(), push.dy()));
             }
             case EntityMessage.Pickup _ -> {

@@ -42,7 +42,7 @@ public final class Movements {
     }
 
     /** Applies the movement of the next input, or returns false if the movement budget does not cover it yet. */
-    public static boolean applyInput(EntityRow avatar, Input input) {
+    public static boolean applyInput(EntityRow avatar, Input input, AccessControl access) {
         int cost = computeCost(input);
         int budget = getBudget(avatar);
         if (cost > budget) {
@@ -52,7 +52,7 @@ public final class Movements {
         avatar.setInt(IDLE_MS, 0);
         avatar.setLong(LAST_INPUT_SEQUENCE, avatar.lastInputSequence() + 1);
         avatar.setInt(HEADING, input.heading());
-        avatar.move(input.dx(), input.dy(), input.dz());
+        access.moveAvatar(avatar, input.dx(), input.dy(), input.dz());
         return true;
     }
 

@@ -99,6 +99,11 @@ public final class HomeLeader implements ShardLeader {
             }
             case WorldMessage.AdmissionRequest request -> onAdmissionRequest(request);
             case WorldMessage.AdmissionReply reply -> logins.onAdmission(reply);
+            case WorldMessage.AvatarRequest request -> {
+                if (pendingCommands.size() < MAX_COMMANDS_PER_ENTRY) {
+                    pendingCommands.add(new Command.CallAvatar(request.call()));
+                }
+            }
             case WorldMessage.GrantRequest request -> grantRequests.onRequest(senderNodeId, request);
             case WorldMessage.RegionRequest request -> onRegionRequest(senderNodeId, request.knownShardId());
             default ->

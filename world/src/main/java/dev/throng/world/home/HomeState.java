@@ -14,12 +14,15 @@ import dev.throng.protocol.node.WorldNotice;
 import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.storage.BlobStore;
+import dev.throng.world.admin.AvatarCall;
+import dev.throng.world.admin.AvatarReport;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
 import dev.throng.world.entity.EntityMessage;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.entity.Interactions;
 import dev.throng.world.entity.Memberships;
+import dev.throng.world.entity.Permissions;
 import dev.throng.world.entity.RulesCall;
 import dev.throng.world.entity.RulesOutcome;
 import dev.throng.world.shard.ChannelMessage;
@@ -36,6 +39,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -193,6 +197,8 @@ public final class HomeState implements ShardState {
                 case Command.StartGrant start -> grants.startGrant(start);
                 case Command.DefineShard define -> defineShard(define.definition());
                 case Command.AdoptSettings _ -> {}
+                case Command.CallAvatar(AvatarCall call) ->
+                    outbox.sendToEntity(call.avatarId(), 0, new EntityMessage.AdminCall(call));
                 case Command.Redirect redirect -> split.applyRedirect(redirect);
                 case Command.ForSplit step -> split.applyCommand(step);
             }
@@ -212,6 +218,12 @@ public final class HomeState implements ShardState {
     @Override
     public void setSettings(VersionedSettings newSettings) {
         settings = newSettings;
+        interactions.getAccess().setSettings(newSettings.values());
+    }
+
+    @Override
+    public void setReportListener(BiConsumer<AvatarCall, AvatarReport> listener) {
+        interactions.getCommands().setReportListener(listener);
     }
 
     @Override
@@ -329,7 +341,32 @@ public final class HomeState implements ShardState {
     /** Returns where an offline avatar logged out, or null if it has never been online. */
     @Nullable
     Position findSavedPosition(long avatarId) {
+        return findSavedPosition(offlineAvatars.get(avatarId));
+    }
+
+    /** Returns the position nearest to {@code requested} that the access areas allow a login with {@code token}, if any. */
+    @Nullable
+    Position findSpawn(Identity token, Position requested) {
+        if (!interactions.getAccess().hasAreas()) {
+            return requested;
+        }
+        Avatar avatar = offlineAvatars.get(token.avatarId());
+        List<String> roles = avatar == null
+                ? Permissions.NONE.withTokenRoles(token.roles()).listRoles(token.performer())
+                : avatar.predictRoles(token);
+        return interactions.getAccess().findSpawn(requested, roles, findSavedPosition(avatar));
+    }
+
+    /** Returns the reason for which an offline avatar is banned, or null if it is not. */
+    @Nullable
+    String findBanReason(long avatarId) {
         Avatar avatar = offlineAvatars.get(avatarId);
+        return avatar != null && avatar.getPermissions().banned()
+                ? avatar.getPermissions().banReason()
+                : null;
+    }
+
+    private static @Nullable Position findSavedPosition(@Nullable Avatar avatar) {
         return avatar == null || avatar.ownershipEpoch() == 0 ? null : new Position(avatar.x(), avatar.y(), avatar.z());
     }
 
@@ -476,8 +513,17 @@ public final class HomeState implements ShardState {
             return;
         }
         Avatar avatar = removeOrCreateAvatar(avatarId);
+        if (avatar.getPermissions().banned()) {
+            offlineAvatars.put(avatar);
+            return;
+        }
+        Position savedPosition = findSavedPosition(avatar);
         avatar.spawn(spawn);
         tokenApplier.accept(avatar);
+        // The areas and the roles can have changed since the leader chose the spawn.
+        avatar.moveTo(Objects.requireNonNullElse(
+                interactions.getAccess().findSpawn(spawn, avatar.listRoles(), savedPosition), spawn));
+
         interactions.getMemberships().reportPresence(avatar, true);
         outbox.send(regionId, new ChannelMessage.Handoff(0, reservationKey, avatar.encodeForHandoff()));
         locations.put(new Location(avatarId, regionId, avatar.ownershipEpoch() + 1, List.of()));
@@ -532,6 +578,8 @@ public final class HomeState implements ShardState {
         } else {
             storeGrantees();
             Avatar avatar = message instanceof EntityMessage.ItemGrant
+                            || (message instanceof EntityMessage.AdminCall admin
+                                    && admin.call().isMutating())
                     ? removeOrCreateAvatar(avatarId)
                     : offlineAvatars.remove(avatarId);
             interactions.receive(avatar, message, routed.replyHint());

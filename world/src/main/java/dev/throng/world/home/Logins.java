@@ -136,6 +136,11 @@ final class Logins {
             sendLocation(gatewayNodeId, avatarId);
             return;
         }
+        String banReason = state.findBanReason(avatarId);
+        if (banReason != null) {
+            context.sendToGateway(gatewayNodeId, new WorldNotice.LoginBanned(avatarId, request.sessionId(), banReason));
+            return;
+        }
         if (state.isEndedSession(avatarId, request.sessionId())) {
             sendSuperseded(gatewayNodeId, request);
             return;
@@ -159,18 +164,19 @@ final class Logins {
                 return;
             }
             Position savedPosition = request.preferSavedPosition() ? state.findSavedPosition(avatarId) : null;
+            Position spawn =
+                    state.findSpawn(request.identity(), savedPosition == null ? request.spawn() : savedPosition);
+            if (spawn == null) {
+                sendRefused(gatewayNodeId, request);
+                return;
+            }
             CompletableFuture<RulesOutcome> initialState =
                     login == null ? createInitialState(avatarId) : login.initialState;
             Login replaced = login;
             long nowNs = context.nanoTime();
             long receivedNs =
                     Objects.requireNonNullElse(receivedNsByDisplacedSessionId.remove(request.sessionId()), nowNs);
-            login = new Login(
-                    request,
-                    savedPosition == null ? request.spawn() : savedPosition,
-                    startNs,
-                    receivedNs,
-                    nowNs - receivedNs);
+            login = new Login(request, spawn, startNs, receivedNs, nowNs - receivedNs);
             if (replaced != null && startNs - replaced.startNs > 0) {
                 login.addEarlierLogin(replaced.requestGatewayNodeId, replaced.request, replaced.startNs);
                 receivedNsByDisplacedSessionId.put(replaced.request.sessionId(), replaced.receivedNs);
@@ -351,8 +357,8 @@ final class Logins {
             login.gatewayNodeIds.forEach(gatewayNodeId -> sendLocation(gatewayNodeId, avatarId));
             return true;
         }
-        if (login.isInitialStateAborted()) {
-            // The gateway repeats its request, which evaluates createState again.
+        if (login.isInitialStateAborted() || (login.proposed && state.findBanReason(avatarId) != null)) {
+            // The gateway repeats its request, which evaluates createState again or learns of the ban.
             return true;
         }
         if (login.refused) {

@@ -12,7 +12,10 @@ import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.RegionStreams;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.settings.VersionedSettings;
+import dev.throng.world.admin.AvatarCall;
+import dev.throng.world.admin.AvatarReport;
 import dev.throng.world.cluster.InitialLayout;
+import dev.throng.world.entity.AccessControl;
 import dev.throng.world.entity.Actions;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
@@ -71,8 +74,10 @@ public final class RegionState implements ShardState {
         this.regionId = outbox.getShardId();
         this.outbox = outbox;
         this.territory = new Territory(layout.listLeaves(regionId), outbox);
-        this.teleports = new Teleports(entities, outbox, count -> observer.onTeleportRefused(count));
         this.interactions = new Interactions(outbox);
+        this.teleports =
+                new Teleports(entities, outbox, interactions.getAccess(), count -> observer.onTeleportRefused(count));
+        interactions.getCommands().setReleaser(this::releaseToHome);
         this.actions = new Actions(actionHost, interactions);
         this.stream = streams.openStream(regionId, entities.getAll());
     }
@@ -123,6 +128,13 @@ public final class RegionState implements ShardState {
     @Override
     public void setSettings(VersionedSettings newSettings) {
         settings = newSettings;
+        interactions.getAccess().setSettings(newSettings.values());
+        forEachAvatar(AccessControl::invalidateRoleMask);
+    }
+
+    @Override
+    public void setReportListener(BiConsumer<AvatarCall, AvatarReport> listener) {
+        interactions.getCommands().setReportListener(listener);
     }
 
     @Override
@@ -284,7 +296,7 @@ public final class RegionState implements ShardState {
                             && ((Avatar) row.peekEntity())
                                     .getPendingRulesCalls()
                                     .isFull())
-                    && Movements.applyInput(row, input);
+                    && Movements.applyInput(row, input, interactions.getAccess());
             if (applied && action != null) {
                 actions.apply((Avatar) row.getEntity(), action, hint);
                 // A drop adds an entity, which invalidates the cursor.
@@ -307,6 +319,7 @@ public final class RegionState implements ShardState {
         if (timed != null) {
             interactions.getTrades().advanceTime(timed, elapsedMs);
             teleports.advanceTime(timed, elapsedMs);
+            AccessControl.advanceTime(timed, elapsedMs);
             timed.removeOldMembershipChanges();
         }
         boolean timedOut = Movements.advanceTime(row, elapsedMs);

@@ -4,12 +4,15 @@ import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Position;
+import dev.throng.world.entity.AccessControl;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.EntityTable;
 import dev.throng.world.entity.MemberSearch;
 import dev.throng.world.entity.MessageSender;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +27,12 @@ final class Teleports {
     private final GroupUnits units;
 
     private final MessageSender sender;
+    private final AccessControl access;
     private final IntConsumer refusalListener;
 
     /** {@code refusalListener} receives the traveller count of each teleport that ends as refused. */
-    Teleports(EntityTable entities, MessageSender sender, IntConsumer refusalListener) {
+    Teleports(EntityTable entities, MessageSender sender, AccessControl access, IntConsumer refusalListener) {
+        this.access = access;
         this.refusalListener = refusalListener;
         this.sender = sender;
         this.units = new GroupUnits(entities);
@@ -39,8 +44,12 @@ final class Teleports {
             return ActionStatus.BUSY;
         }
         Position destination = action.destination();
+        Map<Avatar, Position> landings = findLandings(actor, action);
+        if (landings.isEmpty()) {
+            return ActionStatus.FORBIDDEN;
+        }
         if (admitted || actor.isWithin(destination.x(), destination.y(), LOCAL_DISTANCE)) {
-            moveTravellers(actor, actor.lastInputSequence(), action);
+            moveTravellers(actor, actor.lastInputSequence(), landings);
             return ActionStatus.OK;
         }
         actor.pendingTeleport = new Avatar.PendingTeleport(actor.lastInputSequence(), action, 0);
@@ -91,10 +100,12 @@ final class Teleports {
         if (status == ActionStatus.REFUSED) {
             refusalListener.accept(listTravellers(actor, pending.action()).size());
         }
-        List<Avatar> travellers =
-                status == ActionStatus.OK ? moveTravellers(actor, pending.sequence(), pending.action()) : List.of();
-        actor.complete(pending.sequence(), status);
-        return travellers;
+        // The areas, the roles and the companions can have changed since the start.
+        Map<Avatar, Position> landings = status == ActionStatus.OK ? findLandings(actor, pending.action()) : Map.of();
+        moveTravellers(actor, pending.sequence(), landings);
+        actor.complete(
+                pending.sequence(), status == ActionStatus.OK && landings.isEmpty() ? ActionStatus.FORBIDDEN : status);
+        return List.copyOf(landings.keySet());
     }
 
     /** Returns the avatars that the teleport would move. */
@@ -102,19 +113,39 @@ final class Teleports {
         return action.withGroup() ? units.listCompanions(actor) : List.of(actor);
     }
 
-    private List<Avatar> moveTravellers(Avatar actor, long sequence, Action.Teleport action) {
+    /**
+     * Returns where each traveller lands, or nothing if access areas forbid that for one of them. A traveller keeps its offset from the
+     * actor, unless that position is closed to it.
+     */
+    private Map<Avatar, Position> findLandings(Avatar actor, Action.Teleport action) {
         Position destination = action.destination();
-        var event = new EntityEvent.Teleported(
-                actor.id(),
-                sequence,
-                destination.x() - actor.x(),
-                destination.y() - actor.y(),
-                destination.z() - actor.z());
-        List<Avatar> travellers = listTravellers(actor, action);
-        for (Avatar traveller : travellers) {
-            traveller.move(event.dx(), event.dy(), event.dz());
-            traveller.emit(event);
+        Map<Avatar, Position> landings = new LinkedHashMap<>();
+        for (Avatar traveller : listTravellers(actor, action)) {
+            Position landing = access.findLanding(
+                    traveller,
+                    destination.x() + traveller.x() - actor.x(),
+                    destination.y() + traveller.y() - actor.y(),
+                    destination.z() + traveller.z() - actor.z());
+            if (landing == null) {
+                landing = access.findLanding(traveller, destination.x(), destination.y(), destination.z());
+            }
+            if (landing == null) {
+                return Map.of();
+            }
+            landings.put(traveller, landing);
         }
-        return travellers;
+        return landings;
+    }
+
+    private static void moveTravellers(Avatar actor, long sequence, Map<Avatar, Position> landings) {
+        landings.forEach((traveller, landing) -> {
+            traveller.emit(new EntityEvent.Teleported(
+                    actor.id(),
+                    sequence,
+                    landing.x() - traveller.x(),
+                    landing.y() - traveller.y(),
+                    landing.z() - traveller.z()));
+            traveller.moveTo(landing);
+        });
     }
 }

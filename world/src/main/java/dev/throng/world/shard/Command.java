@@ -9,6 +9,7 @@ import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.channel.Channels;
+import dev.throng.world.admin.AvatarCall;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.entity.RulesOutcome;
 import java.util.List;
@@ -105,6 +106,10 @@ public sealed interface Command {
     /** Switches to {@code settings} if they are newer. It applies before everything else in its entry. */
     @Tag(160)
     record AdoptSettings(VersionedSettings settings) implements ForRegion, ForHome {}
+
+    /** Puts an operator's call into the channels, which lead to the avatar wherever it is. */
+    @Tag(161)
+    record CallAvatar(AvatarCall call) implements ForHome {}
 
     /** A step of a home shard's split. */
     sealed interface ForSplit extends ForHome {}

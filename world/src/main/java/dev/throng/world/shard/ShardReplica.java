@@ -8,6 +8,8 @@ import dev.throng.replication.Replica;
 import dev.throng.replication.StateMachine;
 import dev.throng.replication.channel.Channels;
 import dev.throng.replication.storage.BlobStore;
+import dev.throng.world.admin.AvatarCall;
+import dev.throng.world.admin.AvatarReport;
 import dev.throng.world.cluster.ReplicaPlacement;
 import dev.throng.world.entity.RulesCall;
 import dev.throng.world.entity.RulesOutcome;
@@ -79,6 +81,7 @@ public final class ShardReplica implements StateMachine {
         this.lastApplyNs = context.nanoTime();
         this.gapTimer = new EntryGapTimer(lastApplyNs);
         state.setOutcomeListener(this::verifyOutcome);
+        state.setReportListener(this::sendReport);
     }
 
     @Override
@@ -238,6 +241,12 @@ public final class ShardReplica implements StateMachine {
     private void verifyOutcome(RulesCall call, RulesOutcome outcome) {
         if (verifiedLeaderNodeId != 0) {
             context.getRulesVerifier().startVerification(replica.getShardId(), verifiedLeaderNodeId, call, outcome);
+        }
+    }
+
+    private void sendReport(AvatarCall call, AvatarReport report) {
+        if (leadership != null) {
+            context.sendToNode(call.nodeId(), new WorldMessage.AvatarReply(call.callId(), report));
         }
     }
 

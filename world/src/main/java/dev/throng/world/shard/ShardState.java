@@ -3,6 +3,8 @@ package dev.throng.world.shard;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.settings.VersionedSettings;
+import dev.throng.world.admin.AvatarCall;
+import dev.throng.world.admin.AvatarReport;
 import dev.throng.world.entity.RulesCall;
 import dev.throng.world.entity.RulesOutcome;
 import java.util.List;
@@ -29,6 +31,9 @@ public interface ShardState {
 
     /** Sets the listener that gets each call of the game rules whose logged outcome an entry applies. */
     void setOutcomeListener(BiConsumer<RulesCall, RulesOutcome> listener);
+
+    /** Sets the listener that gets the answer to each operator's call that an entry applies. */
+    void setReportListener(BiConsumer<AvatarCall, AvatarReport> listener);
 
     /** Returns whether the shard holds an avatar, and so writes an entry in every tick. */
     default boolean hasAvatars() {

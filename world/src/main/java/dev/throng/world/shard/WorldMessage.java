@@ -11,6 +11,8 @@ import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.channel.Channels;
+import dev.throng.world.admin.AvatarCall;
+import dev.throng.world.admin.AvatarReport;
 import dev.throng.world.entity.GroupMessage;
 import java.util.List;
 
@@ -67,6 +69,12 @@ public sealed interface WorldMessage {
 
     @Tag(161)
     record SettingsReply(long requestId, VersionedSettings settings) implements WorldMessage {}
+
+    @Tag(162)
+    record AvatarRequest(int shardId, AvatarCall call) implements ForShard {}
+
+    @Tag(163)
+    record AvatarReply(long callId, AvatarReport report) implements WorldMessage {}
 
     @Tag(3)
     record ChannelAcknowledgement(int shardId, Channels.Acknowledgement acknowledgement) implements ForShard {}

@@ -52,7 +52,7 @@ class MovementCreditTest {
 
     private static int countAllowedSteps(Avatar moving) {
         int stepCount = 0;
-        while (Movements.applyInput(moving, new Input(Limits.MAX_STEP, 0, 0, 0, null))) {
+        while (Movements.applyInput(moving, new Input(Limits.MAX_STEP, 0, 0, 0, null), new AccessControl())) {
             stepCount++;
         }
         return stepCount;

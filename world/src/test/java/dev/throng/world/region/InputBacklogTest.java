@@ -10,6 +10,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.InputRecords;
 import dev.throng.replication.Replica;
+import dev.throng.world.entity.AccessControl;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.EntityTable;
 import dev.throng.world.entity.Movements;
@@ -37,7 +38,7 @@ class InputBacklogTest {
         backlog.addBatch(GATEWAY_ID, encodeRecords(2, 7, 8));
         assertThat(collectSequences(7)).containsExactly(2L);
 
-        Movements.applyInput(neighbour, new Input(0, 0, 0, 0, null));
+        Movements.applyInput(neighbour, new Input(0, 0, 0, 0, null), new AccessControl());
         backlog.onCommitted();
 
         assertThat(collectEntry()).singleElement().satisfies(batch -> {
@@ -174,7 +175,7 @@ class InputBacklogTest {
             InputRecords.readRecords(batch.records(), (id, _, sequence, input, _, _) -> {
                 Avatar avatar = entities.findAvatar(id);
                 if (avatar != null && sequence == avatar.lastInputSequence() + 1) {
-                    Movements.applyInput(avatar, input);
+                    Movements.applyInput(avatar, input, new AccessControl());
                 }
             });
         }

@@ -13,6 +13,8 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.GroupChat;
 import dev.throng.protocol.node.GroupUpdate;
 import dev.throng.protocol.node.MembershipChange;
+import dev.throng.protocol.settings.Settings;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.world.home.StreamReader;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -63,6 +65,9 @@ class GroupChatOrderTest {
 
     @Test
     void boundsUnansweredChats() {
+        Settings unlimited = Settings.DEFAULT.withChatRate(Settings.MAX_CHATS_PER_MINUTE, Settings.MAX_CHAT_BURST);
+        world.commitCommand(
+                REGION_A, new Command.AdoptSettings(VersionedSettings.INITIAL.createSuccessor(1, unlimited)));
         createGroup();
         world.blockLink(REGION_A, world.findHomeShardId(groupId));
         for (int count = 0; count < 2 * Limits.MAX_UNRESOLVED_ACTIONS; count++) {

@@ -1,0 +1,68 @@
+package dev.throng.gateway;
+
+import dev.throng.protocol.client.GatewayMessage;
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.settings.VersionedSettings;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/** Sends the access areas to one thread's sessions, when they start and after each change. Clients only predict with them, so they can wait. */
+final class AccessAreaSender {
+    private static final int MAX_BYTES_PER_TICK = 128 << 10;
+
+    /** The cost of a message, as bytes. */
+    private static final int MESSAGE_OVERHEAD_BYTES = 1 << 10;
+
+    private final SharedState shared;
+    private final ConnectionTable connections;
+
+    /** Holds only sessions that are open. */
+    private final SequencedSet<Session> waitingSessions = new LinkedHashSet<>();
+
+    private VersionedSettings settings = VersionedSettings.INITIAL;
+    private byte[] message = {};
+    private long refillNs = Long.MIN_VALUE;
+    private int remainingBytes;
+
+    AccessAreaSender(SharedState shared, ConnectionTable connections) {
+        this.shared = shared;
+        this.connections = connections;
+    }
+
+    /** A resumed client can have areas that a later version has removed, so it gets an empty list too. */
+    void addSession(Session session) {
+        if (shared.settings.isNewerThan(VersionedSettings.INITIAL)) {
+            waitingSessions.add(session);
+        }
+    }
+
+    void removeSession(Session session) {
+        waitingSessions.remove(session);
+    }
+
+    /** Call it at least once a tick while the thread has sessions. */
+    void sendAreas(long nowNs) {
+        VersionedSettings newest = shared.settings;
+        if (newest.isNewerThan(settings)) {
+            if (!newest.values().accessAreas().equals(settings.values().accessAreas())) {
+                connections.getSessions().sweepAllSessions(session -> {
+                    if (session.isAttached()) {
+                        waitingSessions.add(session);
+                    }
+                });
+            }
+            settings = newest;
+            message = GatewayMessage.CODEC.encode(new GatewayMessage.AccessAreas(
+                    newest.version(), newest.values().accessAreas()));
+        }
+        if (nowNs >= refillNs) {
+            refillNs = nowNs + Limits.TICK_NS;
+            remainingBytes = MAX_BYTES_PER_TICK;
+        }
+        for (;
+                remainingBytes > 0 && !waitingSessions.isEmpty();
+                remainingBytes -= message.length + MESSAGE_OVERHEAD_BYTES) {
+            waitingSessions.removeFirst().getChannel().sendBytes(message, 0, message.length);
+        }
+    }
+}

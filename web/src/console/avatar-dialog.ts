@@ -1,0 +1,88 @@
+import { type AdminApi, type AvatarCommand, type AvatarDescription, RejectedError } from "../common/cluster-api.js";
+import { bindSingleClick, createElement, formatCount, getElement, getErrorMessage } from "../common/dom.js";
+
+/** Finds an avatar, and applies commands to the one that it shows. */
+export class AvatarDialog {
+  private readonly dialog = getElement<HTMLDialogElement>("avatar");
+  private readonly controls = getElement<HTMLFieldSetElement>("avatar-controls");
+  private avatar: AvatarDescription | undefined;
+  /** The command whose outcome is unknown. Repeating it reuses its identifier, so that it applies once. */
+  private unanswered: { key: string; requestId: string } | undefined;
+
+  constructor(private readonly createApi: () => AdminApi) {
+    const readField = (id: string) => getElement<HTMLInputElement>(id).value.trim();
+    bindSingleClick(getElement("open-avatar"), () => this.dialog.showModal());
+    bindSingleClick(getElement("avatar-close"), () => this.dialog.close());
+    this.dialog.addEventListener("submit", (event) => {
+      event.preventDefault();
+      if (this.controls.disabled) return;
+      this.showAvatar(undefined);
+      void this.showResult(createApi().fetchAvatar(Number(readField("avatar-id").replace("#", ""))), "");
+    });
+    const commands: Record<string, (avatar: AvatarDescription) => AvatarCommand> = {
+      "avatar-set-roles": () => ({ type: "setRoles", roles: readField("avatar-roles").match(/[^\s,]+/g) ?? [] }),
+      "avatar-mute": ({ muted }) => ({ type: muted ? "unmute" : "mute" }),
+      "avatar-kick": () => ({ type: "kick", reason: readField("avatar-reason") }),
+      "avatar-ban": ({ banned }) => (banned ? { type: "unban" } : { type: "ban", reason: readField("avatar-reason") }),
+      "avatar-revoke": () => ({ type: "revokeItem", itemId: Number(readField("avatar-item")) }),
+    };
+    for (const [id, createCommand] of Object.entries(commands))
+      bindSingleClick(
+        getElement(id),
+        () => this.avatar && this.sendCommand(this.avatar.avatarId, createCommand(this.avatar)),
+      );
+  }
+
+  private async sendCommand(avatarId: number, command: AvatarCommand): Promise<void> {
+    const key = JSON.stringify([avatarId, command]);
+    if (this.unanswered?.key !== key)
+      this.unanswered = { key, requestId: crypto.getRandomValues(new Uint32Array(4)).join("-") };
+    const answered = await this.showResult(
+      this.createApi().sendCommand(avatarId, this.unanswered.requestId, command),
+      "Done.",
+    );
+    if (answered) this.unanswered = undefined;
+  }
+
+  /** Returns whether the outcome is known. */
+  private async showResult(request: Promise<AvatarDescription>, successText: string): Promise<boolean> {
+    const message = getElement("avatar-message");
+    Object.assign(message, { className: "muted", textContent: "Waiting for the cluster…" });
+    this.controls.disabled = true;
+    try {
+      this.showAvatar(await request);
+      Object.assign(message, { className: "healthy", textContent: successText });
+      return true;
+    } catch (error) {
+      Object.assign(message, { className: "critical", textContent: getErrorMessage(error) });
+      return error instanceof RejectedError;
+    } finally {
+      this.controls.disabled = false;
+    }
+  }
+
+  private showAvatar(avatar: AvatarDescription | undefined): void {
+    this.avatar = avatar;
+    this.controls.hidden = !avatar;
+    if (!avatar) return;
+    const { x, y } = avatar.position;
+    const states = [
+      avatar.online ? "online" : "offline",
+      avatar.muted && "muted",
+      avatar.banned && `banned: ${avatar.banReason}`,
+    ];
+    const fields = [
+      [`#${avatar.avatarId}`, states.filter(Boolean).join(", ")],
+      ["Position", `${formatCount(x / 100)} / ${formatCount(y / 100)} m`],
+      ["Group", String(avatar.groupId || "none")],
+      ["Roles", avatar.roles.join(", ") || "none"],
+      [`${formatCount(avatar.itemCount)} items`, avatar.itemIds.join(", ")],
+    ] as const;
+    getElement("avatar-details").replaceChildren(
+      ...fields.flatMap(([name, value]) => [createElement("dt", "muted", name), createElement("dd", "", value)]),
+    );
+    getElement<HTMLInputElement>("avatar-roles").value = avatar.commandRoles.join(", ");
+    getElement("avatar-mute").textContent = avatar.muted ? "Unmute" : "Mute";
+    getElement("avatar-ban").textContent = avatar.banned ? "Unban" : "Ban";
+  }
+}

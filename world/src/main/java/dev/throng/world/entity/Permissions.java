@@ -1,0 +1,46 @@
+package dev.throng.world.entity;
+
+import dev.throng.protocol.access.Roles;
+import dev.throng.protocol.codec.RecordCodec;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What an avatar may do. A login replaces only {@code tokenRoles}, so no token undoes a command.
+ *
+ * @param banReason what a banned avatar's player is told
+ */
+public record Permissions(
+        List<String> tokenRoles, List<String> commandRoles, boolean muted, boolean banned, String banReason) {
+    public static final Permissions NONE = new Permissions(List.of(), List.of(), false, false, "");
+
+    static final RecordCodec<Permissions> CODEC = RecordCodec.of(Permissions.class);
+
+    /** Returns all roles, sorted. */
+    public List<String> listRoles(boolean performer) {
+        if (commandRoles.isEmpty() && !performer) {
+            return tokenRoles;
+        }
+        return Stream.of(tokenRoles, commandRoles, performer ? List.of(Roles.PERFORMER) : List.<String>of())
+                .flatMap(List::stream)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    public Permissions withTokenRoles(List<String> roles) {
+        return roles.equals(tokenRoles) ? this : new Permissions(roles, commandRoles, muted, banned, banReason);
+    }
+
+    Permissions withCommandRoles(List<String> roles) {
+        return new Permissions(tokenRoles, roles, muted, banned, banReason);
+    }
+
+    Permissions withMuted(boolean newMuted) {
+        return new Permissions(tokenRoles, commandRoles, newMuted, banned, banReason);
+    }
+
+    Permissions withBan(boolean newBanned, String reason) {
+        return new Permissions(tokenRoles, commandRoles, muted, newBanned, reason);
+    }
+}
