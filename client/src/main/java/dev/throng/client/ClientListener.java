@@ -17,7 +17,7 @@ public interface ClientListener extends ViewListener {
         REFUSED,
         /** Another login took the avatar. */
         FENCED,
-        /** The avatar was logged out while the client was away. */
+        /** The client sent no input for 60 s while connected, a later login has ended, or the world was restored from a backup. */
         EXPIRED,
         UNAUTHORIZED,
         PROTOCOL_ERROR,

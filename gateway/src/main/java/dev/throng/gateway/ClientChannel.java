@@ -277,10 +277,6 @@ final class ClientChannel implements ClientConnection.Handler {
         return writable;
     }
 
-    long getLastMessageNs() {
-        return lastMessageNs;
-    }
-
     /** Returns the time since the client's latest message. It includes this gateway's pauses, as a logout timeout does. */
     long getIdleNs() {
         return context.nanoTime() - lastMessageNs;

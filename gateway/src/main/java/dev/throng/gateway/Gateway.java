@@ -153,9 +153,7 @@ public final class Gateway implements Component {
             }
             context.voice().refresh(nowNs);
             rendezvous.expireEntries(nowNs);
-            shared.inputEvidence.removeExpired(nowNs);
         }
-        dueNs = Math.min(dueNs, context.evidenceQueries().poll(nowNs));
         context.link().flush();
         dueNs = Math.min(dueNs, context.groups().poll(nowNs));
         dueNs = Math.min(dueNs, context.voice().poll(nowNs, context.mirror().getTickTimeNs()));
@@ -309,14 +307,6 @@ public final class Gateway implements Component {
                         senderNodeId, presence, environment.clock().nanoTime());
             case PeerMessage.Placements placements -> placements.placements().forEach(context.voice()::onPlacement);
             case PeerMessage.VoiceBatch batch -> context.voice().onBatch(batch);
-            case PeerMessage.EvidenceQuery query ->
-                context.evidenceQueries()
-                        .onQuery(
-                                senderNodeId,
-                                query,
-                                shared.inputEvidence,
-                                environment.clock().nanoTime());
-            case PeerMessage.EvidenceReply reply -> context.evidenceQueries().onReply(reply);
         }
     }
 }

@@ -20,16 +20,6 @@ sealed interface PeerMessage {
     @Tag(5)
     record VoiceBatch(byte[] frames) implements PeerMessage {}
 
-    /** Asks {@code targetId} for its {@link InputEvidence}. Another recipient forwards it. {@code roundNs} is on the clock of {@code originId}. */
-    @Tag(6)
-    record EvidenceQuery(int originId, int targetId, long roundNs, List<SessionKey> keys) implements PeerMessage {}
-
-    /** Repeats a query with only the {@code keys} that have evidence, and returns on its path. */
-    @Tag(7)
-    record EvidenceReply(int originId, int targetId, long roundNs, List<SessionKey> keys) implements PeerMessage {}
-
-    record SessionKey(long avatarId, long sessionId) {}
-
     /** The gateways that have sessions of a group. */
     record Placement(long groupId, List<Integer> nodeIds) {}
 }

@@ -1,6 +1,5 @@
 package dev.throng.gateway;
 
-import dev.throng.gateway.PeerMessage.SessionKey;
 import dev.throng.gateway.group.SessionGroups;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.view.ClientView;
@@ -16,7 +15,6 @@ import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Ids;
-import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.GatewayRequest;
@@ -43,14 +41,6 @@ final class Session implements ViewOwner {
         CLOSED
     }
 
-    /** Whether another gateway has {@link InputEvidence} of a resume whose session has expired. */
-    private enum EvidenceState {
-        NOT_QUERIED,
-        PENDING,
-        FOUND,
-        NOT_FOUND
-    }
-
     private static final long PENDING_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private static final long ATTACH_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(15);
@@ -64,11 +54,8 @@ final class Session implements ViewOwner {
      */
     private static final long SEARCH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** It exceeds the longest interval between a search's requests, so no client can make a reachable owner seem this silent. */
-    private static final long OWNER_SILENCE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
-
-    /** Covers a client that tries its other gateways, each for {@link #ATTACH_TIMEOUT_NS}, before it returns. */
-    private static final long RESTORATION_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(2L * Limits.LOGOUT_TIMEOUT_MS);
+    /** A client that runs, and reaches the gateway, sends a message at least every 40 s. */
+    private static final long ABSENT_CLIENT_SILENCE_NS = TimeUnit.SECONDS.toNanos(50);
 
     /** A teleport to within the first tier's range of a group member counts as joining it. */
     private static final int STRAGGLER_DISTANCE = 10_000;
@@ -95,13 +82,6 @@ final class Session implements ViewOwner {
 
     /** When the client last showed that it awaits its login on this connection. */
     private long loginConfirmedNs;
-
-    /** The running time of the latest answer or acknowledgement from the owner, or of the start. */
-    private long ownerHeardNs;
-
-    private InputEvidence.Sampler inputSampler;
-    private long inputSampleDueNs = Long.MIN_VALUE;
-    private EvidenceState evidenceState = EvidenceState.NOT_QUERIED;
 
     private @Nullable ClientView view;
     private int sessionEpoch;
@@ -136,7 +116,6 @@ final class Session implements ViewOwner {
         startNs = context.nanoTime();
         startRunningNs = context.runningClock().nanoTime();
         loginConfirmedNs = startNs;
-        ownerHeardNs = startRunningNs;
         relay = new InputRelay(context, identity.avatarId(), this::findHint);
         voice = new SessionVoice(context, channel, identity.avatarId());
         groups = new SessionGroups(
@@ -147,7 +126,6 @@ final class Session implements ViewOwner {
                 new GroupClient());
         placement = new SessionPlacement(context, channel);
         heartbeat = new SessionHeartbeat(context.cluster().health(), channel, startNs);
-        inputSampler = context.shared().inputEvidence.createSampler(createKey(), 0, startNs);
     }
 
     long getSessionId() {
@@ -195,7 +173,6 @@ final class Session implements ViewOwner {
         groupCursors = resume.groupCursors();
         pinnedIds.addAll(resume.pinnedIds());
         relay.acknowledge(resume.acknowledgedSequence());
-        inputSampler = context.shared().inputEvidence.createSampler(createKey(), relay.getLastSequence(), startNs);
         context.views().prefetchRegions(cursor);
         startSearch(resume.regionId());
     }
@@ -231,7 +208,7 @@ final class Session implements ViewOwner {
 
     void onLocated(WorldNotice.Located located) {
         long minRestoredSequence =
-                isRestorable() ? relay.getAcknowledgedSequence() : GatewayRequest.Attach.NO_RESTORATION;
+                state == State.RESUMING ? relay.getAcknowledgedSequence() : GatewayRequest.Attach.NO_RESTORATION;
         if (search != null && search.onLocated(located, minRestoredSequence)) {
             search.sendRequest();
         }
@@ -241,20 +218,10 @@ final class Session implements ViewOwner {
         if (search == null || state == State.LOGGING_IN || offline.sessionId() != sessionId) {
             return;
         }
-
-        // The home shard owns an offline avatar, so the wait for evidence is no outage.
-        ownerHeardNs = context.runningClock().getLatestNs();
-        if (!offline.restorable() || state != State.RESUMING || evidenceState == EvidenceState.NOT_FOUND) {
+        if (offline.restorable() && mayResume()) {
+            resetView();
+        } else {
             closeOffline(false);
-        } else if (evidenceState == EvidenceState.NOT_QUERIED) {
-            evidenceState = EvidenceState.PENDING;
-            SessionKey key = createKey();
-            context.cluster()
-                    .tasks()
-                    .execute(() -> context.cluster()
-                            .evidenceQueries()
-                            .startQuery(
-                                    key, context.nanoTime(), found -> channel.execute(() -> onEvidenceResult(found))));
         }
     }
 
@@ -267,7 +234,6 @@ final class Session implements ViewOwner {
         search = null;
         sessionConfirmedNs = context.nanoTime();
         logoutConfirmed = true;
-        ownerHeardNs = context.runningClock().getLatestNs();
         if (state == State.STREAMING && unsentAttached == null) {
             return;
         }
@@ -319,7 +285,6 @@ final class Session implements ViewOwner {
     }
 
     void onFenced(WorldNotice.Fenced fenced) {
-        ownerHeardNs = context.runningClock().getLatestNs();
         if (state == State.LOGGING_IN) {
             otherSessionEpoch = Math.max(otherSessionEpoch, fenced.sessionEpoch());
             if (search != null && context.nanoTime() - startNs < PENDING_DELAY_NS) {
@@ -356,7 +321,6 @@ final class Session implements ViewOwner {
             onFenced(new WorldNotice.Fenced(identity.avatarId(), sessionId, attached.sessionEpoch()));
             return;
         }
-        ownerHeardNs = context.runningClock().getLatestNs();
         AvatarState avatar = attached.state();
         if (avatar.version() < minVersion || avatar.lastInputSequence() < relay.getAcknowledgedSequence()) {
             return; // The answer comes from a deposed leader, or was overtaken.
@@ -382,19 +346,6 @@ final class Session implements ViewOwner {
     void checkTimeouts(long nowNs, long runningNs) {
         voice.queueFrames();
         heartbeat.poll(frameSent && state == State.STREAMING, nowNs);
-        boolean ownerSilent = state != State.LOGGING_IN && runningNs - ownerHeardNs >= OWNER_SILENCE_TIMEOUT_NS;
-        if (ownerSilent) {
-            context.shared().restorationDeadlineNs = nowNs + RESTORATION_WINDOW_NS;
-        }
-        if (nowNs >= inputSampleDueNs) {
-            inputSampleDueNs = nowNs + InputEvidence.SAMPLE_INTERVAL_NS;
-            inputSampler.sampleInputs(
-                    relay.getLastSequence(),
-                    relay.getAcknowledgedSequence(),
-                    channel.getLastMessageNs(),
-                    ownerSilent,
-                    nowNs);
-        }
 
         if (search != null) {
             search.checkTimeout(nowNs);
@@ -492,7 +443,6 @@ final class Session implements ViewOwner {
         }
         if (lastInputSequence > relay.getAcknowledgedSequence()) {
             context.health().onInputAcknowledged();
-            ownerHeardNs = context.runningClock().getLatestNs();
             // Without an input in flight, the progress can be that of a later session.
             if (relay.hasInputsInFlight()) {
                 search = null;
@@ -567,24 +517,11 @@ final class Session implements ViewOwner {
         }
     }
 
-    /** Returns whether an expiry can be the cluster's fault. The inputs of a resume can still be on their way. */
-    private boolean isRestorable() {
-        return (state == State.RESUMING || relay.hasInputsInFlight())
-                && channel.getIdleNs() < TimeUnit.MILLISECONDS.toNanos(Limits.LOGOUT_TIMEOUT_MS)
-                && (context.nanoTime() < context.shared().restorationDeadlineNs
-                        || (state == State.RESUMING && evidenceState == EvidenceState.FOUND));
-    }
-
-    /** Asks the home shard again in either case, since the client's earlier gateway may have restored the session meanwhile. */
-    private void onEvidenceResult(boolean found) {
-        evidenceState = found ? EvidenceState.FOUND : EvidenceState.NOT_FOUND;
-        if (state == State.RESUMING) {
-            context.locateAvatar(identity.avatarId());
-        }
-    }
-
-    private SessionKey createKey() {
-        return new SessionKey(identity.avatarId(), sessionId);
+    /** Returns whether an expired session gets a reset, whose resume restores it. One whose client is present but sends no input ends. */
+    private boolean mayResume() {
+        return state == State.RESET_REQUIRED
+                || relay.hasInputsInFlight()
+                || channel.getIdleNs() >= ABSENT_CLIENT_SILENCE_NS;
     }
 
     /** Acts only on what the region has shown. Its silence, or a late thread here, would otherwise cause more work for both. */
@@ -658,8 +595,8 @@ final class Session implements ViewOwner {
 
     private void onLastVersionSent(long lastInputSequence) {
         boolean loggedOut = logoutConfirmed || relay.isLogoutApplied(lastInputSequence);
-        if (!loggedOut && isRestorable()) {
-            // The client's resume restores the session.
+        if (!loggedOut && mayResume()) {
+
             resetView();
         } else {
             closeOffline(loggedOut);

@@ -13,7 +13,6 @@ final class SharedState {
     final GatewayOptions options;
     final TokenVerifier verifier;
     final AvatarConnections avatars = new AvatarConnections();
-    final InputEvidence inputEvidence = new InputEvidence();
     final AtomicInteger connectionCount = new AtomicInteger();
     final AtomicInteger sessionCount = new AtomicInteger();
 
@@ -28,9 +27,6 @@ final class SharedState {
 
     /** The cluster thread publishes its directory's map here. */
     volatile HomeMap homeMap;
-
-    /** Until then expired sessions are restored, since this gateway has lately failed to reach the owner of some session. */
-    volatile long restorationDeadlineNs = Long.MIN_VALUE;
 
     SharedState(ClusterDefinition cluster, GatewayOptions options, TokenVerifier verifier) {
         this.cluster = cluster;

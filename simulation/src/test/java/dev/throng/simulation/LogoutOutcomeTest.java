@@ -46,13 +46,13 @@ class LogoutOutcomeTest implements ClientListener {
     }
 
     @Test
-    void logoutThatIsQueuedUntilAfterTheExpiryIsNotReported() {
+    void logoutThatIsQueuedUntilAfterTheExpiryAppliesInRestoredSession() {
         client.reconnect(65_000);
         sendDropAndLogout();
         runForMs(67_000);
 
-        assertThat(closeReason).isEqualTo(CloseReason.EXPIRED);
-        assertThat(statuses).isEmpty();
+        assertThat(closeReason).isEqualTo(CloseReason.LOGGED_OUT);
+        assertThat(statuses).containsExactly(ActionStatus.OK, ActionStatus.OK);
     }
 
     @Test

@@ -247,7 +247,6 @@ class SessionKnownIssuesTest {
         }
     }
 
-    /** Restoration cannot replace the renewal here, since the gateway that the client moves to has seen no outage. */
     @Test
     void keepsSessionThatLeavesThreeIsolatedGatewaysAfterLogoutTimeout() {
         startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(4));
@@ -273,7 +272,6 @@ class SessionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("online avatars 30 s after the logout timeout")
     void avatarWithoutClientExpiresWhileThreeGatewaysAreCrashed() {
         assertAvatarExpiresAfterGatewayCrashes(3);
     }
@@ -316,7 +314,6 @@ class SessionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("but was: EXPIRED")
     void restoresSessionThatMovesToGatewayWithoutOutage() {
         startCluster(ClusterProfile.createDataCentre(5, 100));
         SendingPlayer player = startPlayer();
@@ -337,7 +334,6 @@ class SessionKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("but was: EXPIRED")
     void restoresSessionThatLeavesDedicatedGatewayThatStaysIsolated() {
         assertSessionSurvivesLeavingIsolatedGateway(false);
     }
@@ -345,14 +341,13 @@ class SessionKnownIssuesTest {
     /** The client sends nothing from {@code pauseStartMs} after the links broke, and moves at {@code moveMs}, when they heal. */
     @ParameterizedTest
     @CsvSource({
-        "10000, 50000, 70000, true",
-        "20000, 55000, 75000, true",
-        "10000, 61000, 71000, false",
-        "10000, 61000, 90000, false",
-        "0, 61000, 90000, false"
+        "10000, 50000, 70000",
+        "20000, 55000, 75000",
+        "10000, 61000, 71000",
+        "10000, 61000, 90000",
+        "0, 61000, 90000"
     })
-    void movedSessionIsRestoredOnlyWithoutPauseOfLogoutTimeout(
-            int pauseStartMs, int pauseMs, int moveMs, boolean restored) {
+    void movedSessionIsRestoredAfterAnyPause(int pauseStartMs, int pauseMs, int moveMs) {
         startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
         SendingPlayer player = startPlayer();
         List<Runnable> portHeals = obstructClientPorts(cluster.getGateways().subList(1, 2));
@@ -365,18 +360,13 @@ class SessionKnownIssuesTest {
 
         moveToSecondGateway(player, portHeals, linkHeals);
 
-        if (restored) {
-            assertPlaying(player);
-        } else {
-            assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
-        }
+        assertRestoredOnce(player);
     }
 
-    /** The client leaves {@code disconnectMs} after the links broke, before the owner counts as silent, and returns to the same gateway. */
+    /** The client leaves {@code disconnectMs} after the links broke and returns to the same gateway. */
     @ParameterizedTest
-    @CsvSource({"500, 0, true", "4000, 0, true", "500, 40000, true", "500, 61000, false"})
-    void movedSessionIsRestoredAfterEarlyReconnectUnlessClientWasAbsent(
-            int disconnectMs, int absenceMs, boolean restored) {
+    @CsvSource({"500, 0", "4000, 0", "500, 40000", "500, 61000"})
+    void movedSessionIsRestoredAfterEarlyReconnectAndAnyAbsence(int disconnectMs, int absenceMs) {
         startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
         SendingPlayer player = startPlayer();
         List<Runnable> portHeals = obstructClientPorts(cluster.getGateways().subList(1, 2));
@@ -387,17 +377,13 @@ class SessionKnownIssuesTest {
 
         moveToSecondGateway(player, portHeals, linkHeals);
 
-        if (restored) {
-            assertPlaying(player);
-        } else {
-            assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
-        }
+        assertRestoredOnce(player);
     }
 
     /** Once the queue is full, the connection stays open but carries nothing for {@code absenceMs}. The client moves {@code presenceMs} later. */
     @ParameterizedTest
-    @CsvSource({"0, 130000, true", "61000, 0, false", "61000, 45000, false"})
-    void movedSessionWithFullQueueIsRestoredUnlessClientWasAbsent(int absenceMs, int presenceMs, boolean restored) {
+    @CsvSource({"0, 130000", "61000, 0", "61000, 45000"})
+    void movedSessionWithFullQueueIsRestoredAfterAnyAbsence(int absenceMs, int presenceMs) {
         startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
         SendingPlayer player = startPlayer();
         List<Runnable> portHeals = obstructClientPorts(cluster.getGateways().subList(1, 2));
@@ -411,16 +397,11 @@ class SessionKnownIssuesTest {
 
         moveToSecondGateway(player, portHeals, linkHeals);
 
-        if (restored) {
-            assertPlaying(player);
-        } else {
-            assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
-        }
+        assertRestoredOnce(player);
     }
 
-    /** The gateway closes each unanswered resume after 15 s, and a full queue is resent before the new connection's owner counts as silent. */
+    /** The gateway closes each unanswered resume after 15 s. */
     @Test
-    @ExpectedFailure("close reason of the client with a full queue")
     void movedSessionWithFullQueueIsRestoredAfterRepeatedReconnects() {
         startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
         SendingPlayer player = startPlayer();
@@ -441,7 +422,7 @@ class SessionKnownIssuesTest {
     }
 
     @Test
-    void absentClientGainsNoRestorationFromResumeOnIsolatedGateway() {
+    void absentClientIsRestoredAfterResumeOnIsolatedGateway() {
         startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
         SendingPlayer player = startPlayer();
         List<Runnable> portHeals = obstructClientPorts(cluster.getGateways().subList(1, 2));
@@ -460,39 +441,63 @@ class SessionKnownIssuesTest {
 
         moveToSecondGateway(player, portHeals, linkHeals);
 
-        assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
+        assertRestoredOnce(player);
     }
 
     @Test
-    void evidenceOfAnotherSessionRestoresNoAbsentClient() {
+    void resumeRestoresOnlyItsOwnSession() {
         startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
         SendingPlayer sending = startPlayer();
         var absent = new SendingPlayer(cluster, AVATAR_ID + 1, SPAWN);
         List<Runnable> portHeals = obstructClientPorts(cluster.getGateways().subList(1, 2));
         List<Runnable> linkHeals = isolateServer(cluster.getGateways().getFirst());
         runForMs(8_000);
-        absent.client.reconnect(63_000);
+        absent.client.reconnect(90_000);
         runForMs(62_000);
 
         moveToSecondGateway(sending, portHeals, linkHeals);
+        assertRestoredOnce(sending);
+        runForMs(10_000);
 
-        assertThat(absent.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
-        assertPlaying(sending);
+        assertThat(countAvatars()).isEqualTo(2);
+        assertThat(absent.getUnacknowledgedCount()).isLessThanOrEqualTo(2);
+    }
+
+    /** A frozen tab keeps its connection, but sends nothing. From 90 s on, the gateway has closed that connection. */
+    @ParameterizedTest
+    @ValueSource(ints = {70_000, 100_000})
+    void clientThatWasFrozenOnItsConnectionIsRestored(int frozenMs) {
+        startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(1));
+        SendingPlayer player = startPlayer();
+        player.paused = true;
+        Runnable heal = cluster.getGateways().getFirst().getClientPort().obstruct();
+        runForMs(frozenMs);
+        assertThat(countAvatars())
+                .as("online avatars while the client is frozen")
+                .isZero();
+
+        heal.run();
+        player.paused = false;
+        runForMs(10_000);
+
+        assertRestoredOnce(player);
     }
 
     @Test
-    void resumeOfAbsentClientEndsWithinOneSecondIfAllGatewaysAnswer() {
+    void absentClientIsRestoredWithinOneSecondOfItsResume() {
         startCluster(ClusterProfile.createDataCentre(5, 100));
         SendingPlayer player = startPlayer();
         player.client.reconnect(70_000);
         runForMs(71_000);
 
-        assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
+        assertThat(player.resetCount).isOne();
+        assertThat(countAvatars()).isOne();
+        runForMs(1_000);
+        assertPlaying(player);
     }
 
-    /** The short outage and the wait for the crashed gateway together exceed the silence that counts as an outage. */
     @Test
-    void waitForCrashedGatewayAfterShortOutageRestoresNoAbsentClient() {
+    void absentClientIsRestoredAfterGatewayCrashAndShortOutage() {
         startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
         SendingPlayer player = startPlayer();
         player.client.reconnect(70_000);
@@ -504,7 +509,7 @@ class SessionKnownIssuesTest {
         heals.forEach(Runnable::run);
         runForMs(10_000);
 
-        assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
+        assertRestoredOnce(player);
     }
 
     /** The first gateway loses the connection, so that it does not restore the session itself. */
@@ -547,14 +552,14 @@ class SessionKnownIssuesTest {
     }
 
     @Test
-    void restoresNoSessionOfAbsentClientAfterGatewayCrash() {
+    void absentClientIsRestoredAfterGatewayCrash() {
         startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(2));
         SendingPlayer player = startPlayer();
         player.client.reconnect(70_000);
         cluster.getGateways().getFirst().stop(false);
         runForMs(75_000);
 
-        assertThat(player.closeReason).isEqualTo(ClientListener.CloseReason.EXPIRED);
+        assertRestoredOnce(player);
     }
 
     /** The client moves to one of the first {@code openPortCount} nodes. No single relay joins the first to the client's earlier gateway. */
@@ -650,6 +655,12 @@ class SessionKnownIssuesTest {
         assertThat(player.closeReason).isNull();
         assertThat(countAvatars()).isOne();
         assertThat(player.getUnacknowledgedCount()).isLessThanOrEqualTo(2);
+    }
+
+    /** The resume that restores a session can follow a reset, and causes one. */
+    private void assertRestoredOnce(SendingPlayer player) {
+        assertPlaying(player);
+        assertThat(player.resetCount).as("resets").isBetween(1, 2);
     }
 
     private void startHandoff(SendingPlayer player) {

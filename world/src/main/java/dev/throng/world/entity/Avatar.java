@@ -51,7 +51,12 @@ public final class Avatar extends Entity {
     private static final int HAS_SEARCH_FLAG = 2;
     private static final int HAS_EXPIRED_SESSION_FLAG = 4;
     private static final int HAS_CHAT_OUTBOX_FLAG = 8;
+    private static final int HAS_FULL_CREDIT_VERSION_FLAG = 32;
     private static final int MAX_ENDED_SESSIONS = 8;
+
+    /** At least 30 minutes of play, so a client that lets its sessions expire on purpose gains under 8% in distance. */
+    private static final int FULL_CREDIT_INTERVAL_VERSIONS = 36_000;
+
     private static final int IS_PERFORMER_FLAG = 1;
 
     private static final int HAS_CLAIMS_FLAG = 2;
@@ -74,6 +79,9 @@ public final class Avatar extends Entity {
 
     /** The session that the logout timeout has ended, until the avatar is next online.  */
     private long expiredSessionId;
+
+    /** From this version on, a restored session gets the movement budget for a full queue of inputs. */
+    private long fullCreditVersion;
 
     /** A token that was issued before this time is superseded. */
     private long minIssuedAtMs;
@@ -395,11 +403,18 @@ public final class Avatar extends Entity {
         return candidateId != 0 && candidateId == expiredSessionId;
     }
 
-    /** Gives the offline avatar back to its expired session, at that session's epoch, with the movement budget for a full backlog. */
+    /**
+     * Gives the offline avatar back to its expired session, at that session's epoch. No log tells for how long it was away, so it gets the
+     * movement budget of the logout timeout, or sometimes that of a full queue of inputs.
+     */
     public void restoreSession(long restoredSessionId) {
         sessionId = restoredSessionId;
         setInt(SESSION_EPOCH, getSessionEpoch() - 1);
-        Movements.creditOutage(this, Movements.MAX_CREDITED_OUTAGE_MS);
+        boolean fullCredit = version() >= fullCreditVersion;
+        if (fullCredit) {
+            fullCreditVersion = version() + FULL_CREDIT_INTERVAL_VERSIONS;
+        }
+        Movements.creditOutage(this, fullCredit ? Movements.MAX_CREDITED_OUTAGE_MS : Limits.LOGOUT_TIMEOUT_MS);
     }
 
     /** Prepares an offline avatar for its handoff to a region. */
@@ -505,6 +520,7 @@ public final class Avatar extends Entity {
                 | (hasClaims ? HAS_CLAIMS_FLAG : 0)
                 | (minExpiresAtMs != NO_EXPIRY_MS ? HAS_EXPIRY_FLAG : 0)
                 | (pendingRulesCalls.calls().isEmpty() ? 0 : HAS_RULES_CALLS_FLAG)
+                | (fullCreditVersion == 0 ? 0 : HAS_FULL_CREDIT_VERSION_FLAG)
                 | (invitations.isEmpty() ? 0 : HAS_INVITATIONS_FLAG)
                 | (hasPermissions ? HAS_PERMISSIONS_FLAG : 0)
                 | (commandHistory.count() == 0 ? 0 : HAS_COMMAND_HISTORY_FLAG)
@@ -517,6 +533,9 @@ public final class Avatar extends Entity {
         }
         if (minExpiresAtMs != NO_EXPIRY_MS) {
             writer.writeVarint(minExpiresAtMs);
+        }
+        if (fullCreditVersion != 0) {
+            writer.writeVarint(fullCreditVersion);
         }
         if (!invitations.isEmpty()) {
             invitations.write(writer);
@@ -583,6 +602,9 @@ public final class Avatar extends Entity {
         }
         if ((flags & HAS_EXPIRY_FLAG) != 0) {
             minExpiresAtMs = reader.readVarint();
+        }
+        if ((flags & HAS_FULL_CREDIT_VERSION_FLAG) != 0) {
+            fullCreditVersion = reader.readVarint();
         }
         if ((flags & HAS_INVITATIONS_FLAG) != 0) {
             invitations = Invitations.read(reader);

@@ -24,9 +24,6 @@ public final class Movements {
     /** Covers a client's reconnection and the transfer of its backlog. */
     private static final int CREDIT_LIFETIME_MS = 15_000;
 
-    /** A session is renewed every few seconds, and one that had inputs more recently than this is not cut off. */
-    private static final int MIN_CREDITED_IDLE_MS = 1_000;
-
     private static final int MIN_INPUT_COST = 10;
 
     private Movements() {}
@@ -68,17 +65,6 @@ public final class Movements {
         avatar.setActionRate(actionRate < 0.01f ? 0 : actionRate * (1 - elapsedMs / 5000f));
         avatar.setInt(IDLE_MS, avatar.getInt(IDLE_MS) + elapsedMs);
         return avatar.getInt(IDLE_MS) >= Limits.LOGOUT_TIMEOUT_MS;
-    }
-
-    /** Restarts the logout timeout, and treats the time without inputs as an outage. */
-    public static void renewSession(EntityRow avatar) {
-        int budget = avatar.getInt(MOVEMENT_BUDGET);
-        if (avatar.getInt(IDLE_MS) >= MIN_CREDITED_IDLE_MS && budget >= MAX_BUDGET) {
-            // Time counts once: an avatar earns nothing only while it exceeds the maximum, which the first credit makes
-            // it do.
-            creditOutage(avatar, budget > MAX_BUDGET ? avatar.getInt(IDLE_MS) : 1);
-        }
-        avatar.setInt(IDLE_MS, 0);
     }
 
     /** Adds the movement budget of {@code outageMs}, beyond the usual maximum. The excess expires. */

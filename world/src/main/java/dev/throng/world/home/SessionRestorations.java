@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 
-/** Finds regions for the avatars that expired while their gateways could not reach them. They are no new entries, so none is refused. */
+/** Finds regions for the avatars whose expired sessions resume. They are no new entries, so none is refused. */
 final class SessionRestorations {
     private record Restoration(long avatarId, long sessionId, ReservationSearch search) {}
 

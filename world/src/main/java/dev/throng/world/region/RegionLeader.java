@@ -43,7 +43,6 @@ public final class RegionLeader implements ShardLeader {
     private final MovePlanner moves;
 
     private final Attachments attachments;
-    private final SessionRenewal sessionRenewal;
     private final LeafMeters meters;
     private final SlowCommits slowCommits;
     private final InputBacklog inputs;
@@ -66,7 +65,6 @@ public final class RegionLeader implements ShardLeader {
         this.moves = new MovePlanner(context, state, forwarder, new OverflowPolicy(context, nodeLoad));
         this.attachments = new Attachments(context, state);
         this.inputs = new InputBacklog(state.getEntities(), attachments::sendFenced);
-        this.sessionRenewal = new SessionRenewal(context.getDirectory(), context.nanoTime());
 
         this.slowCommits = new SlowCommits(context::nanoTime);
         this.meters = new LeafMeters(context, state, moves);
@@ -136,7 +134,6 @@ public final class RegionLeader implements ShardLeader {
         forwarder.startEntry();
         attachments.collect(commands);
         evaluations.collectCommands(commands);
-        sessionRenewal.collectCommands(context.nanoTime(), commands);
         moves.collect(getBounds(), commands);
         if (uncreditedOutageNs > 0) {
             commands.add(new Command.CreditOutage((int)

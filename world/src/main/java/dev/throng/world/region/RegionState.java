@@ -348,7 +348,6 @@ public final class RegionState implements ShardState {
                         .forEach(traveller -> release(traveller, land.target(), land.reservationKey()));
             case Command.RefuseTeleport refuse -> teleports.refuseEntry(entities.findAvatar(refuse.avatarId()));
             case Command.CompleteCustomAction complete -> completeCustomAction(complete);
-            case Command.RenewSessions _ -> forEachAvatar(this::renewSession);
             case Command.CreditOutage credit ->
                 forEachAvatar(avatar -> Movements.creditOutage(avatar, credit.outageMs()));
             case Command.CreditHandoffs handoffs -> outbox.send(handoffs.targetRegionId(), handoffs.credit());
@@ -375,13 +374,6 @@ public final class RegionState implements ShardState {
             outcomeListener.accept(calls.getFirst().withState(avatar.customState()), command.outcome());
             avatar.completeRulesCall(command.outcome());
             observer.onRulesCallsChanged(avatar);
-        }
-    }
-
-    /** No input follows a logout, so a partition is no reason to extend its wait for results. */
-    private void renewSession(EntityCursor row) {
-        if (!(row.findAvatarWithTimers() instanceof Avatar avatar && avatar.isLoggingOut())) {
-            Movements.renewSession(row);
         }
     }
 

@@ -42,10 +42,6 @@ public sealed interface Command {
     @Tag(26)
     record CoalesceLeaves(Rectangle subtree) implements ForRegion {}
 
-    /** Restarts the logout timeout of every avatar in the region. */
-    @Tag(24)
-    record RenewSessions() implements ForRegion {}
-
     /** Gives every avatar in the region the movement budget of an outage of {@code outageMs}, so that its backlog applies at once. */
     @Tag(27)
     record CreditOutage(int outageMs) implements ForRegion {}
@@ -88,7 +84,7 @@ public sealed interface Command {
     record LogIn(Identity identity, Roster roster, Position spawn, int regionId, long reservationKey)
             implements ForHome {}
 
-    /** Hands an offline avatar to {@code regionId} with its expired session, at its saved position. */
+    /** Hands an offline avatar to {@code regionId} with its expired session, at its saved position.  */
     @Tag(50)
     record RestoreSession(long avatarId, long sessionId, int regionId) implements ForHome {}
 

@@ -2,12 +2,14 @@ package dev.throng.world.entity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Position;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MovementCreditTest {
     private final Avatar avatar = Avatar.create(1, new byte[0]);
@@ -30,24 +32,18 @@ class MovementCreditTest {
         assertThat(countAllowedSteps(avatar)).isEqualTo(Limits.MAX_INPUT_BURST);
     }
 
-    @Test
-    void renewalOfSessionThatHasInputsGrantsNoCredit() {
-        Movements.advanceTime(avatar, Limits.TICK_MS);
-        Movements.renewSession(avatar);
-
-        assertThat(countAllowedSteps(avatar)).isEqualTo(Limits.MAX_INPUT_BURST);
-    }
-
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 10})
-    void withholdingInputsBetweenRenewalsGainsNoDistance(int renewalCount) {
-        countAllowedSteps(avatar);
-        for (int count = 0; count < renewalCount; count++) {
-            Movements.advanceTime(avatar, 5_000);
-            Movements.renewSession(avatar);
-        }
+    @CsvSource({"0, 1460", "35999, 1460", "36000, 4096"})
+    void restorationGetsFullCreditOnlyOnceInThirtyMinutesOfPlay(int versionCount, int expectedStepCount) {
+        avatar.restoreSession(1);
+        assertThat(countAllowedSteps(avatar)).isEqualTo(SessionLimits.MAX_UNACKNOWLEDGED_INPUTS);
+        Avatar stored = (Avatar) Entity.read(new ByteReader(avatar.encodeForHandoff()));
+        stored.setLong(EntityRow.VERSION, versionCount);
 
-        assertThat(countAllowedSteps(avatar)).isBetween(100 * renewalCount, 5 * 21 * renewalCount);
+        stored.spawn(new Position(0, 0, 0));
+        stored.restoreSession(1);
+
+        assertThat(countAllowedSteps(stored)).isEqualTo(expectedStepCount);
     }
 
     private static int countAllowedSteps(Avatar moving) {

@@ -157,17 +157,6 @@ class ActionResultTest {
     }
 
     @Test
-    void renewalOfSessionsDoesNotDelayLogoutThatWaits() {
-        startBlockedLogout();
-
-        world.advanceShard(REGION_A, Limits.LOGOUT_TIMEOUT_MS / 2);
-        world.commitCommand(REGION_A, new Command.RenewSessions());
-        world.advanceShard(REGION_A, Limits.LOGOUT_TIMEOUT_MS / 2);
-
-        assertThat(world.findRegionId(ACTOR_ID) != 0).as("avatar is online").isFalse();
-    }
-
-    @Test
     void logoutThatWaitsDoesNotEndNextSession() {
         long logoutSequence = startBlockedLogout();
 
