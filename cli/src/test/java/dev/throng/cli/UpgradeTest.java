@@ -20,10 +20,13 @@ import dev.throng.server.Backup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,7 +39,12 @@ class UpgradeTest {
 
     private record Region(int shardId, int parentId) {}
 
-    private record StoredWorld(List<AvatarState> avatars, List<GroundObject> objects, List<Region> regions) {}
+    /** {@code busyAvatars} traded and teleported until the kill, so their clients may have missed the last versions. */
+    private record StoredWorld(
+            List<AvatarState> avatars,
+            @Nullable List<AvatarState> busyAvatars,
+            List<GroundObject> objects,
+            List<Region> regions) {}
 
     @TempDir
     Path directory;
@@ -44,7 +52,7 @@ class UpgradeTest {
     private final Map<Long, TestPlayers.Player> players = new HashMap<>();
 
     @ParameterizedTest
-    @CsvSource({"0.1.0, false", "0.1.0, true", "0.2.0, false", "0.2.0, true"})
+    @CsvSource({"0.1.0, false", "0.1.0, true", "0.2.0, false", "0.2.0, true", "0.3.0, false"})
     void opensWorldOfPreviousReleaseWhole(String release, boolean homeShardSplits) throws IOException {
         Path fixtureDirectory = FIXTURES_DIRECTORY.resolve("world-" + release);
         Path rulesJar = release.equals("0.1.0") ? null : fixtureDirectory.resolve("rules.jar");
@@ -86,7 +94,12 @@ class UpgradeTest {
             assertGroups(expected.avatars);
             if (rulesJar != null) {
                 assertRulesContinue(players.get(10L));
+            }
+            if (release.equals("0.2.0")) {
                 assertFaultyPartyRecovers(clients);
+            }
+            if (expected.busyAvatars != null) {
+                assertBusyAvatars(clients, expected.busyAvatars);
             }
             collector = collectObjects(players.get(7L), expected.objects);
             assertNoDivergence(cluster);
@@ -128,6 +141,29 @@ class UpgradeTest {
                                         .map(offer -> new EntityEvent.ActionResult(
                                                 offer.offerSequence(), ActionStatus.EXPIRED)))
                         .toList());
+    }
+
+    private static void assertBusyAvatars(TestPlayers clients, List<AvatarState> avatars) throws IOException {
+        List<TestPlayers.Player> busyPlayers = new ArrayList<>();
+        for (AvatarState expected : avatars) {
+            TestPlayers.Player player = clients.logInAtSavedPosition(expected.avatarId(), expected.roster());
+            assertThat(player.getState().roster()).isEqualTo(expected.roster());
+            assertThat(player.getState().version()).isGreaterThan(expected.version());
+            assertThat(player.getState().lastInputSequence()).isGreaterThanOrEqualTo(expected.lastInputSequence());
+            busyPlayers.add(player);
+        }
+        List<Long> issuedIds = avatars.stream()
+                .flatMap(avatar -> IntStream.range(0, Ids.STARTER_ITEM_COUNT)
+                        .mapToObj(index -> Ids.getStarterItemId(avatar.avatarId(), index)))
+                .sorted()
+                .toList();
+        waitUntil(
+                "each item to be in one inventory",
+                () -> busyPlayers.stream()
+                        .flatMap(player -> player.getState().itemIds().stream())
+                        .sorted()
+                        .toList()
+                        .equals(issuedIds));
     }
 
     /** A member's departure makes the home shard send its own copy of the roster. */
