@@ -51,7 +51,6 @@ public final class Avatar extends Entity {
     private static final int HAS_SEARCH_FLAG = 2;
     private static final int HAS_EXPIRED_SESSION_FLAG = 4;
     private static final int HAS_CHAT_OUTBOX_FLAG = 8;
-    private static final int HAS_FULL_CREDIT_VERSION_FLAG = 32;
     private static final int MAX_ENDED_SESSIONS = 8;
 
     /** At least 30 minutes of play, so a client that lets its sessions expire on purpose gains under 8% in distance. */
@@ -65,6 +64,7 @@ public final class Avatar extends Entity {
 
     private static final int HAS_INVITATIONS_FLAG = 8;
     private static final int HAS_PENDING_ACTIONS_FLAG = 16;
+    private static final int HAS_FULL_CREDIT_VERSION_FLAG = 32;
     private static final int HAS_MEMBERSHIP_CHANGES_FLAG = 128;
     private static final int HAS_RULES_CALLS_FLAG = 64;
     private static final int HAS_PERMISSIONS_FLAG = 1 << 10;
