@@ -29,6 +29,14 @@ public interface ShardHost extends Component {
      */
     void setDiskCopied(boolean copied);
 
+    /**
+     * Returns a component for another thread, which takes all of {@code Service.REPLICATION} from then on. It replicates and sends
+     * heartbeats while this host's thread is busy. The transport must be thread-safe, and the storage should wake that other thread.
+     *
+     * @param wakeWorld makes this host's thread call {@link #poll}
+     */
+    Component createIoComponent(Runnable wakeWorld);
+
     /** Moves the next heartbeat to {@code delayNs} from now. The later ones follow at the usual interval. */
     void scheduleHeartbeat(long delayNs);
 

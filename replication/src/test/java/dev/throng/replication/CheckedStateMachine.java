@@ -14,13 +14,15 @@ final class CheckedStateMachine implements StateMachine {
     final Replica replica;
     private final Ledger ledger;
     private final int snapshotChunkCount;
+    private final Runnable concurrentWork;
     private final ArrayDeque<Long> proposedEntryIds = new ArrayDeque<>();
     long leaderTerm;
     int entryCount;
     boolean closed;
     private long hash;
 
-    CheckedStateMachine(Replica replica, Ledger ledger, int snapshotChunkCount) {
+    CheckedStateMachine(Replica replica, Ledger ledger, int snapshotChunkCount, Runnable concurrentWork) {
+        this.concurrentWork = concurrentWork;
         this.replica = replica;
         this.ledger = ledger;
         this.snapshotChunkCount = snapshotChunkCount;
@@ -41,6 +43,7 @@ final class CheckedStateMachine implements StateMachine {
 
     @Override
     public void apply(byte[] entry) {
+        concurrentWork.run();
         long entryId = Ledger.getEntryId(entry);
         if (closed || (leaderTerm != 0 && !Objects.equals(proposedEntryIds.poll(), entryId))) {
             throw new AssertionError("unexpected entryId=%d with closed=%b".formatted(entryId, closed));
@@ -54,6 +57,7 @@ final class CheckedStateMachine implements StateMachine {
 
     @Override
     public List<byte[]> takeSnapshot() {
+        concurrentWork.run();
         return IntStream.range(0, snapshotChunkCount)
                 .mapToObj(index -> ByteBuffer.allocate(1024)
                         .putInt(entryCount)

@@ -1,5 +1,6 @@
 package dev.throng.replication;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.BiConsumer;
@@ -54,6 +55,47 @@ class FailoverTest {
             cluster.getNode(cluster.random.nextInt(2, 6)).killProcess();
         });
         assertThat(maxMs).isLessThanOrEqualTo(500);
+    }
+
+    @Test
+    void replacesLeaderWhoseWorldThreadHangs() {
+        assertThat(measureFailover("hung", true, (_, leader) -> leader.worldStalled = true))
+                .isLessThanOrEqualTo(315);
+    }
+
+    @Test
+    void lateWorldThreadsCauseNoElection() {
+        var cluster = new SimulatedCluster(1, 5);
+        List<Integer> shardIds = List.of(cluster.createShard(1, true), cluster.createShard(2, false));
+        cluster.runFor(300);
+        for (int round = 0; round < 100; round++) {
+            List<SimulatedNode> lateNodes = cluster.nodes.stream()
+                    .filter(_ -> cluster.random.nextBoolean())
+                    .toList();
+            lateNodes.forEach(node -> node.worldStalled = true);
+            cluster.runFor(200);
+            lateNodes.forEach(SimulatedNode::resumeProcess);
+            cluster.runFor(cluster.random.nextInt(60));
+        }
+        shardIds.forEach(shardId -> cluster.waitForProgress(shardId, 500));
+        assertThat(cluster.sumCounter("raftElectionsStarted")).isZero();
+        assertThat(cluster.sumCounter("raftQuorumLosses")).isZero();
+    }
+
+    @Test
+    void commitsWhileTheWorldThreadsOfAllFollowersAreBusy() {
+        var cluster = new SimulatedCluster(1, 5);
+        int shardId = cluster.createShard(1, false);
+        cluster.runFor(300);
+        CheckedStateMachine leader = cluster.getLeaderMachine(shardId);
+        int entryCount = leader.entryCount;
+        cluster.nodes.forEach(node -> node.worldStalled = node.nodeId != 1);
+
+        leader.proposeEntry(0, 1);
+        cluster.getNode(1).pollHost();
+        cluster.runFor(10);
+
+        assertThat(leader.entryCount).isEqualTo(entryCount + 1);
     }
 
     @Test

@@ -112,7 +112,11 @@ final class FaultCampaign {
                 cluster.nodes.stream()
                         .filter(_ -> random.nextBoolean())
                         .forEach(other -> diskCopies.put(other.nodeId, other.disk.copy()));
-            case 6 -> failNode(target, () -> target.paused = true, target::resumeProcess);
+            case 6 ->
+                failNode(
+                        target,
+                        random.nextBoolean() ? () -> target.paused = true : () -> target.worldStalled = true,
+                        target::resumeProcess);
             case 7, 8 -> partitionNode(target);
             case 9 ->
                 failNode(

@@ -222,7 +222,7 @@ final class SimulatedCluster {
     }
 
     private void proposeEntries(SimulatedNode node) {
-        if (node.isRunning()) {
+        if (node.isRunning() && !node.worldStalled) {
             for (int shardId : busyShardIds) {
                 CheckedStateMachine machine = node.machines.get(shardId);
                 if (machine != null && machine.leaderTerm != 0) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
@@ -21,6 +22,7 @@ import java.util.function.Consumer;
 /** A machine: its disk, and the host that currently runs on it, if any. */
 final class SimulatedNode {
     private static final int MAX_POLLS_PER_INSTANT = 1000;
+    private static final long WAKE_DELAY_NS = 50_000;
 
     final int nodeId;
     final MemoryStorage disk;
@@ -42,9 +44,13 @@ final class SimulatedNode {
     NodeDescriptor descriptor;
     Directory directory;
     ShardHost host;
+    private Component io;
     boolean paused;
+    /** Whether only the world thread is stopped. */
+    boolean worldStalled;
     boolean draining;
     private long pollTimeNs = Long.MAX_VALUE;
+    private long worldDueNs;
 
     SimulatedNode(SimulatedCluster cluster, int nodeId) {
         this.cluster = cluster;
@@ -72,13 +78,14 @@ final class SimulatedNode {
         var storage = new ObservedStorage(disk, observer, observer);
         host = ShardHosts.createFactory(storage, cluster.limits, Duration.ofMillis(cluster.failureTimeoutMs))
                 .start(environment, descriptor, directory, replica -> {
-                    var machine = new CheckedStateMachine(replica, cluster.ledger, cluster.snapshotChunkCount);
+                    var machine = new CheckedStateMachine(replica, cluster.ledger, cluster.snapshotChunkCount, this::pollIo);
                     CheckedStateMachine previous = machines.put(replica.getShardId(), machine);
                     assertThat(previous == null || previous.closed)
                             .as("previous replica is closed")
                             .isTrue();
                     return machine;
                 });
+        io = host.createIoComponent(() -> worldDueNs = Math.min(worldDueNs, clock.nanoTime() + WAKE_DELAY_NS));
         if (!initialDefinitions.isEmpty()) {
             host.createInitialShards(initialDefinitions, () -> initialDefinitions = List.of());
         }
@@ -89,6 +96,7 @@ final class SimulatedNode {
         disk.crashProcess();
         host = null;
         paused = false;
+        worldStalled = false;
         draining = false;
         pollTimeNs = Long.MAX_VALUE;
         machines.clear();
@@ -102,6 +110,7 @@ final class SimulatedNode {
 
     void resumeProcess() {
         paused = false;
+        worldStalled = false;
         // A resumed process may run its timers before it reads its sockets.
         if (cluster.random.nextBoolean()) {
             pollHost();
@@ -112,15 +121,30 @@ final class SimulatedNode {
     }
 
     void receiveMessage(int senderNodeId, byte[] message) {
+        Runnable delivery = () -> io.onMessage(senderNodeId, Service.REPLICATION, message);
         if (paused) {
-            pausedDeliveries.add(() -> host.onMessage(senderNodeId, Service.REPLICATION, message));
+            pausedDeliveries.add(delivery);
         } else if (host != null) {
-            host.onMessage(senderNodeId, Service.REPLICATION, message);
-            pollHost();
+            delivery.run();
+            // The I/O thread may also come to the message only during the world thread's next poll.
+            if (cluster.random.nextInt(4) == 0) {
+                worldDueNs = Long.MIN_VALUE;
+            }
+            pollThreads();
         }
     }
 
     void pollHost() {
+        worldDueNs = Long.MIN_VALUE;
+        pollThreads();
+    }
+
+    /** State machines call it too, since the I/O thread runs while they do. */
+    private long pollIo() {
+        return io.poll();
+    }
+
+    private void pollThreads() {
         if (!isRunning()) {
             return;
         }
@@ -129,14 +153,21 @@ final class SimulatedNode {
             if (pollCount == MAX_POLLS_PER_INSTANT) {
                 throw new AssertionError("nodeId=%d polls without end".formatted(nodeId));
             }
-            delayNs = host.poll() - clock.nanoTime();
+            if (!worldStalled && worldDueNs <= clock.nanoTime()) {
+                worldDueNs = Long.MAX_VALUE;
+                long polledDueNs = host.poll();
+                worldDueNs = Math.min(worldDueNs, polledDueNs);
+            }
+            long ioDueNs = pollIo();
+            long dueNs = Math.min(ioDueNs, worldStalled ? Long.MAX_VALUE : worldDueNs);
+            delayNs = Math.max(dueNs, clock.nanoTime()) - clock.nanoTime();
         }
         long timeNs = cluster.nowNs + delayNs;
         if (timeNs != pollTimeNs) {
             pollTimeNs = timeNs;
             cluster.scheduleAt(timeNs, () -> {
                 if (pollTimeNs == timeNs) {
-                    pollHost();
+                    pollThreads();
                 }
             });
         }

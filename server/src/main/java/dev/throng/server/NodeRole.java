@@ -74,7 +74,7 @@ final class NodeRole implements ServerRole {
         network.setIdentity(ClusterIdentity.of(definition, rulesId));
         PeerTransport transport = network.getWorldTransport();
         FileStorage storage = FileStorage.open(
-                DataDirectory.getReplicaDirectory(options.getDataDirectory()), transport.getLoop()::requestCycle);
+                DataDirectory.getReplicaDirectory(options.getDataDirectory()), transport::wakeReplicationIo);
         // The gateway starts first, so that it exists when the world sends its first notice.
         RunningGateway gateway = options.embeddedGateway
                 ? RunningGateway.startEmbedded(
@@ -96,6 +96,7 @@ final class NodeRole implements ServerRole {
                     if (data.getIdentity().canCreateInitialShards(definition)) {
                         created.createInitialShards(data.getIdentity()::markInitialShardsStored);
                     }
+                    transport.startReplicationIo(created.createReplicationIo(transport.getLoop()::requestCycle));
                     return created;
                 },
                 created -> new DirectoryTopology(created.getDirectory(), context.clock()));

@@ -205,6 +205,11 @@ public final class WorldNode implements Component {
         host.createInitialShards(layout.listDefinitions(context.getNodeId()), onStored);
     }
 
+    /** See {@link ShardHost#createIoComponent}. */
+    public Component createReplicationIo(Runnable wakeWorld) {
+        return host.createIoComponent(wakeWorld);
+    }
+
     /** See {@link ShardHost#setDiskCopied}. */
     public void setDiskCopied(boolean copied) {
         host.setDiskCopied(copied);

@@ -1,5 +1,7 @@
 package dev.throng.replication.raft;
 
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import dev.throng.replication.StateMachine;
 import dev.throng.replication.log.LogEntry;
 import dev.throng.replication.log.RaftLog;
@@ -72,7 +74,7 @@ final class Applier {
         Snapshot snapshot = pendingSnapshot;
         if (snapshot != null) {
             pendingSnapshot = null;
-            stateMachine.restoreSnapshot(snapshot.chunks());
+            context.runStateMachine(() -> stateMachine.restoreSnapshot(snapshot.chunks()));
         }
         long lastIndex = Math.min(applicableIndex.getAsLong(), appliedIndex + MAX_ENTRIES_PER_POLL);
         while (appliedIndex < lastIndex) {
@@ -85,7 +87,7 @@ final class Applier {
         LogEntry entry = store.getLog().getEntry(++appliedIndex);
         if (!entry.membership()) {
             context.countEvent(Counter.APPLIED_ENTRIES);
-            stateMachine.apply(entry.payload());
+            context.runStateMachine(() -> stateMachine.apply(entry.payload()));
         } else if (entry.term() == leaderTerm && announcedTerm == 0) {
             announcedTerm = leaderTerm;
             stateMachine.onLeadershipAcquired(leaderTerm);
@@ -98,9 +100,16 @@ final class Applier {
 
     /** Returns the applied state. Call it after {@link #applyEntries} in the same poll. */
     Snapshot takeSnapshot() {
+        var chunks = new AtomicReference<List<byte[]>>(List.of());
+        if (appliedIndex > 0) {
+            context.runStateMachine(() -> chunks.set(stateMachine.takeSnapshot()));
+        }
         RaftLog log = store.getLog();
-        List<byte[]> chunks = appliedIndex == 0 ? List.of() : stateMachine.takeSnapshot();
-        return new Snapshot(appliedIndex, log.getTerm(appliedIndex), log.getMembershipAt(appliedIndex), chunks);
+        return new Snapshot(
+                appliedIndex,
+                log.getTerm(appliedIndex),
+                log.getMembershipAt(appliedIndex),
+                Objects.requireNonNull(chunks.get()));
     }
 
     void closeStateMachine() {

@@ -7,6 +7,7 @@ enum Counter {
     ELECTIONS_WON("raftElectionsWon"),
     RECOVERY_ELECTIONS_WON("raftRecoveryElectionsWon"),
     QUORUM_LOSSES("raftQuorumLosses"),
+    LATE_HEARTBEATS("raftLateHeartbeats"),
     TRANSFERS_STARTED("raftTransfersStarted"),
     LOG_TRUNCATIONS("raftLogTruncations"),
     REJOINS("raftRejoins"),

@@ -184,7 +184,11 @@ final class Election {
         ballot = vote;
         voteStartClockNs = context.getClockNs();
         sendRequest(vote.request);
-        replica.runWhenDurable(() -> onVoteResponse(context.nodeId, createResponse(vote.request, true)));
+        // A response to an earlier ballot is ignored, so it may wait for the world thread.
+        replica.runWhenDurable(() -> context.lock.runOnWorldThread(() -> {
+            replica.requestPoll();
+            onVoteResponse(context.nodeId, createResponse(vote.request, true));
+        }));
     }
 
     private void evaluateVotes(Ballot vote) {

@@ -149,10 +149,15 @@ final class FollowerStream {
                 && sentIndex >= log.getBaseIndex()
                 && !isWindowFull()) {
             sendAppend(sentIndex, log.readEntries(sentIndex + 1, context.limits.messageBytes()));
+            earliestHeartbeatNs = context.getNowNs() + Timing.MIN_HEARTBEAT_GAP_NS;
         }
         if (heartbeat && context.getNowNs() >= earliestHeartbeatNs) {
-            sendAppend(Math.max(sentIndex, log.getBaseIndex()), List.of());
+            sendHeartbeat();
         }
+    }
+
+    void sendHeartbeat() {
+        sendAppend(Math.max(sentIndex, store.getLog().getBaseIndex()), List.of());
     }
 
     /** A new incarnation may have lost what the previous one acknowledged. */
@@ -192,6 +197,5 @@ final class FollowerStream {
                         store.getCommitIndex(),
                         entries));
         sentIndex += entries.size();
-        earliestHeartbeatNs = context.getNowNs() + Timing.MIN_HEARTBEAT_GAP_NS;
     }
 }

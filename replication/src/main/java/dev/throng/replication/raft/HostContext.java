@@ -1,5 +1,7 @@
 package dev.throng.replication.raft;
 
+import java.util.SplittableRandom;
+import dev.throng.protocol.node.Transport;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.Directory;
@@ -14,7 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
-/** What the replicas of one node share. */
+/** What the replicas of one node share. {@link #lock} guards it. */
 final class HostContext {
     final int nodeId;
     final String failureDomain;
@@ -25,17 +27,29 @@ final class HostContext {
     final FailureTimeouts timeouts;
     final WriteAheadLog wal;
     final Outbox outbox;
+    final HostLock lock = new HostLock();
     final Map<Integer, RaftReplica> replicas = new LinkedHashMap<>();
 
     /** The earliest protocol time at which a replica needs a poll. */
     long replicaPollNs;
 
+    /** The clock time of the latest heartbeat. */
+    long heartbeatClockNs;
+
     private final Clock clock;
+    private final Transport transport;
     private final long bootNonce;
     private final boolean zoned;
     private final Map<Counter, Long> counters = new EnumMap<>(Counter.class);
     private long clockNs;
     private long nowNs;
+    /** The values of {@link #clockNs} and {@link #nowNs} at the latest {@link #advanceTime}. */
+    private long advancedClockNs;
+
+    private long advancedNowNs;
+    /** The clock time until which the I/O thread acts for the world thread. */
+    private volatile long progressExpiryNs = Long.MIN_VALUE;
+
     private long recentStallNs;
     private long wakeUpNs = Long.MAX_VALUE;
     private long nextSnapshotPartNs;
@@ -53,7 +67,9 @@ final class HostContext {
             ReplicationLimits limits,
             Duration failureTimeout) {
         this.nodeId = environment.nodeId();
-        this.random = environment.random();
+        // Both threads draw from it, while the environment's belongs to the world thread.
+        this.random = new SplittableRandom(environment.random().nextLong());
+        this.transport = environment.transport();
         this.clock = environment.clock();
         this.bootNonce = node.bootNonce();
         this.failureDomain = node.failureDomain();
@@ -65,20 +81,57 @@ final class HostContext {
         this.wal = new WriteAheadLog(storage, limits, random, environment.clock(), environment.stages());
         this.outbox = new Outbox(environment.transport(), failureDomain);
         this.clockNs = clock.nanoTime();
+        this.advancedClockNs = clockNs;
+        this.heartbeatClockNs = clockNs;
     }
 
-    /** Advances protocol time, which starts at 0 and omits the stalls of this node. */
+    /** Advances protocol time, which starts at 0 and omits the stalls of the world thread. Only that thread calls it. */
     void advanceTime() {
-        long previousNs = clockNs;
-        clockNs = clock.nanoTime();
-        long stepNs = Math.clamp(clockNs - previousNs, 0, Timing.MAX_CLOCK_STEP_NS);
-        nowNs += stepNs;
+        previewTime();
         // Running time is subtracted from the stalls, so only a long one or several in a row reach the limit.
-        recentStallNs = Math.max(0, recentStallNs + (clockNs - previousNs) - 2 * stepNs);
+        recentStallNs = Math.max(0, recentStallNs + (clockNs - advancedClockNs) - 2 * (nowNs - advancedNowNs));
+        advancedClockNs = clockNs;
+        advancedNowNs = nowNs;
         if (recentStallNs >= Timing.MAX_LEADER_STALL_NS) {
             recentStallNs = 0;
             replicas.values().stream().filter(RaftReplica::isLeader).forEach(RaftReplica::resignLeadership);
         }
+    }
+
+    /** Sets the time that {@link #advanceTime} would set now, without ending the world thread's stall. */
+    void previewTime() {
+        clockNs = clock.nanoTime();
+        nowNs = advancedNowNs + Math.clamp(clockNs - advancedClockNs, 0, Timing.MAX_CLOCK_STEP_NS);
+    }
+
+    /** It needs no lock. */
+    long readClock() {
+        return clock.nanoTime();
+    }
+
+    void recordWorldProgress() {
+        progressExpiryNs = Math.min(clock.nanoTime() + Timing.PROGRESS_TIMEOUT_NS, advancedClockNs + Timing.POLL_TIMEOUT_NS);
+    }
+
+    /** It needs no lock. */
+    boolean isWorldProgressing(long clockTimeNs) {
+        return clockTimeNs < progressExpiryNs;
+    }
+
+    /** Runs a state machine's work without the lock, after starting the writes and messages that would otherwise wait for it. */
+    void runStateMachine(Runnable work) {
+        wal.flushRecords();
+        outbox.flushBatches(false);
+        lock.runUnlocked(() -> {
+            transport.flush();
+            work.run();
+        });
+        recordWorldProgress();
+    }
+
+    /** Lets the batches leave before the world thread's other work. Call it without the lock, which the I/O thread then needs. */
+    void flushTransport() {
+        transport.flush();
     }
 
     long getNowNs() {

@@ -175,6 +175,20 @@ final class Leader {
         }
     }
 
+    void sendHeartbeats() {
+        streams.forEach(FollowerStream::sendHeartbeat);
+    }
+
+    /** Returns whether a response can have given {@link #poll} something to send. */
+    boolean hasUnsentWork() {
+        for (FollowerStream stream : streams) {
+            if (!stream.hasSentWholeLog()) {
+                return true;
+            }
+        }
+        return planRequested || transfer.isActive();
+    }
+
     void poll(boolean heartbeat) {
         RaftLog log = store.getLog();
         if (heartbeat) {
@@ -215,6 +229,7 @@ final class Leader {
         });
     }
 
+    /** It also runs on the I/O thread, so it must not use the directory. */
     private void advanceCommitIndex() {
         RaftLog log = store.getLog();
         if (getApplicableIndex() == log.getLastIndex()) {

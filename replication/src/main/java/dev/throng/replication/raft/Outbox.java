@@ -47,22 +47,19 @@ final class Outbox {
         appendMessage(nodeId, message);
     }
 
-    /** Returns whether it sent a batch. */
-    boolean flushBatches(boolean heartbeat) {
+    void flushBatches(boolean heartbeat) {
         if (heartbeat) {
             idleBatches.clear();
             batches.values().removeIf(batch -> batch.writer.size() == 0 && idleBatches.add(batch));
         } else if (!urgent) {
-            return false;
+            return;
         }
         urgent = false;
-        long previousBatchCount = sentBatchCount;
         batches.forEach((nodeId, batch) -> {
             if (heartbeat || batch.urgent) {
                 sendBatch(nodeId, batch);
             }
         });
-        return sentBatchCount > previousBatchCount;
     }
 
     long getSentBatchCount() {

@@ -1,5 +1,6 @@
 package dev.throng.replication.raft;
 
+import dev.throng.protocol.node.Component;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.node.Directory;
@@ -32,14 +33,11 @@ import org.slf4j.LoggerFactory;
 
 /** Routes messages to a node's replicas, creates and deletes them, and drives their shared log and heartbeat. */
 public final class RaftHost implements ShardHost {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RaftHost.class);
-
     /** The entry bytes after which a background step returns to the sockets. */
     private static final int BACKGROUND_STEP_BYTES = 8 << 10;
 
-    private record Batch(String senderDomain, List<Message> messages) {}
-
     private final HostContext context;
+    private final Inbox inbox;
     private final long bootNonce;
     private final StateMachineFactory stateMachineFactory;
     private final SnapshotReceiver snapshotReceiver;
@@ -64,6 +62,7 @@ public final class RaftHost implements ShardHost {
             throw new IllegalArgumentException("bootNonce must not be " + Message.NO_NONCE);
         }
         this.context = new HostContext(environment, node, directory, storage, limits, failureTimeout);
+        this.inbox = new Inbox(context);
         this.bootNonce = node.bootNonce();
         this.stateMachineFactory = stateMachineFactory;
         this.snapshotReceiver = new SnapshotReceiver(context);
@@ -94,25 +93,33 @@ public final class RaftHost implements ShardHost {
 
     @Override
     public void onMessage(int senderNodeId, Service service, byte[] batch) {
-        if (onInitialShardsStored != null) {
-            return;
-        }
-        if (!recovered) {
-            recoverReplicas();
-        }
-        context.advanceTime();
-        Batch decoded = decodeBatch(senderNodeId, batch);
-        for (Message message : decoded.messages) {
-            dispatchMessage(senderNodeId, decoded.senderDomain, message);
-        }
+        inbox.addBatch(senderNodeId, batch);
+        context.lock.runLocked(this::handleEvents);
     }
 
     @Override
     public long poll() {
+        long dueNs = context.lock.callLocked(this::runDueWork);
+        context.flushTransport();
+        return dueNs;
+    }
+
+    @Override
+    public Component createIoComponent(Runnable wakeWorld) {
+        return new RaftIo(context, inbox, wakeWorld);
+    }
+
+    private void handleEvents() {
         if (!recovered) {
             recoverReplicas();
         }
         context.advanceTime();
+        context.lock.runDeferredActions();
+        dispatchMessages();
+    }
+
+    private long runDueWork() {
+        handleEvents();
         context.storage.poll();
         createPendingShards();
         if (onInitialShardsStored != null) {
@@ -125,8 +132,10 @@ public final class RaftHost implements ShardHost {
             onInitialShardsStored.run();
             onInitialShardsStored = null;
         }
+        context.recordWorldProgress();
         boolean heartbeat = context.getNowNs() >= nextHeartbeatNs;
         if (heartbeat) {
+            context.heartbeatClockNs = context.getClockNs();
             nextHeartbeatNs = context.getNowNs() + Timing.HEARTBEAT_INTERVAL_NS;
             snapshotReceiver.expireTransfers();
         }
@@ -134,8 +143,8 @@ public final class RaftHost implements ShardHost {
             pollReplicas(heartbeat);
         }
         context.wal.flushRecords();
-        // The driver writes the batches only after this poll, so a background step would delay them.
-        if (!context.outbox.flushBatches(heartbeat) && backgroundWorkAllowed) {
+        context.outbox.flushBatches(heartbeat);
+        if (backgroundWorkAllowed) {
             runBackgroundStep();
         }
         boolean workPending = !pendingDefinitions.isEmpty() || (backgroundWorkAllowed && !backgroundQueue.isEmpty());
@@ -145,7 +154,7 @@ public final class RaftHost implements ShardHost {
 
     @Override
     public void scheduleHeartbeat(long delayNs) {
-        nextHeartbeatNs = context.getNowNs() + delayNs;
+        nextHeartbeatNs = context.lock.callLocked(context::getNowNs) + delayNs;
     }
 
     @Override
@@ -160,14 +169,18 @@ public final class RaftHost implements ShardHost {
 
     @Override
     public List<Integer> listStoredShardIds() {
-        return context.replicas.values().stream()
+        return context.lock.callLocked(() -> context.replicas.values().stream()
                 .filter(replica -> replica.store.getCommitIndex() > 0)
                 .map(RaftReplica::getShardId)
-                .toList();
+                .toList());
     }
 
     @Override
     public Map<String, Long> getCounters() {
+        return context.lock.callLocked(this::readCounters);
+    }
+
+    private Map<String, Long> readCounters() {
         Map<String, Long> counters = new LinkedHashMap<>();
         for (Counter counter : Counter.values()) {
             counters.put(counter.metricName, context.getCount(counter));
@@ -265,26 +278,11 @@ public final class RaftHost implements ShardHost {
         return replica;
     }
 
-    private Batch decodeBatch(int senderNodeId, byte[] batch) {
-        try {
-            var reader = new ByteReader(batch);
-            int version = reader.readUnsignedByte();
-            if (version != Message.VERSION) {
-                throw new MalformedMessageException(
-                        "version=%d differs from version=%d".formatted(version, Message.VERSION));
+    private void dispatchMessages() {
+        for (Inbox.Received next = inbox.takeMessage(); next != null; next = inbox.takeMessage()) {
+            if (onInitialShardsStored == null) {
+                dispatchMessage(next.senderNodeId(), next.senderDomain(), next.message());
             }
-            var senderDomain = new String(reader.readBytes(), StandardCharsets.UTF_8);
-            List<Message> messages = new ArrayList<>();
-            while (reader.hasRemaining()) {
-                messages.add(Message.CODEC.read(reader));
-            }
-            return new Batch(senderDomain, messages);
-        } catch (MalformedMessageException e) {
-            context.countEvent(Counter.MALFORMED_BATCHES);
-            if (Long.bitCount(context.getCount(Counter.MALFORMED_BATCHES)) == 1) {
-                LOGGER.warn("Dropped a replication batch from nodeId={}: {}", senderNodeId, e.getMessage());
-            }
-            return new Batch("", List.of());
         }
     }
 

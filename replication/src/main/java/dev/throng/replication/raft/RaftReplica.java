@@ -60,16 +60,20 @@ final class RaftReplica implements Replica {
             throw new IllegalArgumentException("entryBytes=%d exceeds maxEntryBytes=%d for shardId=%d"
                     .formatted(entry.length, MAX_ENTRY_BYTES, getShardId()));
         }
-        requestPoll();
-        return leader != null && applier.getAnnouncedTerm() == store.getTerm() && leader.proposeEntry(entry);
+        return context.lock.callLocked(() -> {
+            requestPoll();
+            return leader != null && applier.getAnnouncedTerm() == store.getTerm() && leader.proposeEntry(entry);
+        });
     }
 
     @Override
     public void setPreferredLeader(int nodeId) {
-        if (leader != null) {
-            leader.setPreferredNodeId(nodeId);
-            requestPoll();
-        }
+        context.lock.runLocked(() -> {
+            if (leader != null) {
+                leader.setPreferredNodeId(nodeId);
+                requestPoll();
+            }
+        });
     }
 
     @Override
@@ -79,12 +83,12 @@ final class RaftReplica implements Replica {
 
     @Override
     public List<Integer> getMemberNodeIds() {
-        return getLog().getMembership().listVoterIds();
+        return context.lock.callLocked(() -> getLog().getMembership().listVoterIds());
     }
 
     @Override
     public List<Integer> getHealthyNodeIds() {
-        return leader == null ? List.of() : leader.listHealthyVoterIds();
+        return context.lock.callLocked(() -> leader == null ? List.of() : leader.listHealthyVoterIds());
     }
 
     RaftLog getLog() {
@@ -194,6 +198,28 @@ final class RaftReplica implements Replica {
         applier.closeStateMachine();
     }
 
+    /** Returns whether {@code message} is ordinary replication, which {@link RaftIo} may pass to {@link #onMessage}. */
+    boolean keepsRole(int senderNodeId, Message message) {
+        return !installing
+                && (message instanceof Message.Accepted
+                        || (message instanceof Message.Append append
+                                && append.term() == store.getTerm()
+                                && senderNodeId == getLeaderNodeId()));
+    }
+
+    void sendHeartbeats() {
+        if (leader != null) {
+            leader.sendHeartbeats();
+        }
+    }
+
+    /** Returns whether a requested poll has work that cannot wait for the next heartbeat. */
+    boolean isPollUrgent() {
+        return !admitted
+                || (applier.countPendingEntries() > 0 && !hasPostponedEntries())
+                || (leader == null ? follower == null : leader.hasUnsentWork());
+    }
+
     void onMessage(int senderNodeId, String senderDomain, Message message) {
         if (installing) {
             if (message instanceof Message.Append append && append.term() >= store.getTerm()) {
@@ -285,7 +311,7 @@ final class RaftReplica implements Replica {
         requestPoll();
     }
 
-    /** Runs {@code action} once the replica's state is fsynced, unless its term has changed by then. */
+    /** Runs {@code action} once the replica's state is fsynced, unless its term has changed by then. It may run on the I/O thread. */
     void runWhenDurable(Runnable action) {
         long term = store.getTerm();
         context.wal.runWhenDurable(() -> {
@@ -398,7 +424,7 @@ final class RaftReplica implements Replica {
 
     private void writeBaseCheckpoint(Snapshot base, Runnable onDurable) {
         installing = true;
-        store.writeCheckpoint(base, () -> {
+        store.writeCheckpoint(base, () -> context.lock.runOnWorldThread(() -> {
             if (deleted) {
                 return;
             }
@@ -412,6 +438,6 @@ final class RaftReplica implements Replica {
                 follower.requestEntries(base.index());
             }
             onDurable.run();
-        });
+        }));
     }
 }

@@ -10,6 +10,21 @@ final class Timing {
     /** A heartbeat skips a follower that was sent an append within this time. */
     static final long MIN_HEARTBEAT_GAP_NS = MILLISECONDS.toNanos(20);
 
+    /** The I/O thread sends a heartbeat that the world thread has not sent this long after its time. */
+    static final long LATE_HEARTBEAT_DELAY_NS = MILLISECONDS.toNanos(15);
+
+    /**
+     * The I/O thread acts for a world thread that has polled or applied an entry within this time. A hung one is replaced after this time
+     * and the election timeout.
+     */
+    static final long PROGRESS_TIMEOUT_NS = MILLISECONDS.toNanos(150);
+
+    /**
+     * The I/O thread stops after one poll has lasted this long, since only a poll checks a leader's quorum and stalls. With the longest
+     * quorum timeout, it fits between {@link #MAX_LEADER_STALL_NS} and {@link #RECOVERY_GRACE_NS}.
+     */
+    static final long POLL_TIMEOUT_NS = MILLISECONDS.toNanos(350);
+
     /**
      * A follower applies entries after the first heartbeat that is this long after it last caught up, so that the entries
      * of three ticks share their cache misses. See journal/tick-schedule.md.

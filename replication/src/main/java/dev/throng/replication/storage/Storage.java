@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * A node's disk: numbered log segments and one checkpoint per shard, all opaque bytes. The world thread makes every
- * call. Reads block, serve only recovery and throw {@link StorageException} if they fail; writes return at once, and report completion within {@link #poll}.
+ * A node's disk: numbered log segments and one checkpoint per shard, all opaque bytes. One thread calls it at a
+ * time. Reads block, serve only recovery and throw {@link StorageException} if they fail; writes return at once, and report completion within {@link #poll}.
  *
  * <p>Segment writes complete in order. So do checkpoint writes and deletions, which form a second queue. Nobody
  * mutates an array after passing it.

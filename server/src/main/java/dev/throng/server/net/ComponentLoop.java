@@ -157,14 +157,16 @@ public final class ComponentLoop implements Executor, AutoCloseable {
         this.isolated = isolated;
     }
 
+    boolean isIsolated() {
+        return isolated;
+    }
+
     /** Queues a message from another server for the next cycle, unless the queue is full. Any thread may call it. */
     boolean tryQueueRemoteMessage(int senderNodeId, Service service, byte[] message) {
         if (queuedBytes.get() > MAX_REMOTE_QUEUE_BYTES) {
             return false;
         }
-        if (!isolated) {
-            queueMessage(new QueuedMessage(senderNodeId, service, message));
-        }
+        queueMessage(new QueuedMessage(senderNodeId, service, message));
         return true;
     }
 

@@ -34,6 +34,7 @@ public final class PeerTransport implements Transport {
     private final List<ComponentLoop> loopsToWake = new ArrayList<>();
 
     private @Nullable Topology topology;
+    private @Nullable Component replicationIo;
 
     PeerTransport(PeerNetwork.Context context, PeerNetwork network, boolean forGateway, ComponentLoop loop) {
         this.context = context;
@@ -76,6 +77,20 @@ public final class PeerTransport implements Transport {
         network.listThreads().getLast().addDutyCycle(sender);
     }
 
+    /** Polls {@code component} on the I/O thread between worlds, and passes it {@link Service#REPLICATION}, which it must only queue. */
+    public synchronized void startReplicationIo(Component component) {
+        replicationIo = component;
+        network.listThreads().getFirst().addDutyCycle(() -> {
+            long dueNs = component.poll();
+            flush();
+            return dueNs;
+        });
+    }
+
+    public void wakeReplicationIo() {
+        network.listThreads().getFirst().getLoop().requestCycle();
+    }
+
     public ComponentLoop getLoop() {
         return loop;
     }
@@ -90,12 +105,17 @@ public final class PeerTransport implements Transport {
 
     /** The calling I/O thread's next cycle wakes the recipient. */
     synchronized void receivePacket(int hopId, Packet packet) {
-        if (router.receivePacket(hopId, packet)) {
-            int senderNodeId = ComponentIds.getNodeId(packet.sourceId());
-            if (!loop.tryQueueRemoteMessage(senderNodeId, Objects.requireNonNull(packet.service()), packet.payload())) {
-                context.counters().peerMessagesDropped.increment();
-            }
+        if (!router.receivePacket(hopId, packet) || loop.isIsolated()) {
+            return;
+        }
+        int senderNodeId = ComponentIds.getNodeId(packet.sourceId());
+        Service service = Objects.requireNonNull(packet.service());
+        if (service == Service.REPLICATION && replicationIo != null) {
+            replicationIo.onMessage(senderNodeId, service, packet.payload());
+        } else if (loop.tryQueueRemoteMessage(senderNodeId, service, packet.payload())) {
             requestWakeUp(loop);
+        } else {
+            context.counters().peerMessagesDropped.increment();
         }
     }
 

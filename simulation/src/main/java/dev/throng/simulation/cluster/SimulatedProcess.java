@@ -61,6 +61,7 @@ public final class SimulatedProcess {
     private final SplittableRandom random;
     private final List<SimulatedThread> threads = new ArrayList<>();
     private final Map<Integer, RoutedComponent> componentsById = new HashMap<>();
+    private @Nullable RoutedComponent replicationIo;
     private @Nullable WorldNode world;
     private @Nullable Gateway gateway;
     private @Nullable GatewayPort clientPort;
@@ -140,6 +141,11 @@ public final class SimulatedProcess {
         threads.forEach(SimulatedThread::pause);
     }
 
+    /** Stops the world thread until {@link #resume}, as a long tick or an endless loop would. */
+    public void pauseWorldThread() {
+        getComponent(false).thread.pause();
+    }
+
     public void resume(RandomGenerator faultRandom) {
         Collections.shuffle(threads, faultRandom);
         threads.forEach(thread -> thread.resume(faultRandom.nextBoolean()));
@@ -168,9 +174,12 @@ public final class SimulatedProcess {
     void receivePacket(int hopId, int componentId, Packet packet) {
         RoutedComponent target = componentsById.get(componentId);
         if (target != null) {
-            target.thread.execute(() -> {
+            RoutedComponent io = replicationIo == null || ComponentIds.isGateway(componentId) ? target : replicationIo;
+            boolean forIo = packet.service() == Service.REPLICATION;
+            // A running component's own thread stands in for the I/O thread, which saves an event per packet.
+            (forIo || target.thread.isPaused() ? io : target).thread.execute(() -> {
                 if (target.router.receivePacket(hopId, packet)) {
-                    deliverMessage(target, packet);
+                    deliverMessage(forIo ? io : target, packet);
                 }
             });
         }
@@ -197,6 +206,8 @@ public final class SimulatedProcess {
                 cluster.getProfile().worldTiming(),
                 BlobStore.HEAP);
         startComponent(false, created, created.getDirectory(), router);
+        Component io = created.createReplicationIo(() -> getComponent(false).thread.requestPoll(0));
+        replicationIo = new RoutedComponent(io, router, startThread("I/O thread", io, router::poll));
         return created;
     }
 

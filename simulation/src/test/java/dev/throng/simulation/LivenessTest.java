@@ -1,0 +1,75 @@
+package dev.throng.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Position;
+import dev.throng.simulation.cluster.ClusterProfile;
+import dev.throng.simulation.cluster.SimulatedCluster;
+import dev.throng.simulation.cluster.SimulatedProcess;
+import dev.throng.simulation.runtime.EventLoop;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A world thread stops while its node's I/O thread runs on. */
+class LivenessTest {
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final EventLoop loop = new EventLoop();
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(loop, ClusterProfile.createDataCentre(6, 100), random.split());
+
+    @Test
+    void lateTicksCauseNoElectionAndNoProbe() {
+        SendingPlayer player = logIn();
+        int ownerNodeId = player.getOwnerNodeId();
+        Map<String, Long> expected = cluster.sumCounters();
+
+        for (int round = 0; round < 10; round++) {
+            findProcess(ownerNodeId).pauseWorldThread();
+            runForMs(200);
+            findProcess(ownerNodeId).resume(random);
+            runForMs(random.nextInt(2_000, 2_050));
+        }
+
+        Map<String, Long> counters = cluster.sumCounters();
+        assertThat(counters.get("raftLateHeartbeats")).isPositive();
+        assertThat(counters.get("raftElectionsStarted")).isEqualTo(expected.get("raftElectionsStarted"));
+        assertThat(counters.get("linkPacketsForwarded")).isEqualTo(expected.get("linkPacketsForwarded"));
+        assertThat(player.getOwnerNodeId()).isEqualTo(ownerNodeId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 13, 26, 39})
+    void hungWorldThreadIsReplacedWithinTheDeadline(int phaseMs) {
+        SendingPlayer player = logIn();
+        int ownerNodeId = player.getOwnerNodeId();
+        runForMs(phaseMs);
+
+        findProcess(ownerNodeId).pauseWorldThread();
+        runForMs(2_000);
+
+        assertThat(player.getOwnerNodeId()).isNotEqualTo(ownerNodeId);
+        assertThat(player.maxUnacknowledgedCount * Limits.TICK_MS).isBetween(200L, 450L);
+        assertThat(player.resetCount).isZero();
+    }
+
+    private SendingPlayer logIn() {
+        runForMs(5_000);
+        var player = new SendingPlayer(cluster, 1, new Position(100_000, 100_000, 0));
+        runForMs(3_000);
+        player.maxUnacknowledgedCount = 0;
+        return player;
+    }
+
+    private SimulatedProcess findProcess(int nodeId) {
+        return cluster.getNodes().get(nodeId - 1).findProcess().orElseThrow();
+    }
+
+    private void runForMs(long durationMs) {
+        loop.runFor(TimeUnit.MILLISECONDS.toNanos(durationMs));
+    }
+}
