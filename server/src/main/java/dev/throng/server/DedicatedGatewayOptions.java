@@ -9,8 +9,8 @@ final class DedicatedGatewayOptions extends ServerOptions {
     @Option(
             names = "--session-threads",
             paramLabel = "N",
-            description = "The threads that serve clients; by default, one per available CPU but one.")
-    int sessionThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 1L, 1, MAX_SESSION_THREAD_COUNT);
+            description = "The threads that serve clients; by default, three quarters of the available CPUs.")
+    int sessionThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, MAX_SESSION_THREAD_COUNT);
 
     @Override
     void validate() {

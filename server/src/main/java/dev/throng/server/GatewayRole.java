@@ -11,6 +11,11 @@ import dev.throng.world.shard.VersionedRules;
 /** Starts a dedicated gateway. It has no disk, so each start reads the cluster definition from ZooKeeper. */
 record GatewayRole(DedicatedGatewayOptions options, ServerContext context) implements ServerRole {
     @Override
+    public long planHeapBytes() {
+        return HeapSizer.computeGatewayBytes(options.sessionThreadCount);
+    }
+
+    @Override
     public Coordination createCoordination() {
         return new Coordination(
                 new NodeRegistry(options.getEnsemble(), context.descriptor(), 0, DefinitionStore.NONE), null);

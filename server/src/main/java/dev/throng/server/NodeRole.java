@@ -52,6 +52,11 @@ final class NodeRole implements ServerRole {
     }
 
     @Override
+    public long planHeapBytes() {
+        return HeapSizer.computeNodeBytes(options.capacity);
+    }
+
+    @Override
     public Coordination createCoordination() throws IOException {
         data.getIdentity().recordStart(context.descriptor().bootNonce());
         Ensemble ensemble = options.getEnsemble();

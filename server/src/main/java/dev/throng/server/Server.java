@@ -102,14 +102,12 @@ final class Server {
 
     /** Prepares the JVM. Call it once per process, before {@link #start}. */
     void warmUp() throws IOException {
+        HeapSizer.startSizing(role.planHeapBytes());
         Preloader.growDescriptorTable(options.maxConnectionCount + SPARE_SOCKET_COUNT);
         Preloader.initializeClasses();
         Preloader.verifyToken(tokens);
         if (!options.warmUpSkipped) {
             WarmUp.runProvider();
-        }
-        if (descriptor.hasWorld()) {
-            HeapSizer.startSizing();
         }
     }
 

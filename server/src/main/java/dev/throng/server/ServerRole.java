@@ -16,6 +16,9 @@ interface ServerRole {
 
     Coordination createCoordination() throws IOException;
 
+    /** Returns the heap that the server should use at its capacity. See {@link HeapSizer}. */
+    long planHeapBytes();
+
     /** Returns the admin routes that only this role has. */
     default Map<String, AdminServer.Route> createAdminRoutes() {
         return Map.of();

@@ -21,8 +21,8 @@ class HeapSizerTest {
 
         private SizedProcess() {}
 
-        static void main() {
-            HeapSizer.startSizing();
+        static void main(String[] arguments) {
+            HeapSizer.startSizing(Long.parseLong(arguments[0]));
             LIVE_ARRAYS.add(new byte[LIVE_BYTES]);
             collectUntil(softMaximum -> softMaximum >= 2.5 * LIVE_ARRAYS.getFirst().length);
             LIVE_ARRAYS.clear();
@@ -38,16 +38,44 @@ class HeapSizerTest {
         }
     }
 
+    /** It exits with 0 if a plan above the maximum heap is cut to three quarters of it, and the heap has grown beyond that. */
+    static final class LargeProcess {
+        private LargeProcess() {}
+
+        static void main(String[] arguments) {
+            HeapSizer.startSizing(Long.parseLong(arguments[0]));
+            long softBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                    .getVMOption("SoftMaxHeapSize")
+                    .getValue());
+            System.exit(softBytes == 384 << 20 && Runtime.getRuntime().totalMemory() > softBytes ? 0 : 1);
+        }
+    }
+
     @Test
     void softMaximumFollowsLiveHeapAboveConfiguredValue() throws Exception {
+        assertSucceeds(SizedProcess.class, "-XX:SoftMaxHeapSize=" + CONFIGURED_BYTES, 300 << 20);
+    }
+
+    @Test
+    void softMaximumFollowsLiveHeapAbovePlannedValue() throws Exception {
+        assertSucceeds(SizedProcess.class, "-Xms16m", CONFIGURED_BYTES);
+    }
+
+    @Test
+    void touchesPlannedHeapWithinTheMaximum() throws Exception {
+        assertSucceeds(LargeProcess.class, "-Xms16m", HeapSizer.computeNodeBytes(8_000));
+    }
+
+    private static void assertSucceeds(Class<?> mainClass, String jvmOption, long plannedBytes) throws Exception {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-XX:+UseZGC",
                         "-Xmx512m",
-                        "-XX:SoftMaxHeapSize=" + CONFIGURED_BYTES,
+                        jvmOption,
                         "-cp",
                         System.getProperty("java.class.path"),
-                        SizedProcess.class.getName())
+                        mainClass.getName(),
+                        Long.toString(plannedBytes))
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
         try {

@@ -59,7 +59,12 @@ final class ServerCommandLine {
 
     private static List<String> listNodeArguments(ClusterOptions options, ClusterManifest manifest, NodeProcess process)
             throws IOException {
-        List<String> arguments = readJvmOptions("node", options.benefitsFromC2() ? List.of() : List.of(C1_ONLY));
+        // Many nodes share this machine, so their thread pools are sized for two processors.
+        List<String> localOptions = new ArrayList<>(List.of("-XX:ActiveProcessorCount=2"));
+        if (!options.benefitsFromC2()) {
+            localOptions.add(C1_ONLY);
+        }
+        List<String> arguments = readJvmOptions("node", localOptions);
         arguments.addAll(List.of(
                 NodeCommand.class.getName(),
                 "--data-directory",
@@ -82,6 +87,8 @@ final class ServerCommandLine {
         List<String> localOptions = new ArrayList<>(List.of("-XX:ActiveProcessorCount=" + (threadCount + 1)));
         if (cpuCount < manifest.gatewayCount()) {
             localOptions.addAll(List.of(C1_ONLY, "-Xms256m", "-XX:SoftMaxHeapSize=256m"));
+        } else {
+            localOptions.addAll(List.of("-Xms1536m", "-XX:SoftMaxHeapSize=1g"));
         }
         List<String> arguments = readJvmOptions("gateway", localOptions);
         arguments.addAll(List.of(
