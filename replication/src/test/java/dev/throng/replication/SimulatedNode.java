@@ -48,6 +48,7 @@ final class SimulatedNode {
     boolean paused;
     /** Whether only the world thread is stopped. */
     boolean worldStalled;
+
     boolean draining;
     private long pollTimeNs = Long.MAX_VALUE;
     private long worldDueNs;
@@ -78,7 +79,8 @@ final class SimulatedNode {
         var storage = new ObservedStorage(disk, observer, observer);
         host = ShardHosts.createFactory(storage, cluster.limits, Duration.ofMillis(cluster.failureTimeoutMs))
                 .start(environment, descriptor, directory, replica -> {
-                    var machine = new CheckedStateMachine(replica, cluster.ledger, cluster.snapshotChunkCount, this::pollIo);
+                    var machine =
+                            new CheckedStateMachine(replica, cluster.ledger, cluster.snapshotChunkCount, this::pollIo);
                     CheckedStateMachine previous = machines.put(replica.getShardId(), machine);
                     assertThat(previous == null || previous.closed)
                             .as("previous replica is closed")

@@ -10,7 +10,8 @@ final class DedicatedGatewayOptions extends ServerOptions {
             names = "--session-threads",
             paramLabel = "N",
             description = "The threads that serve clients; by default, three quarters of the available CPUs.")
-    int sessionThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, MAX_SESSION_THREAD_COUNT);
+    int sessionThreadCount =
+            Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, MAX_SESSION_THREAD_COUNT);
 
     @Override
     void validate() {

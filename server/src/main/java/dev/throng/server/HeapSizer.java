@@ -1,11 +1,11 @@
 package dev.throng.server;
 
-import com.sun.management.VMOption;
-import java.util.ArrayList;
-import java.util.List;
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.VMOption;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
 import javax.management.NotificationEmitter;
 
 /**
@@ -37,7 +37,8 @@ final class HeapSizer {
 
     static long computeNodeBytes(int avatarCapacity) {
         return MIN_NODE_BYTES
-                + BYTES_PER_AVATAR * (Math.clamp(avatarCapacity, BASE_AVATAR_COUNT, MAX_AVATAR_COUNT) - BASE_AVATAR_COUNT);
+                + BYTES_PER_AVATAR
+                        * (Math.clamp(avatarCapacity, BASE_AVATAR_COUNT, MAX_AVATAR_COUNT) - BASE_AVATAR_COUNT);
     }
 
     /** The session threads' garbage and the cluster thread's mirror both grow with the sessions that those threads can serve. */

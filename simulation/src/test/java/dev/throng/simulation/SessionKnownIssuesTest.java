@@ -306,9 +306,11 @@ class SessionKnownIssuesTest {
     @ValueSource(ints = {4_950, 5_000, 5_025, 5_050, 6_000})
     void loginThatRacesRestorationTakesAvatar(int delayMs) {
         SendingPlayer player = expireSessionAndDisconnect();
+        // The restored avatar can have another owner, from which the address is derived.
+        String address = getReachableAddress(player);
         runForMs(delayMs);
 
-        logInAndOut(getReachableAddress(player));
+        logInAndOut(address);
 
         assertThat(player.closeReason).isIn(ClientListener.CloseReason.FENCED, ClientListener.CloseReason.EXPIRED);
     }

@@ -1,13 +1,13 @@
 package dev.throng.replication.raft;
 
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import dev.throng.replication.StateMachine;
 import dev.throng.replication.log.LogEntry;
 import dev.throng.replication.log.RaftLog;
 import dev.throng.replication.log.ReplicaStore;
 import dev.throng.replication.log.Snapshot;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

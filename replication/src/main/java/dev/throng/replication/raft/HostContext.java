@@ -1,12 +1,11 @@
 package dev.throng.replication.raft;
 
-import java.util.SplittableRandom;
-import dev.throng.protocol.node.Transport;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.Transport;
 import dev.throng.replication.ReplicationLimits;
 import dev.throng.replication.log.WriteAheadLog;
 import dev.throng.replication.storage.Storage;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** What the replicas of one node share. {@link #lock} guards it. */
@@ -110,7 +110,8 @@ final class HostContext {
     }
 
     void recordWorldProgress() {
-        progressExpiryNs = Math.min(clock.nanoTime() + Timing.PROGRESS_TIMEOUT_NS, advancedClockNs + Timing.POLL_TIMEOUT_NS);
+        progressExpiryNs =
+                Math.min(clock.nanoTime() + Timing.PROGRESS_TIMEOUT_NS, advancedClockNs + Timing.POLL_TIMEOUT_NS);
     }
 
     /** It needs no lock. */

@@ -1,8 +1,6 @@
 package dev.throng.replication.raft;
 
 import dev.throng.protocol.node.Component;
-import dev.throng.protocol.codec.ByteReader;
-import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
@@ -15,9 +13,7 @@ import dev.throng.replication.log.Recovery;
 import dev.throng.replication.log.ReplicaStore;
 import dev.throng.replication.log.Snapshot;
 import dev.throng.replication.storage.Storage;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,8 +24,6 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Routes messages to a node's replicas, creates and deletes them, and drives their shared log and heartbeat. */
 public final class RaftHost implements ShardHost {

@@ -424,20 +424,22 @@ final class RaftReplica implements Replica {
 
     private void writeBaseCheckpoint(Snapshot base, Runnable onDurable) {
         installing = true;
-        store.writeCheckpoint(base, () -> context.lock.runOnWorldThread(() -> {
-            if (deleted) {
-                return;
-            }
-            installing = false;
-            requestPoll();
-            election.onLeaderContact();
-            if (!admitted) {
-                checkAdmission();
-            }
-            if (follower != null) {
-                follower.requestEntries(base.index());
-            }
-            onDurable.run();
-        }));
+        store.writeCheckpoint(
+                base,
+                () -> context.lock.runOnWorldThread(() -> {
+                    if (deleted) {
+                        return;
+                    }
+                    installing = false;
+                    requestPoll();
+                    election.onLeaderContact();
+                    if (!admitted) {
+                        checkAdmission();
+                    }
+                    if (follower != null) {
+                        follower.requestEntries(base.index());
+                    }
+                    onDurable.run();
+                }));
     }
 }

@@ -206,7 +206,8 @@ public final class SimulatedProcess {
                 cluster.getProfile().worldTiming(),
                 BlobStore.HEAP);
         startComponent(false, created, created.getDirectory(), router);
-        Component io = created.createReplicationIo(() -> getComponent(false).thread.requestPoll(0));
+        Component io =
+                created.createReplicationIo(() -> getComponent(false).thread.requestPoll(0));
         replicationIo = new RoutedComponent(io, router, startThread("I/O thread", io, router::poll));
         return created;
     }
