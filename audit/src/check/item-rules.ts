@@ -6,6 +6,8 @@ import { getOrCreate } from "./history";
 
 const GROUND = 0;
 const PICKUP_REACH = 1000;
+/** With the default setting, an object returns to its dropper 600 s after the drop. */
+const MIN_OBJECT_LIFETIME_MS = 595_000;
 
 class ItemLedger {
   /** By item and holder, how many copies the results imply. */
@@ -68,6 +70,8 @@ function createLedger({ history, logs }: Context): ItemLedger {
       if (action.type === "OfferTrade") ledger.transferItem(action.itemId, avatarId, action.targetId, outcome);
       if (action.type === "AcceptTrade") ledger.transferItem(action.itemId, avatarId, action.offererId, outcome);
       if (action.type === "Drop") ledger.transferItem(action.itemId, avatarId, GROUND, outcome);
+      if (action.type === "Drop" && outcome.input.dueMs + MIN_OBJECT_LIFETIME_MS < history.durationMs)
+        ledger.uncertainItemIds.add(action.itemId);
       if (action.type === "Pickup")
         ledger.transferItem(history.getEntity(action.targetId).timeline[0]?.itemId ?? 0, GROUND, avatarId, outcome);
     }
@@ -94,6 +98,7 @@ function checkPickups({ history, logs, findings }: Context): void {
       );
     for (const miss of attempts.filter(({ status }) => status === "NOT_FOUND")) {
       if (attempts.some(({ status, input }) => (status ?? "OK") === "OK" && input.dueMs <= miss.resultMs)) continue;
+      if (miss.resultMs > MIN_OBJECT_LIFETIME_MS) continue;
       const actorVersions = history.getEntity(miss.avatarId).getVersionsBetween(miss.input.dueMs, miss.resultMs);
       if (actorVersions.some((actor) => getDistance(actor, object) > PICKUP_REACH)) continue;
       findings.reportSafety("P2", "existing-object-not-found", miss.input.dueMs, describeOutcome(miss));

@@ -3,6 +3,7 @@ package dev.throng.loadtest.check;
 import dev.throng.loadtest.history.HistoryRecord;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.settings.Settings;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -14,22 +15,28 @@ import org.jspecify.annotations.Nullable;
 
 /** The ground objects that any client saw. */
 final class GroundObjects {
+    /** The checker assumes the default setting. A region's clock can stop, but it gains at most a few ticks on the run's. */
+    static final long MIN_LIFETIME_US = (Settings.DEFAULT.groundObjectLifetimeSeconds() - 5) * Run.SECOND_US;
+
     private static final int CELL_SIZE = 10_000;
 
-    /** An object never moves. It certainly exists from {@code seenUs} until a pickup that may succeed is sent. */
+    /** An object never moves. It certainly exists from {@code seenUs} until a pickup that may succeed is sent, or until {@code minExpiryUs}. */
     static final class GroundObject {
         final HistoryRecord.ObjectSeen sighting;
         final long seenUs;
+        final long minExpiryUs;
         int claimCount;
 
-        GroundObject(HistoryRecord.ObjectSeen sighting, long seenUs) {
+        GroundObject(HistoryRecord.ObjectSeen sighting, long seenUs, long dropUs) {
             this.sighting = sighting;
             this.seenUs = seenUs;
+            this.minExpiryUs = dropUs + MIN_LIFETIME_US;
         }
     }
 
     private final Long2ObjectHashMap<GroundObject> objects = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Set<GroundObject>> unclaimedByCell = new Long2ObjectHashMap<>();
+    private final Map<Long, Long> dropUsByItemId = new HashMap<>();
     private final Map<ActionKey, GroundObject> unansweredPickups = new HashMap<>();
 
     @Nullable
@@ -56,7 +63,8 @@ final class GroundObjects {
         switch (entry.record()) {
             case HistoryRecord.ObjectSeen seen
             when !objects.containsKey(seen.objectId()) -> {
-                var object = new GroundObject(seen, entry.timeUs());
+                var object = new GroundObject(
+                        seen, entry.timeUs(), dropUsByItemId.getOrDefault(seen.itemId(), entry.timeUs()));
                 objects.put(seen.objectId(), object);
                 getCell(object).add(object);
             }
@@ -69,6 +77,8 @@ final class GroundObjects {
                     unansweredPickups.put(new ActionKey(sent.avatarId(), sent.sequence()), object);
                 }
             }
+            case HistoryRecord.ActionSent sent
+            when sent.action() instanceof Action.Drop drop -> dropUsByItemId.put(drop.itemId(), entry.timeUs());
             case HistoryRecord.ActionAnswered answer
             when answer.status() != ActionStatus.PENDING -> {
                 GroundObject object = unansweredPickups.remove(new ActionKey(answer.avatarId(), answer.sequence()));

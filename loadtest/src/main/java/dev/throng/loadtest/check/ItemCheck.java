@@ -21,15 +21,20 @@ import org.agrona.collections.LongHashSet;
 
 /**
  * Checks that each item ends in exactly one inventory or on the ground (P2). It only counts, so the order of events in
- * different processes does not matter. An item in an action without a final result may be anywhere.
+ * different processes does not matter. An item in an action without a final result may be anywhere. An object that
+ * outlives its lifetime returns to its dropper, whose client sees nothing of that while it is offline.
  */
 final class ItemCheck implements Check {
+    private record Drop(long avatarId, long sentUs) {}
+
     private final Run run;
     private final BooleanSupplier historyComplete;
     private final LongHashSet suppliedItemIds = new LongHashSet();
     private final LongHashSet uncertainItemIds = new LongHashSet();
     private final LongHashSet pickedUpObjectIds = new LongHashSet();
-    private final Long2LongCounterMap dropCounts = new Long2LongCounterMap(0);
+    private final Map<Long, List<Drop>> dropsByItemId = new HashMap<>();
+    private final Map<ActionKey, Long> unansweredDropTimesUs = new HashMap<>();
+    private final Long2LongCounterMap finalInventoryTimesUs = new Long2LongCounterMap(0);
     private final Long2LongCounterMap pickupCounts = new Long2LongCounterMap(0);
     private final Map<Long, List<Long>> finalInventories = new TreeMap<>();
     private final Map<ActionKey, Action> unansweredActions = new HashMap<>();
@@ -62,11 +67,12 @@ final class ItemCheck implements Check {
                     openSessionCount--;
                     if (login.avatar.logins.stream().noneMatch(login::precedes)) {
                         finalInventories.put(login.avatar.id, ended.itemIds());
+                        finalInventoryTimesUs.put(login.avatar.id, entry.timeUs());
                     }
                 }
             }
             case HistoryRecord.ActionSent sent ->
-                onSent(new ActionKey(sent.avatarId(), sent.sequence()), sent.action());
+                onSent(new ActionKey(sent.avatarId(), sent.sequence()), sent.action(), entry.timeUs());
             case HistoryRecord.ActionAnswered answer
             when answer.status() != ActionStatus.PENDING -> onAnswered(answer, entry.timeUs());
             case HistoryRecord.StateReset(AvatarState state) ->
@@ -114,19 +120,32 @@ final class ItemCheck implements Check {
             return;
         }
         run.countEvidence("itemsAudited", 1);
-        long groundCount = dropCounts.get(itemId) - pickupCounts.get(itemId);
-        boolean extraObject = worldWasEmpty && !run.avatars.hasForeignAvatar() && objectCount > dropCounts.get(itemId);
-        if (holderIds.size() + groundCount != 1 || holderIds.size() > 1 || extraObject) {
+        List<Drop> drops = dropsByItemId.getOrDefault(itemId, List.of());
+        long unclaimedCount = drops.size() - pickupCounts.get(itemId);
+        long returnCount = holderIds.size() + unclaimedCount - 1;
+        long maxReturnCount = Math.clamp(unclaimedCount, 0, countDrops(drops, 1));
+        // A second lifetime allows for outages, in which a region's clock stops.
+        long minReturnCount = Math.max(0, countDrops(drops, 2) - pickupCounts.get(itemId));
+        boolean extraObject = worldWasEmpty && !run.avatars.hasForeignAvatar() && objectCount > drops.size();
+        if (returnCount < minReturnCount || returnCount > maxReturnCount || holderIds.size() > 1 || extraObject) {
             run.findings.reportSafety(
                     Promise.P2,
                     endUs,
                     "item %d is not conserved: avatars %s hold it after %d drops, %d pickups and %d ground objects",
                     itemId,
                     holderIds,
-                    dropCounts.get(itemId),
+                    drops.size(),
                     pickupCounts.get(itemId),
                     objectCount);
         }
+    }
+
+    /** Counts the drops that precede their avatar's final inventory by {@code lifetimeCount} lifetimes of an object. */
+    private long countDrops(List<Drop> drops, int lifetimeCount) {
+        return drops.stream()
+                .filter(drop -> finalInventoryTimesUs.get(drop.avatarId) - drop.sentUs
+                        >= lifetimeCount * GroundObjects.MIN_LIFETIME_US)
+                .count();
     }
 
     private void onLoggedIn(AvatarState state) {
@@ -146,7 +165,10 @@ final class ItemCheck implements Check {
         }
     }
 
-    private void onSent(ActionKey key, Action action) {
+    private void onSent(ActionKey key, Action action, long timeUs) {
+        if (action instanceof Action.Drop) {
+            unansweredDropTimesUs.put(key, timeUs);
+        }
         Action replaced = unansweredActions.put(key, action);
         if (replaced != null) {
             markUncertain(replaced); // A later session reuses the numbers of inputs that were never applied.
@@ -172,11 +194,14 @@ final class ItemCheck implements Check {
         Action action = answer.action();
         unansweredActions.remove(key);
         payments.remove(key);
+        Long dropUs = unansweredDropTimesUs.remove(key);
         if (answer.status() != ActionStatus.OK) {
             return;
         }
         if (action instanceof Action.Drop drop) {
-            dropCounts.incrementAndGet(drop.itemId());
+            dropsByItemId
+                    .computeIfAbsent(drop.itemId(), _ -> new ArrayList<>(1))
+                    .add(new Drop(answer.avatarId(), dropUs == null ? timeUs : dropUs));
         } else if (action instanceof Action.Pickup pickup) {
             GroundObject object = run.objects.find(pickup.targetId());
             if (!pickedUpObjectIds.add(pickup.targetId())) {

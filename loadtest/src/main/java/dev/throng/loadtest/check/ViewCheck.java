@@ -187,6 +187,7 @@ final class ViewCheck implements Check {
                     object -> {
                         HistoryRecord.ObjectSeen seen = object.sighting;
                         if (object.seenUs < interval.startUs()
+                                && object.minExpiryUs > timeUs
                                 && sample.slice().contains(seen.objectId())
                                 && !firstTierIds.contains(seen.objectId())
                                 && IntStream.range(0, snapshots.size())

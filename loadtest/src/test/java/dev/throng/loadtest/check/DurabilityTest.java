@@ -199,6 +199,37 @@ class DurabilityTest extends SyntheticRunTestBase {
     }
 
     @Test
+    void acceptsItemThatReturnsAfterItsLifetime() {
+        run.durationSeconds = 610;
+        run.send(3, 100, new Action.Drop(ITEM_ID), ActionStatus.OK, new ItemRemoved(ITEM_ID));
+        run.emit(3, 12_100, new ItemAdded(ITEM_ID));
+        assertPasses();
+    }
+
+    @Test
+    void rejectsItemThatReturnsBeforeItsLifetime() {
+        run.send(3, 100, new Action.Drop(ITEM_ID), ActionStatus.OK, new ItemRemoved(ITEM_ID));
+        run.emit(3, 200, new ItemAdded(ITEM_ID));
+        assertViolates(Promise.P2, "is not conserved");
+    }
+
+    @Test
+    void rejectsItemThatNeverReturns() {
+        run.durationSeconds = 1_210;
+        run.send(3, 100, new Action.Drop(ITEM_ID), ActionStatus.OK, new ItemRemoved(ITEM_ID));
+        assertViolates(Promise.P2, "is not conserved");
+    }
+
+    @Test
+    void rejectsItemThatIsPickedUpAndReturns() {
+        run.durationSeconds = 610;
+        dropItem(4);
+        run.send(4, 200, new Action.Pickup(OBJECT_ID), ActionStatus.OK, new ItemAdded(ITEM_ID));
+        run.emit(3, 12_100, new ItemAdded(ITEM_ID));
+        assertViolates(Promise.P2, "is not conserved");
+    }
+
+    @Test
     void rejectsViewThatLacksNearbyObject() {
         dropItem(3);
         assertViolates(Promise.P3, "first tier of client 4 lacks object");

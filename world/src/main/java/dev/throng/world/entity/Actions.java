@@ -110,7 +110,7 @@ public final class Actions {
         if (!actor.removeItem(itemId)) {
             return ActionStatus.ITEM_NOT_OWNED;
         }
-        var object = new GroundObject(host.allocateId(), itemId);
+        var object = new GroundObject(host.allocateId(), itemId, actor.id);
         host.addObject(object);
         object.move(actor.x(), actor.y(), actor.z());
         return ActionStatus.OK;

@@ -89,7 +89,7 @@ public abstract sealed class Entity extends EntityRow permits Avatar, GroundObje
 
     public static Entity read(ByteReader reader) {
         long id = reader.readVarint();
-        Entity entity = Ids.isAvatar(id) ? new Avatar(id) : new GroundObject(id, 0);
+        Entity entity = Ids.isAvatar(id) ? new Avatar(id) : new GroundObject(id, 0, 0);
         entity.ownershipEpoch = reader.readVarint();
         entity.readTickFields(reader);
         entity.readDetails(reader);

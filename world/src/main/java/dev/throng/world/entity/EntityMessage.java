@@ -48,9 +48,9 @@ public sealed interface EntityMessage {
     @Tag(10)
     record RosterChanged(Roster roster) implements EntityMessage {}
 
-    /** An item that the avatar owns already, so it always fits. */
+    /** An item that belongs to the avatar, such as that of its expired ground object. It always fits. */
     @Tag(11)
-    record ItemGrant(long itemId) implements EntityMessage {}
+    record ItemReturn(long itemId) implements EntityMessage {}
 
     /** A grant that is acknowledged only after the avatar has accepted it. */
     @Tag(75)

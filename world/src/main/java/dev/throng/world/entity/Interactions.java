@@ -92,7 +92,8 @@ public final class Interactions {
                 trades.onCancelMissed(requireAvatar(entity, message), missed.offerSequence(), replyHint);
             case EntityMessage.TradeOutcome outcome -> trades.onOutcome(requireAvatar(entity, message), outcome);
             case EntityMessage.GroupReply reply -> memberships.onReply(requireAvatar(entity, message), reply);
-            case EntityMessage.ItemGrant grant -> requireAvatar(entity, message).addItem(grant.itemId());
+            case EntityMessage.ItemReturn returned ->
+                requireAvatar(entity, message).addItem(returned.itemId());
             case EntityMessage.AdminCall admin -> commands.applyCall((Avatar) entity, admin.call());
             case EntityMessage.GrantOffer offer ->
                 sender.sendGrantOutcome(

@@ -79,7 +79,7 @@ public final class HomeState implements ShardState {
     /** The shards whose messages were rejected since {@link #takeRedirects}. Not replicated. */
     private final Set<Integer> rejectedSourceIds = new TreeSet<>();
 
-    /** The offline avatars that the current entry has offered grants. They are not in their table until {@link #storeGrantees}. */
+    /** The offline avatars that the current entry has sent items. They are not in their table until {@link #storeGrantees}. */
     private final Map<Long, Avatar> grantees = new LinkedHashMap<>();
 
     /** The range that {@link #activeGroups} covers. */
@@ -570,16 +570,15 @@ public final class HomeState implements ShardState {
     private void deliverOffline(ChannelMessage.ToEntity routed) {
         long avatarId = routed.entityId();
         EntityMessage message = routed.message();
-        if (message instanceof EntityMessage.GrantOffer) {
+        if (message instanceof EntityMessage.GrantOffer || message instanceof EntityMessage.ItemReturn) {
             interactions.receive(
                     grantees.computeIfAbsent(avatarId, this::removeOrCreateAvatar), message, routed.replyHint());
         } else if (Interactions.isOnlyForOnlineEntity(message)) {
             interactions.receive(null, message, routed.replyHint());
         } else {
             storeGrantees();
-            Avatar avatar = message instanceof EntityMessage.ItemGrant
-                            || (message instanceof EntityMessage.AdminCall admin
-                                    && admin.call().isMutating())
+            Avatar avatar = (message instanceof EntityMessage.AdminCall admin
+                            && admin.call().isMutating())
                     ? removeOrCreateAvatar(avatarId)
                     : offlineAvatars.remove(avatarId);
             interactions.receive(avatar, message, routed.replyHint());

@@ -3,6 +3,7 @@ package dev.throng.world.migration;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.replication.channel.Channels;
+import dev.throng.world.entity.EntityMessage;
 import dev.throng.world.home.HashedTable;
 import dev.throng.world.home.HomeState;
 import dev.throng.world.home.HomeTables;
@@ -82,6 +83,8 @@ final class Conversions {
                 new LegacyEntityMessage.Invite(invite.origin(), invite.groupId(), 0);
             case LegacyGroupMessage.Leave leave ->
                 new LegacyGroupMessage.OrderedLeave(leave.groupId(), leave.avatarId(), leave.sequence(), 0);
+            // Formats 2 to 4 acknowledged a grant before it arrived.
+            case LegacyEntityMessage.ItemGrant grant -> new EntityMessage.ItemReturn(grant.itemId());
             // Only the row of a split that was in progress can have missed its upgrade.
             case LegacyParty party -> party.withMinInvitationVersion(Math.max(1, party.minInvitationVersion()));
             default -> value;

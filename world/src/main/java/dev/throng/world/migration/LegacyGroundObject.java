@@ -29,6 +29,9 @@ final class LegacyGroundObject extends LegacyEntity {
     void writeDetails(ByteWriter writer, int formatVersion) {
         writer.writeVarint(itemId);
         LongLists.write(writer, formerRegionIds);
+        if (formatVersion > LegacyShard.LAST_FORMAT_VERSION) {
+            writer.writeVarint(0); // The flags of the optional fields.
+        }
     }
 
     @Override

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where released entities went. After an avatar's hint expires, messages go by its home shard. A ground object has no
- * home shard, so its hints last until it is picked up, and lead to it from every region that has owned it.
+ * home shard, so its hints last until it is picked up or expires, and lead to it from every region that has owned it.
  */
 public final class ForwardingHints {
     private static final int LIFETIME_MS = 20_000;

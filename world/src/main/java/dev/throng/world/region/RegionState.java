@@ -35,6 +35,7 @@ import dev.throng.world.shard.ShardState;
 import dev.throng.world.shard.StateHash;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2LongHashMap;
@@ -51,6 +52,7 @@ public final class RegionState implements ShardState {
     private final Outbox outbox;
     private final EntityTable entities = new EntityTable();
     private final ForwardingHints hints = new ForwardingHints();
+    private final ObjectExpiries objectExpiries = new ObjectExpiries();
     private final ActionHost actionHost = new ActionHost();
     private final Territory territory;
     private final Teleports teleports;
@@ -113,6 +115,7 @@ public final class RegionState implements ShardState {
         }
         entry.inputs().forEach(this::applyInputs);
         advanceTimers(entry.elapsedMs());
+        returnExpiredObjects();
         entry.commands().forEach(command -> applyCommand((Command.ForRegion) command));
         frameNumber++;
         entities.finishVersions(entry.ownerNodeId()).forEach(this::sendDepartedEntity);
@@ -219,6 +222,7 @@ public final class RegionState implements ShardState {
         territory.read(reader);
         hints.read(reader);
         entities.read(reader);
+        objectExpiries.rebuildIndex(entities.getAll());
     }
 
     private void writeWithoutEntities(ByteWriter writer, Consumer<ByteWriter> hintsEncoder) {
@@ -242,7 +246,9 @@ public final class RegionState implements ShardState {
         entity.markArrived(new FrameReference(sourceShardId, handoff.frameNumber()));
         entity.arrivalMs = nowMs;
         hints.remove(entity.id());
-        if (entity instanceof Avatar avatar && ShardIds.isHome(sourceShardId)) {
+        if (entity instanceof GroundObject object) {
+            objectExpiries.addObject(object, nowMs);
+        } else if (entity instanceof Avatar avatar && ShardIds.isHome(sourceShardId)) {
             // A view of the previous session that is catching up must end before this version.
             avatar.emit(new EntityEvent.SessionStarted(avatar.getSessionEpoch()));
         } else if (entity instanceof Avatar) {
@@ -336,6 +342,15 @@ public final class RegionState implements ShardState {
         }
     }
 
+    private void returnExpiredObjects() {
+        long lifetimeMs = TimeUnit.SECONDS.toMillis(getSettings().values().groundObjectLifetimeSeconds());
+        for (GroundObject object : objectExpiries.listExpiredObjects(nowMs - lifetimeMs)) {
+            object.markDeparted(new FrameReference(0, 0));
+            actionHost.deliverMessage(object.getDropperId(), 0, new EntityMessage.ItemReturn(object.itemId()));
+            observer.count("objectsReturned");
+        }
+    }
+
     private void applyCommand(Command.ForRegion command) {
         switch (command) {
             case Command.AdoptSettings _, Command.ReplaceSession _ -> {}
@@ -403,6 +418,7 @@ public final class RegionState implements ShardState {
     private void sendDepartedEntity(Entity entity) {
         int targetShardId = Objects.requireNonNull(entity.departure()).shardId();
         if (entity instanceof GroundObject object) {
+            objectExpiries.removeObject(object, nowMs);
             trackObject(object, targetShardId);
         }
         if (targetShardId != 0) {
@@ -418,7 +434,7 @@ public final class RegionState implements ShardState {
         }
     }
 
-    /** Notes that this region will hold a hint for {@code object}, or has all its hints removed after a pickup. */
+    /** Notes that this region will hold a hint for {@code object}, or has all its hints removed after a pickup or its expiry. */
     private void trackObject(GroundObject object, int targetShardId) {
         if (targetShardId != 0) {
             object.addFormerRegion(regionId);
@@ -438,6 +454,7 @@ public final class RegionState implements ShardState {
         @Override
         public void addObject(GroundObject object) {
             entities.add(object);
+            objectExpiries.addObject(object, nowMs);
         }
 
         @Override

@@ -86,7 +86,7 @@ class EntityTableTest {
         } else if (object != null) {
             object.move(1, 0, 0);
         } else if (table.findOffset(objectId) == RowIndex.NO_OFFSET) {
-            table.add(new GroundObject(objectId, 1));
+            table.add(new GroundObject(objectId, 1, 0));
         }
     }
 

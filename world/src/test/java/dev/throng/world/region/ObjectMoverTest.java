@@ -69,7 +69,7 @@ class ObjectMoverTest {
         advertiseLeaf(WEST_ID, new Rectangle(0, 0, BORDER_X, Rectangle.WORLD.maxY()));
         advertiseLeaf(EAST_ID, new Rectangle(BORDER_X, 0, Rectangle.WORLD.maxX(), Rectangle.WORLD.maxY()));
         for (int index = 1; index <= OBJECT_COUNT; index++) {
-            var object = new GroundObject(Ids.createAllocatedId(REGION_ID, index), index);
+            var object = new GroundObject(Ids.createAllocatedId(REGION_ID, index), index, 0);
             object.move(index <= OBJECT_COUNT / 2 ? index : BORDER_X + index, 1, 0);
             state.getEntities().add(object);
         }
@@ -126,7 +126,7 @@ class ObjectMoverTest {
     @ExpectedFailure("bytes that one step of a snapshot encodes")
     void snapshotEncodesBoundedPartOfManyObjectsInOneStep() {
         for (int index = OBJECT_COUNT + 1; index <= 160_000; index++) {
-            state.getEntities().add(new GroundObject(Ids.createAllocatedId(REGION_ID, index), index));
+            state.getEntities().add(new GroundObject(Ids.createAllocatedId(REGION_ID, index), index, 0));
         }
         var writer = new ByteWriter();
 

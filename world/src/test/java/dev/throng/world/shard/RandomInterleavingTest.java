@@ -63,6 +63,18 @@ class RandomInterleavingTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
+    void expiredObjectsReturnOnce(long seed) {
+        world.setObjectLifetime(30);
+
+        runScenario(seed, this::takeStep);
+
+        assertThat(world.listEntities())
+                .as("entities after every object's lifetime")
+                .hasSize(AVATAR_COUNT);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
     void splitsOfHomeShardsLoseRepeatAndReorderNothing(long seed) {
         // One shard at a time owns all of these items.
         var itemRange = new HomeRange((int) (seed % MAX_HOME_COUNT), MAX_HOME_COUNT);

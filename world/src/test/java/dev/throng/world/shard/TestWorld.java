@@ -21,6 +21,8 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.ShardIds;
+import dev.throng.protocol.settings.Settings;
+import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.channel.ChannelPump;
 import dev.throng.replication.channel.Channels;
 import dev.throng.world.entity.Avatar;
@@ -128,6 +130,12 @@ final class TestWorld {
         addShard(childId);
         commitCommand(homeId, new Command.StartSplit(childId));
         return childId;
+    }
+
+    void setObjectLifetime(int seconds) {
+        var adoption = new Command.AdoptSettings(VersionedSettings.INITIAL.createSuccessor(
+                1, Settings.DEFAULT.withGroundObjectLifetimeSeconds(seconds)));
+        REGION_IDS.forEach(regionId -> commitCommand(regionId, adoption));
     }
 
     long getCounter(String name) {
