@@ -1,5 +1,6 @@
 package dev.throng.server;
 
+import dev.throng.server.net.NameCache;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -25,6 +26,7 @@ abstract class ServerCommand implements Callable<Integer> {
 
     static void executeAndExit(ServerCommand command, String[] arguments) {
         System.setProperty(LogConfigurator.NODE_PROPERTY, "true");
+        NameCache.enable();
         System.exit(createCommandLine(command, System.getenv()).execute(arguments));
     }
 

@@ -1,5 +1,6 @@
 package dev.throng.server;
 
+import dev.throng.server.net.NameCache;
 import dev.throng.gateway.GatewayOptions;
 import dev.throng.gateway.datagram.DatagramServer;
 import dev.throng.protocol.game.Ids;
@@ -236,7 +237,7 @@ abstract class ServerOptions {
 
     InetAddress resolveBindAddress() {
         try {
-            return InetAddress.getByName(bindHost == null ? host : bindHost);
+            return NameCache.waitForAddress(bindHost == null ? host : bindHost);
         } catch (UnknownHostException e) {
             throw new AddressUnavailableException(
                     "%s does not resolve: %s".formatted(bindHost == null ? "--host" : "--bind-host", e.getMessage()));

@@ -1,5 +1,15 @@
 package dev.throng.client.netty;
 
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.util.Collection;
+import java.security.cert.CertificateFactory;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import io.netty.handler.ssl.SslProvider;
+import dev.throng.client.netty.internal.TlsProviders;
 import dev.throng.client.ClientLoop;
 import dev.throng.client.ClientTransport;
 import dev.throng.client.netty.internal.ReadBufferAllocator;
@@ -58,6 +68,7 @@ public final class NettyClientGroup implements AutoCloseable {
             eventLoops.add(eventLoop);
             Bootstrap bootstrap = new Bootstrap()
                     .group(eventLoop)
+                    .resolver(BackgroundResolver.SYSTEM)
                     .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
                     .option(ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator())
                     .option(ChannelOption.TCP_NODELAY, true);
@@ -85,12 +96,23 @@ public final class NettyClientGroup implements AutoCloseable {
                 var builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
                 if (trustCertificate != null) {
                     builder.trustManager(trustCertificate.toFile());
+                    if (!TlsProviders.isNativeUsable(readCertificates(trustCertificate))) {
+                        builder.sslProvider(SslProvider.JDK);
+                    }
                 }
                 sslContext = builder.build();
-            } catch (SSLException e) {
+            } catch (IOException | CertificateException e) {
                 throw new IllegalArgumentException("trustCertificate=%s is not usable".formatted(trustCertificate), e);
             }
         }
         return sslContext;
+    }
+
+    /** The JDK's parser skips text between certificates, but not a byte order mark. */
+    private static Collection<? extends Certificate> readCertificates(Path file) throws IOException, CertificateException {
+        byte[] ascii = Files.readString(file, StandardCharsets.ISO_8859_1)
+                .replaceAll("\\P{ASCII}", "")
+                .getBytes(StandardCharsets.US_ASCII);
+        return CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(ascii));
     }
 }

@@ -1,5 +1,6 @@
 package dev.throng.client.netty;
 
+import java.net.InetSocketAddress;
 import dev.throng.client.ClientListener;
 import dev.throng.client.ClientLoop;
 import dev.throng.client.ClientTransport;
@@ -78,6 +79,12 @@ final class NettyClientLoop implements ClientLoop, Connector {
     }
 
     private DatagramSockets.Socket openUdpSocket(String host, int port, DatagramSockets.Receiver receiver) {
+        return ResolvingUdpSocket.openSocket(
+                BackgroundResolver.SYSTEM.getResolver(eventLoop).resolve(InetSocketAddress.createUnresolved(host, port)),
+                address -> openResolvedUdpSocket(address, port, receiver));
+    }
+
+    private DatagramSockets.Socket openResolvedUdpSocket(String host, int port, DatagramSockets.Receiver receiver) {
         return Epoll.isAvailable()
                 ? EpollUdpSocket.openSocket(eventLoop, datagramBuffer, backlog, host, port, receiver)
                 : new NioUdpSocket(eventLoop, datagramBuffer, host, port, receiver);

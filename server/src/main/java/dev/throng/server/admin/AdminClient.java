@@ -1,5 +1,6 @@
 package dev.throng.server.admin;
 
+import javax.net.ssl.SSLContext;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.throng.server.Json;
 import dev.throng.server.UsageException;
@@ -30,11 +31,20 @@ public final class AdminClient implements AutoCloseable {
 
     /** Creates a client from {@code ca.pem} and {@code admin.token}; it needs no other file. */
     public AdminClient(Credentials credentials) {
+        this(credentials, credentials.createTrustingContext());
+    }
+
+    /** Creates the client with which a server calls others, at addresses that {@code node.pem} need not name. */
+    static AdminClient createForServer(Credentials credentials) {
+        return new AdminClient(credentials, credentials.createServerContext());
+    }
+
+    private AdminClient(Credentials credentials, SSLContext tls) {
         authorization = "Bearer " + credentials.readAdminToken();
         http = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
-                .sslContext(credentials.createTrustingContext())
+                .sslContext(tls)
                 .connectTimeout(STATUS_TIMEOUT)
                 .build();
     }

@@ -37,7 +37,7 @@ final class ClusterStatusCache {
     AdminClient getClient() {
         synchronized (clientLock) {
             if (client == null) {
-                client = new AdminClient(credentials);
+                client = AdminClient.createForServer(credentials);
             }
             return client;
         }

@@ -136,7 +136,7 @@ public final class DuplicateProcessGuard implements DuplicateListener {
     /** The client is created on first use, to keep it out of a node's start. */
     private synchronized AdminClient getClient() {
         if (client == null) {
-            client = new AdminClient(credentials);
+            client = AdminClient.createForServer(credentials);
         }
         return client;
     }

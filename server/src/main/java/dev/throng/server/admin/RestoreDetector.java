@@ -124,7 +124,7 @@ public final class RestoreDetector {
                 continue;
             }
             if (client == null) {
-                client = new AdminClient(credentials);
+                client = AdminClient.createForServer(credentials);
             }
             Collections.shuffle(peers);
             for (NodeDescriptor peer : peers.subList(0, Math.min(peers.size(), MAX_REQUESTS_PER_ROUND))) {

@@ -48,7 +48,7 @@ public final class RulesExchange {
     /** Asks the nodes in turn, and returns the first copy that {@code verifier} accepts, or null after the timeout. */
     public byte @Nullable [] fetchJar(long rulesId, Predicate<byte[]> verifier) {
         long deadlineNs = System.nanoTime() + FETCH_TIMEOUT.toNanos();
-        try (var client = new AdminClient(credentials)) {
+        try (var client = AdminClient.createForServer(credentials)) {
             while (System.nanoTime() - deadlineNs < 0) {
                 for (NodeDescriptor node :
                         servers.get().stream().filter(NodeDescriptor::hasWorld).toList()) {

@@ -1,5 +1,6 @@
 package dev.throng.server.registry;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -108,7 +109,7 @@ public final class EmbeddedZooKeeper {
         var main = new QuorumPeerMain() {
             @Override
             protected QuorumPeer getQuorumPeer() throws SaslException {
-                var created = new EpochCheckingPeer(clock);
+                var created = new EpochCheckingPeer(clock, ensemble.members());
                 peer = created;
                 return created;
             }
@@ -178,9 +179,13 @@ public final class EmbeddedZooKeeper {
         properties.setProperty(portKey + "Address", bindAddress.getHostAddress());
         for (int index = 0; index < ensemble.members().size(); index++) {
             URI member = ensemble.members().get(index);
+            // A member binds the host of its own entry.
+            String host = index + 1 == memberId && !bindAddress.isAnyLocalAddress()
+                    ? bindAddress.getHostAddress()
+                    : member.getHost();
             properties.setProperty(
                     "server." + (index + 1),
-                    "%s:%d:%d".formatted(member.getHost(), member.getPort() + 1, member.getPort() + 2));
+                    NetUtil.toSocketAddressString(host, member.getPort() + 1) + ":" + (member.getPort() + 2));
         }
         return properties;
     }

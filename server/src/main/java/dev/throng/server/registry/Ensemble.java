@@ -1,5 +1,8 @@
 package dev.throng.server.registry;
 
+import javax.net.ssl.SSLContext;
+import java.util.function.Supplier;
+import java.util.Objects;
 import dev.throng.server.UsageException;
 import dev.throng.server.security.Credentials;
 import java.net.URI;
@@ -20,6 +23,16 @@ import org.jspecify.annotations.Nullable;
  */
 public record Ensemble(
         String connectString, List<URI> members, @Nullable Credentials credentials) {
+    /** ZooKeeper instantiates it by name. */
+    public static final class TlsSupplier implements Supplier<SSLContext> {
+        private static volatile @Nullable SSLContext context;
+
+        @Override
+        public SSLContext get() {
+            return Objects.requireNonNull(context);
+        }
+    }
+
     /** Parses {@code HOST:PORT,...}. A member serves clients on PORT and its peers on the next two ports. */
     public static Ensemble parseEmbedded(String addresses, @Nullable Credentials credentials) {
         List<URI> members = parseAddresses("--ensemble", addresses);
@@ -36,9 +49,11 @@ public record Ensemble(
     }
 
     public List<String> listHosts() {
-        return parseAddresses("--zookeeper", connectString.split("/", 2)[0]).stream()
-                .map(URI::getHost)
-                .toList();
+        return listServers().stream().map(URI::getHost).toList();
+    }
+
+    List<URI> listServers() {
+        return parseAddresses("--zookeeper", connectString.split("/", 2)[0]);
     }
 
     /** Returns whether {@code otherConnectString} has the same chroot, and names one of these servers. */
@@ -58,14 +73,9 @@ public record Ensemble(
         if (credentials == null) {
             return;
         }
+        TlsSupplier.context = credentials.createServerContext();
         for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
-            System.setProperty(
-                    prefix + "keyStore.location", credentials.getNodeFile().toString());
-            System.setProperty(prefix + "keyStore.type", "PEM");
-            System.setProperty(
-                    prefix + "trustStore.location",
-                    credentials.getAuthorityFile().toString());
-            System.setProperty(prefix + "trustStore.type", "PEM");
+            System.setProperty(prefix + "context.supplier.class", TlsSupplier.class.getName());
             System.setProperty(prefix + "clientAuth", "need");
             // All nodes share one certificate, so its names identify no particular node.
             System.setProperty(prefix + "hostnameVerification", "false");

@@ -1,5 +1,12 @@
 package dev.throng.server.registry;
 
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
+import org.apache.zookeeper.server.quorum.MultipleAddresses;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.net.URI;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -32,11 +39,38 @@ final class EpochCheckingPeer extends QuorumPeer {
     private static final long MAX_CLOCK_EPOCH = 1L << 30;
 
     private final InstantSource clock;
+    private final List<URI> members;
     private final AtomicBoolean steppingDown = new AtomicBoolean();
     private volatile boolean obsolete;
 
-    EpochCheckingPeer(InstantSource clock) throws SaslException {
+    EpochCheckingPeer(InstantSource clock, List<URI> members) throws SaslException {
         this.clock = clock;
+        this.members = members;
+    }
+
+    /** By default a member calls another back at the address that the other has bound, which may be private to its machine. */
+    @Override
+    public QuorumCnxManager createCnxnManager() {
+        return new QuorumCnxManager(
+                this,
+                getMyId(),
+                getView(),
+                new NullQuorumAuthServer(),
+                new NullQuorumAuthLearner(),
+                getTickTime() * getSyncLimit(),
+                getQuorumListenOnAllIPs(),
+                quorumCnxnThreadsSize,
+                false) {
+            @Override
+            public boolean initiateConnectionAsync(MultipleAddresses announced, Long memberId) {
+                if (memberId < 1 || memberId > members.size()) {
+                    return false;
+                }
+                URI member = members.get(memberId.intValue() - 1);
+                return super.initiateConnectionAsync(
+                        new MultipleAddresses(new InetSocketAddress(member.getHost(), member.getPort() + 2)), memberId);
+            }
+        };
     }
 
     /** Returns whether the member has stopped because its data is not from the elected leader's history. */

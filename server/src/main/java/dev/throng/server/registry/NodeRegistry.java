@@ -1,5 +1,6 @@
 package dev.throng.server.registry;
 
+import java.util.ArrayList;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.replication.log.Membership;
@@ -69,6 +70,7 @@ public final class NodeRegistry implements AutoCloseable {
     private final NodeDescriptor node;
     private final JoinPolicy policy;
     private final DefinitionStore store;
+    private final ConnectionDiagnosis diagnosis;
     private final CompletableFuture<ClusterDefinition> definition = new CompletableFuture<>();
     private final CompletableFuture<Void> replacement = new CompletableFuture<>();
     private final Semaphore wakeups = new Semaphore(0);
@@ -91,6 +93,7 @@ public final class NodeRegistry implements AutoCloseable {
         this.node = node;
         this.policy = new JoinPolicy(node, founderCount, store.getBackupNonces(), store.listBackupNodeIds());
         this.store = store;
+        this.diagnosis = new ConnectionDiagnosis(ensemble);
         DefinitionStore.State stored = store.getState();
         if (stored.definition() != null && !stored.restored()) {
             definition.complete(stored.definition());
@@ -228,7 +231,10 @@ public final class NodeRegistry implements AutoCloseable {
         var _ = register(paths, entry);
         if (running != null) {
             logState("Registered in ZooKeeper" + describeMissingFounder(paths, stored));
-            discoverPeers(paths, running);
+            List<NodeDescriptor> silentPeers = discoverPeers(paths, running);
+            if (!status.serving()) {
+                diagnosis.onPeersSilent(silentPeers);
+            }
         }
         return status.serving();
     }
@@ -250,11 +256,15 @@ public final class NodeRegistry implements AutoCloseable {
     /** A ZooKeeper that has lost its data refuses a client that has seen later transactions, until its session times out. */
     private void requireConnection(CuratorZookeeperClient client, boolean serving) throws Exception {
         if (client.isConnected()) {
+            if (serving || disconnectedRoundCount > 0 || !hadConnection) {
+                diagnosis.onConnected();
+            }
             hadConnection = true;
             disconnectedRoundCount = 0;
             return;
         }
         undoneSinceNs = null;
+        diagnosis.onEnsembleUnreachable();
         if (hadConnection && !serving && ++disconnectedRoundCount >= MAX_DISCONNECTED_ROUND_COUNT) {
             hadConnection = false;
             client.reset();
@@ -485,18 +495,22 @@ public final class NodeRegistry implements AutoCloseable {
         wakeups.release();
     }
 
-    private void discoverPeers(RegistryPaths paths, Member running) throws Exception {
+    /** Tells {@code running} of some registered nodes that it has not heard from, and returns them. */
+    private List<NodeDescriptor> discoverPeers(RegistryPaths paths, Member running) throws Exception {
         Set<Integer> liveIds = running.listLiveNodeIds();
         List<Integer> unknownIds = paths.listNodeIds().stream()
                 .filter(nodeId -> nodeId != node.nodeId() && !liveIds.contains(nodeId))
                 .limit(MAX_DISCOVERED_PER_ROUND)
                 .toList();
+        List<NodeDescriptor> peers = new ArrayList<>();
         for (int nodeId : unknownIds) {
             RegistryPaths.StoredEntry stored = paths.findEntry(nodeId);
             if (stored != null) {
-                running.addPeer(stored.entry().node());
+                peers.add(stored.entry().node());
             }
         }
+        peers.forEach(running::addPeer);
+        return peers.stream().filter(NodeDescriptor::hasWorld).toList();
     }
 
     private void logState(String state) {

@@ -1,5 +1,10 @@
 package dev.throng.server.security;
 
+import org.jspecify.annotations.Nullable;
+import javax.net.ssl.X509TrustManager;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.KeyManager;
+import dev.throng.server.TextFiles;
 import dev.throng.server.DurableFiles;
 import dev.throng.server.UsageException;
 import java.io.IOException;
@@ -24,7 +29,7 @@ import javax.net.ssl.TrustManagerFactory;
  *
  * <ul>
  *   <li>{@code ca.pem}: the certificates that nodes and tools trust.
- *   <li>{@code node.pem}: the PKCS #8 key and certificate chain for peers, ZooKeeper and the admin API.
+ *   <li>{@code node.pem}: the key and certificate chain for peers, ZooKeeper and the admin API.
  *   <li>{@code gateway.pem}, optional: the key and chain that clients see instead.
  *   <li>{@code token.key}: the Base64 secret that signs login tokens.
  *   <li>{@code admin.token}: the bearer token of the admin API.
@@ -59,7 +64,8 @@ public record Credentials(Path directory) {
     public byte[] readTokenKey() {
         byte[] key;
         try {
-            key = Base64.getDecoder().decode(readSecret(TOKEN_KEY_FILE));
+            // OpenSSL and coreutils wrap long lines.
+            key = Base64.getDecoder().decode(readSecret(TOKEN_KEY_FILE).replaceAll("\\s", ""));
         } catch (IllegalArgumentException e) {
             throw new UsageException("--credentials: %s is not Base64".formatted(directory.resolve(TOKEN_KEY_FILE)));
         }
@@ -70,6 +76,10 @@ public record Credentials(Path directory) {
     public String readAdminToken() {
         String token = readSecret(ADMIN_TOKEN_FILE);
         UsageException.requireRange("--credentials: length of " + ADMIN_TOKEN_FILE, token.length(), SECRET_BYTES, 1024);
+        if (!token.matches("\\p{Graph}+")) {
+            throw new UsageException("--credentials: %s must be one line of ASCII without spaces, since it is sent in an HTTP header"
+                    .formatted(directory.resolve(ADMIN_TOKEN_FILE)));
+        }
         return token;
     }
 
@@ -87,25 +97,37 @@ public record Credentials(Path directory) {
 
     /** Returns a JDK context that trusts only {@code ca.pem} and presents no certificate. */
     public SSLContext createTrustingContext() {
-        try (InputStream input = Files.newInputStream(getAuthorityFile())) {
-            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-            store.load(null, null);
-            for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-                store.setCertificateEntry("authority-" + store.size(), certificate);
-            }
-            var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(store);
+        return createContext(null, readAuthorities().createTrustManagers().getTrustManagers());
+    }
+
+    /**
+     * Returns a JDK context with which a server calls others. It presents {@code node.pem} and verifies no host name, since all
+     * servers share that certificate.
+     */
+    public SSLContext createServerContext() {
+        var authorities = (X509TrustManager) readAuthorities().createTrustManagers().getTrustManagers()[0];
+        return createContext(
+                PemFile.read(getNodeFile()).createKeyManagers().getKeyManagers(),
+                new TrustManager[] {new AnyHostTrustManager(authorities)});
+    }
+
+    PemFile readAuthorities() {
+        return PemFile.read(getAuthorityFile());
+    }
+
+    private static SSLContext createContext(KeyManager @Nullable [] keyManagers, TrustManager[] trustManagers) {
+        try {
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
+            context.init(keyManagers, trustManagers, null);
             return context;
-        } catch (IOException | GeneralSecurityException e) {
-            throw new UsageException("--credentials: %s is invalid: %s".formatted(getAuthorityFile(), e));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the JDK lacks TLS", e);
         }
     }
 
     private String readSecret(String name) {
         try {
-            return Files.readString(requireFile(name)).strip();
+            return TextFiles.readText(requireFile(name)).strip();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -19,21 +19,9 @@ import javax.net.ssl.SSLException;
 final class ServerCertificateCheck {
     private ServerCertificateCheck() {}
 
-    /**
-     * Checks the context that was built from {@code file}.
-     *
-     * @throws UsageException if the key is not the certificate's, or the certificate has expired
-     * @throws IOException if the certificate is not yet valid, as it seems until a booted machine's clock has been set
-     */
-    static void verifyCertificate(SslContext context, Path file, Instant now) throws IOException {
-        X509Certificate certificate;
-        try {
-            certificate = runHandshake(context);
-        } catch (SSLException | DecoderException e) {
-            throw new UsageException(
-                    "--credentials: %s fails a TLS handshake; its private key must belong to its first certificate: %s"
-                            .formatted(file, e.getMessage()));
-        }
+    /** Checks the dates in {@code file}, and that its key is its certificate's. {@code context} was built from it. */
+    static void verifyIdentity(SslContext context, Path file, Instant now) throws IOException {
+        X509Certificate certificate = PemFile.read(file).listChain().getFirst();
         Instant notAfter = certificate.getNotAfter().toInstant();
         Instant notBefore = certificate.getNotBefore().toInstant();
         if (now.isAfter(notAfter)) {
@@ -44,25 +32,44 @@ final class ServerCertificateCheck {
             throw new IOException(
                     "--credentials: %s is not yet valid: notBefore=%s, now=%s".formatted(file, notBefore, now));
         }
-    }
-
-    private static X509Certificate runHandshake(SslContext context) throws SSLException {
         // Only clients know whom they trust. The handshake's signature is verified all the same.
-        SslHandler clientHandler = SslContextBuilder.forClient()
+        SslContext client = SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .trustManager(InsecureTrustManagerFactory.INSTANCE)
                 .endpointIdentificationAlgorithm(null)
-                .build()
-                .newHandler(ByteBufAllocator.DEFAULT);
-        var server = new EmbeddedChannel(context.newHandler(ByteBufAllocator.DEFAULT));
+                .build();
+        runHandshake(
+                context, client, file + " fails a TLS handshake; its private key must belong to its certificate");
+    }
+
+    /** Checks that {@code ca.pem} accepts {@code node.pem} on both sides of a connection. */
+    static void verifyTrust(SslContext server, SslContext client, Credentials credentials) {
+        runHandshake(
+                server,
+                client,
+                "%s fails a mutual TLS handshake; it needs a chain to %s, and must allow serverAuth and clientAuth"
+                        .formatted(credentials.getNodeFile(), credentials.getAuthorityFile()));
+    }
+
+    private static void runHandshake(SslContext serverContext, SslContext clientContext, String failureMessage) {
+        SslHandler serverHandler = serverContext.newHandler(ByteBufAllocator.DEFAULT);
+        SslHandler clientHandler = clientContext.newHandler(ByteBufAllocator.DEFAULT);
+        var server = new EmbeddedChannel(serverHandler);
         var client = new EmbeddedChannel(clientHandler);
         try {
-            while (!clientHandler.handshakeFuture().isDone()
-                    && !client.outboundMessages().isEmpty()) {
+            while (!client.outboundMessages().isEmpty()) {
                 transferRecords(client, server);
                 transferRecords(server, client);
             }
-            return (X509Certificate) clientHandler.engine().getSession().getPeerCertificates()[0];
+            if (!serverHandler.handshakeFuture().isSuccess()) {
+                throw new UsageException("--credentials: " + failureMessage);
+            }
+        } catch (DecoderException e) {
+            Throwable cause = e;
+            while (cause.getCause() != null) {
+                cause = cause.getCause();
+            }
+            throw new UsageException("--credentials: %s: %s".formatted(failureMessage, cause.getMessage()));
         } finally {
             client.finishAndReleaseAll();
             server.finishAndReleaseAll();

@@ -1,5 +1,11 @@
 package dev.throng.server.security;
 
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.KeyManagerFactory;
+import java.security.cert.X509Certificate;
+import java.util.stream.Stream;
+import java.util.List;
+import dev.throng.client.netty.internal.TlsProviders;
 import dev.throng.server.UsageException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.IdentityCipherSuiteFilter;
@@ -15,53 +21,62 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
 /**
- * The TLS configuration of a node. Sockets use BoringSSL where its native library loads, and the JDK otherwise.
+ * The TLS configuration of a server. Peer and client sockets use BoringSSL where it loads and supports the keys, and the JDK otherwise.
  *
  * @param peerServer requires a certificate that {@code ca.pem} signed
  * @param peerClient verifies no host name: all nodes share one certificate, and the handshake names the target node
  */
-public record TlsContexts(SslContext peerServer, SslContext peerClient, SslContext gateway, SSLContext admin) {
+public record TlsContexts(SslContext peerServer, SslContext peerClient, SslContext gateway, SslContext admin) {
     public static TlsContexts create(Credentials credentials) {
-        File node = credentials.getNodeFile().toFile();
-        File gateway = credentials.getGatewayFile().toFile();
-        File authority = credentials.getAuthorityFile().toFile();
-        SslProvider provider = OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK;
+        PemFile node = PemFile.read(credentials.getNodeFile());
+        PemFile gateway = PemFile.read(credentials.getGatewayFile());
+        PemFile authorities = credentials.readAuthorities();
+        KeyManagerFactory nodeKeys = node.createKeyManagers();
+        TrustManagerFactory trust = authorities.createTrustManagers();
+        // While certificates are replaced, only ca.pem shows which keys the peers may have.
+        SslProvider peerProvider = selectProvider(
+                Stream.concat(node.certificates().stream(), authorities.certificates().stream()).toList());
         try {
             return new TlsContexts(
-                    SslContextBuilder.forServer(node, node)
-                            .sslProvider(provider)
+                    SslContextBuilder.forServer(nodeKeys)
+                            .sslProvider(peerProvider)
                             .protocols("TLSv1.3")
-                            .trustManager(authority)
+                            .trustManager(trust)
                             .clientAuth(ClientAuth.REQUIRE)
                             .build(),
                     SslContextBuilder.forClient()
-                            .sslProvider(provider)
+                            .sslProvider(peerProvider)
                             .protocols("TLSv1.3")
-                            .keyManager(node, node)
-                            .trustManager(authority)
+                            .keyManager(nodeKeys)
+                            .trustManager(trust)
                             .endpointIdentificationAlgorithm(null)
                             .build(),
-                    SslContextBuilder.forServer(gateway, gateway)
-                            .sslProvider(provider)
+                    SslContextBuilder.forServer(gateway.createKeyManagers())
+                            .sslProvider(selectProvider(gateway.certificates()))
                             .protocols("TLSv1.3", "TLSv1.2")
                             .build(),
-                    ((JdkSslContext) SslContextBuilder.forServer(node, node)
-                                    .sslProvider(SslProvider.JDK)
-                                    .build())
-                            .context());
+                    SslContextBuilder.forServer(nodeKeys).sslProvider(SslProvider.JDK).build());
         } catch (SSLException | IllegalArgumentException e) {
             throw new UsageException(
                     "--credentials=%s is invalid: %s".formatted(credentials.directory(), e.getMessage()));
         }
     }
 
-    /** Checks {@code node.pem} and, if the server has clients, {@code gateway.pem}. See {@link ServerCertificateCheck#verifyCertificate}. */
+    /**
+     * Checks {@code node.pem} and, if the server has clients, {@code gateway.pem}, by the handshakes that will use them.
+     *
+     * @throws UsageException if a handshake fails, or a certificate has expired
+     * @throws IOException if a certificate is not yet valid, as it seems until a booted machine's clock has been set
+     */
     public void verifyCertificates(Credentials credentials, boolean hasGateway, Instant now) throws IOException {
-        var nodeContext = new JdkSslContext(
-                admin, false, null, IdentityCipherSuiteFilter.INSTANCE, null, ClientAuth.NONE, null, false);
-        ServerCertificateCheck.verifyCertificate(nodeContext, credentials.getNodeFile(), now);
+        ServerCertificateCheck.verifyIdentity(admin, credentials.getNodeFile(), now);
+        ServerCertificateCheck.verifyTrust(peerServer, peerClient, credentials);
         if (hasGateway) {
-            ServerCertificateCheck.verifyCertificate(gateway, credentials.getGatewayFile(), now);
+            ServerCertificateCheck.verifyIdentity(gateway, credentials.getGatewayFile(), now);
         }
+    }
+
+    private static SslProvider selectProvider(List<X509Certificate> certificates) {
+        return TlsProviders.isNativeUsable(certificates) ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK;
     }
 }

@@ -474,7 +474,6 @@ class AdminApiTest {
     }
 
     @Test
-    @ExpectedFailure("second response")
     void keepsIdleConnectionOfEveryAllowedCaller() throws Exception {
         List<Socket> sockets = new ArrayList<>();
         var loopback = InetAddress.getLoopbackAddress();

@@ -1,5 +1,7 @@
 package dev.throng.server.registry;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -116,6 +118,21 @@ class EmbeddedZooKeeperTest {
                 .isGreaterThan(acceptedEpoch);
     }
 
+    /** As with a hosts file that maps the machine's own name to another loopback address. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void memberBindsItsBindAddressInsteadOfItsAdvertisedOne() throws Exception {
+        for (int memberId : List.of(1, 2)) {
+            String addresses = IntStream.rangeClosed(1, 3)
+                    .mapToObj(otherId -> getAddress(otherId).replace("127.0.0.1", otherId == memberId ? "127.0.1.1" : "127.0.0.1"))
+                    .collect(Collectors.joining(","));
+            startMember(memberId, addresses);
+        }
+        try (CuratorFramework client = connect(1)) {
+            assertThat(client.getChildren().forPath("/")).containsOnly("zookeeper");
+        }
+    }
+
     /** By default ZooKeeper gives up binding after 3 s. */
     @Test
     void memberKeepsRunningUntilItsElectionPortIsFree() throws Exception {
@@ -184,8 +201,10 @@ class EmbeddedZooKeeperTest {
     }
 
     private void startMember(int memberId) {
-        String addresses =
-                IntStream.rangeClosed(1, 3).mapToObj(this::getAddress).collect(Collectors.joining(","));
+        startMember(memberId, IntStream.rangeClosed(1, 3).mapToObj(this::getAddress).collect(Collectors.joining(",")));
+    }
+
+    private void startMember(int memberId, String addresses) {
         var member = new EmbeddedZooKeeper(
                 Ensemble.parseEmbedded(addresses, null),
                 memberId,

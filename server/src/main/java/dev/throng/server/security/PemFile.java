@@ -1,0 +1,128 @@
+package dev.throng.server.security;
+
+import org.jspecify.annotations.Nullable;
+import dev.throng.server.TextFiles;
+import dev.throng.server.UsageException;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.openssl.PEMEncryptedKeyPair;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.pkcs.PKCS8EncryptedPrivateKeyInfo;
+
+/**
+ * The certificates and keys of a PEM file, in any order and among other text. Every TLS context is built from this one parser,
+ * since those of Netty, ZooKeeper and the JDK accept different formats.
+ */
+record PemFile(Path path, List<X509Certificate> certificates, List<PrivateKeyInfo> keys) {
+    private static final Pattern BLOCK = Pattern.compile("-----BEGIN ([A-Z0-9 ]+)-----(.*?)-----END \\1-----", Pattern.DOTALL);
+    private static final char[] NO_PASSWORD = {};
+
+    /** Reads PKCS #1, SEC 1 and PKCS #8 keys. Throws {@link UsageException} if the file is invalid or has no certificate. */
+    static PemFile read(Path path) {
+        List<X509Certificate> certificates = new ArrayList<>();
+        List<PrivateKeyInfo> keys = new ArrayList<>();
+        try {
+            for (MatchResult block : BLOCK.matcher(TextFiles.readText(path)).results().toList()) {
+                String text = "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n".formatted(block.group(1), block.group(2).strip());
+                switch (new PEMParser(new StringReader(text)).readObject()) {
+                    case X509CertificateHolder holder ->
+                        certificates.add(new JcaX509CertificateConverter().getCertificate(holder));
+                    case PEMKeyPair pair -> keys.add(pair.getPrivateKeyInfo());
+                    case PrivateKeyInfo key -> keys.add(key);
+                    case PEMEncryptedKeyPair _, PKCS8EncryptedPrivateKeyInfo _ ->
+                        throw new IOException("its private key is encrypted; decrypt it with 'openssl pkey'");
+                    default -> {}
+                }
+            }
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException | IllegalStateException e) {
+            throw createError(path, e.getMessage());
+        }
+        if (certificates.isEmpty()) {
+            throw createError(path, "it has no PEM block of the type CERTIFICATE");
+        }
+        return new PemFile(path, certificates.stream().distinct().toList(), List.copyOf(keys));
+    }
+
+    /** Returns the first certificate that has issued no other, followed by its issuers. */
+    List<X509Certificate> listChain() {
+        List<X509Certificate> chain = new ArrayList<>();
+        Optional<X509Certificate> next = findCertificate(certificate -> certificates.stream()
+                        .noneMatch(other -> !other.equals(certificate) && isIssuer(certificate, other)))
+                .or(() -> Optional.of(certificates.getFirst()));
+        while (next.isPresent()) {
+            chain.add(next.get());
+            next = findCertificate(certificate -> !chain.contains(certificate) && isIssuer(certificate, chain.getLast()));
+        }
+        return chain;
+    }
+
+    KeyManagerFactory createKeyManagers() {
+        if (keys.size() != 1) {
+            throw createError(path, "it has privateKeyCount=%d; expected 1".formatted(keys.size()));
+        }
+        List<X509Certificate> chain = listChain();
+        try {
+            PrivateKey key = KeyFactory.getInstance(chain.getFirst().getPublicKey().getAlgorithm())
+                    .generatePrivate(new PKCS8EncodedKeySpec(keys.getFirst().getEncoded()));
+            KeyStore store = createStore();
+            store.setKeyEntry("key", key, NO_PASSWORD, chain.toArray(X509Certificate[]::new));
+            var factory = KeyManagerFactory.getInstance("SunX509");
+            factory.init(store, NO_PASSWORD);
+            return factory;
+        } catch (IOException | GeneralSecurityException e) {
+            throw createError(path, "its private key must belong to its certificate: " + e.getMessage());
+        }
+    }
+
+    TrustManagerFactory createTrustManagers() {
+        try {
+            KeyStore store = createStore();
+            for (X509Certificate certificate : certificates) {
+                store.setCertificateEntry("authority-" + store.size(), certificate);
+            }
+            var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init(store);
+            return factory;
+        } catch (IOException | GeneralSecurityException e) {
+            throw createError(path, e.getMessage());
+        }
+    }
+
+    private Optional<X509Certificate> findCertificate(Predicate<X509Certificate> filter) {
+        return certificates.stream().filter(filter).findFirst();
+    }
+
+    private static boolean isIssuer(X509Certificate issuer, X509Certificate subject) {
+        return issuer.getSubjectX500Principal().equals(subject.getIssuerX500Principal());
+    }
+
+    /** The store stays in memory. PKCS #12 would spend 10,000 hash iterations on each access to the key. */
+    private static KeyStore createStore() throws IOException, GeneralSecurityException {
+        KeyStore store = KeyStore.getInstance("JKS");
+        store.load(null, null);
+        return store;
+    }
+
+    private static UsageException createError(Path path, @Nullable String reason) {
+        return new UsageException("--credentials: %s is invalid: %s".formatted(path, reason));
+    }
+}
