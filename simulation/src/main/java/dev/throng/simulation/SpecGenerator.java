@@ -52,6 +52,7 @@ public final class SpecGenerator {
     /** These shorten the least merge window from 70 s to between 7 s and 1 s, except in one seed in six. */
     private static final List<Integer> DEMAND_TIME_SPEEDUPS = List.of(1, 10, 20, 35, 70, 70);
 
+    private static final List<Integer> ZONE_COUNTS = List.of(0, 0, 0, 3, 3, 4);
     private static final List<Double> LOSS_RATES = List.of(0.0, 0.01, 0.03, 0.1, 0.25);
     private static final List<Integer> MAX_JITTERS_MS = List.of(0, 2, 20, 120);
 
@@ -77,7 +78,8 @@ public final class SpecGenerator {
         return spec.withGatewayCount(
                         gatewayCount != null ? gatewayCount : generator.drawGatewayCount(spec.timingChecked()))
                 .withClientLinks(generator.drawClientLinks(spec.timingChecked()))
-                .withWorldTiming(generator.drawHomeSplits(spec));
+                .withWorldTiming(generator.drawHomeSplits(spec))
+                .withZoneCount(generator.drawElement(ZONE_COUNTS));
     }
 
     /** Home shards split at the size of a few avatars, in the first seconds or spread over the whole run. */

@@ -124,7 +124,7 @@ public final class SimulatedCluster {
         return processes.size() == servers.size() && processes.stream().allMatch(SimulatedProcess::isReady);
     }
 
-    /** Describes each shard that has ever been advertised, and that has no leader or fewer than five healthy replicas. */
+    /** Describes each shard that has ever been advertised, and that has no leader, fewer than five healthy replicas, or three in one of three or more zones. */
     public List<String> listDegradedShards() {
         Map<Integer, String> degradedShards = new TreeMap<>();
         listProcesses().forEach(this::recordAdvertisedShards);
@@ -137,7 +137,7 @@ public final class SimulatedCluster {
         statuses.forEach(status -> status.shards().forEach(shard -> degradedShards.remove(shard.shardId())));
         for (WorldStatus status : statuses) {
             for (WorldStatus.ShardStatus shard : status.shards()) {
-                if (shard.healthyNodeIds().size() < ReplicaPlacement.REPLICA_COUNT) {
+                if (shard.healthyNodeIds().size() < ReplicaPlacement.REPLICA_COUNT || dependsOnOneZone(shard)) {
                     degradedShards.put(
                             shard.shardId(),
                             "leaderNodeId=%d memberNodeIds=%s healthyNodeIds=%s"
@@ -148,6 +148,13 @@ public final class SimulatedCluster {
         return degradedShards.entrySet().stream()
                 .map(entry -> "shardId=%d: %s".formatted(entry.getKey(), entry.getValue()))
                 .toList();
+    }
+
+    private boolean dependsOnOneZone(WorldStatus.ShardStatus shard) {
+        List<String> zones = shard.memberNodeIds().stream()
+                .map(nodeId -> servers.get(nodeId - 1).getZone())
+                .toList();
+        return profile.zoneCount() >= 3 && zones.stream().anyMatch(zone -> Collections.frequency(zones, zone) >= 3);
     }
 
     /** Returns each counter's sum over all processes, stopped ones included. */

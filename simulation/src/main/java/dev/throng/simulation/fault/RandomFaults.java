@@ -1,5 +1,6 @@
 package dev.throng.simulation.fault;
 
+import java.util.Set;
 import dev.throng.protocol.game.Limits;
 import dev.throng.simulation.cluster.SimulatedCluster;
 import dev.throng.simulation.cluster.SimulatedNode;
@@ -16,7 +17,7 @@ import java.util.random.RandomGenerator;
 /**
  * Injects random faults under which the contract forbids a fork: at most two nodes have lost data at a time, and with
  * more than two failed nodes no disk is rolled back. A node that lost data counts as failed until every shard has five
- * healthy replicas again. Power cuts of the whole cluster come on top.
+ * healthy replicas again. Power cuts of the whole cluster come on top. So does the loss of a zone, which keeps its disks.
  *
  * <p>Handoffs, trades and pushes are always in flight, so a fault at a random time hits each of their phases. Splits,
  * merges, snapshots, elections and membership changes are rare, so faults are also aimed: when a counter that has
@@ -36,6 +37,14 @@ public final class RandomFaults {
     private static final long MAX_LONG_DURATION_NS = TimeUnit.SECONDS.toNanos(26);
     private static final double WHOLE_CLUSTER_PROBABILITY = 0.4;
     private static final double PAIR_PROBABILITY = 0.3;
+    private static final double WHOLE_ZONE_PROBABILITY = 0.5;
+    private static final Set<FaultType> ZONE_FAULT_TYPES = Set.of(
+            FaultType.KILL,
+            FaultType.POWER_CUT,
+            FaultType.PAUSE,
+            FaultType.PARTITION,
+            FaultType.PARTITION_ONE_WAY,
+            FaultType.ISOLATION);
 
     /**
      * How one seed draws its faults.
@@ -149,6 +158,14 @@ public final class RandomFaults {
                     .filter(node -> node.findProcess().isPresent())
                     .toList();
             injector.injectFault(type, runningNodes, durationNs, trigger, () -> clusterPowerCut = false);
+        } else if (cluster.getProfile().zoneCount() > 0
+                && ZONE_FAULT_TYPES.contains(type)
+                && faultsByNodeId.isEmpty()
+                && random.nextDouble() < WHOLE_ZONE_PROBABILITY) {
+            List<SimulatedNode> servers = cluster.listZoneServers(target.getZone());
+            servers.forEach(server -> faultsByNodeId.put(server.getNodeId(), type));
+            injector.countFault("zone");
+            injector.injectFault(type, servers, durationNs, trigger, () -> releaseNodes(servers, false));
         } else if (type == FaultType.ADD_NODE) {
             if (cluster.getNodes().size() < cluster.getProfile().nodeCount() + MAX_ADDED_COUNT) {
                 injector.injectFault(type, List.of(cluster.addNode()), 0, trigger, () -> {});
