@@ -144,3 +144,21 @@ tests:
         eval_time: 300s
         exp_samples: [{ value: 1 }]
       - { expr: *firing13, eval_time: 290s }
+  - interval: 10s
+    input_series:
+      - { series: 'throng_survives_two_nodes{instance="a"}', values: 0x99 }
+    promql_expr_test:
+      - expr: &twoNodes count(ALERTS{alertname="ThrongCannotLoseTwoNodes",alertstate="firing",severity="warning"})
+        eval_time: 300s
+        exp_samples: [{ value: 1 }]
+      - { expr: *twoNodes, eval_time: 290s }
+  # Without zones, the alert stays silent.
+  - interval: 10s
+    input_series:
+      - { series: 'throng_survives_zone{instance="a"}', values: 0x99 }
+      - { series: 'throng_zones{instance="a"}', values: 0x39 3x59 }
+    promql_expr_test:
+      - expr: &zone count(ALERTS{alertname="ThrongCannotLoseZone",alertstate="firing",severity="warning"})
+        eval_time: 700s
+        exp_samples: [{ value: 1 }]
+      - { expr: *zone, eval_time: 690s }

@@ -54,6 +54,23 @@ groups:
         annotations:
           summary: "{{ $value }} shards have fewer than five healthy replicas"
           runbook: A lost node
+      - alert: ThrongCannotLoseTwoNodes
+        # A partitioned node sees no redundancy, so the best view counts.
+        expr: max(throng_survives_two_nodes) == 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The loss of two servers would stop a shard or exceed the capacity"
+          runbook: Too little redundancy
+      - alert: ThrongCannotLoseZone
+        expr: max(throng_survives_zone) == 0 and max(throng_zones) > 1
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The loss of a zone would stop a shard or exceed the capacity"
+          runbook: Too little redundancy
       - alert: ThrongTickOverruns
         expr: rate(throng_world_tick_overruns_total[2m]) > 0.2
         for: 2m

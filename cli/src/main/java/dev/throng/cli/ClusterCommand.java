@@ -1,5 +1,6 @@
 package dev.throng.cli;
 
+import dev.throng.protocol.node.Redundancy;
 import dev.throng.loadtest.cluster.ClusterManifest;
 import dev.throng.loadtest.cluster.ClusterOptions;
 import dev.throng.loadtest.cluster.CpuList;
@@ -114,6 +115,7 @@ final class ClusterCommand {
             Map<Integer, NodeStatus> statuses = new HashMap<>();
             List<UnavailableShard> unavailableShards = List.of();
             List<Integer> removedNodeIds = List.of();
+            Redundancy redundancy = null;
             try (var admin = new AdminClient(ClusterManifest.getCredentials(state.directory))) {
                 admin.fetchStatuses(runningNodeIds.stream()
                                 .map(manifest::getAdminAddress)
@@ -126,6 +128,7 @@ final class ClusterCommand {
                     AdminMessages.ClusterStatus cluster =
                             admin.fetchClusterStatus(source.get().node().adminAddress());
                     unavailableShards = cluster.unavailableShards();
+                    redundancy = cluster.redundancy();
                     removedNodeIds = cluster.removedNodeIds().stream()
                             .filter(nodeId -> !runningNodeIds.contains(nodeId))
                             .toList();
@@ -166,12 +169,16 @@ final class ClusterCommand {
                 Optional.ofNullable(statuses.get(nodeId)).map(NodeStatus::world).ifPresent(Status::printHomeShards);
             }
             unavailableShards.forEach(Status::printUnavailableShard);
+            if (redundancy != null) {
+                redundancy.listProblems().forEach(problem -> System.out.println("Redundancy: " + problem));
+            }
             List<Integer> unreadyNodeIds = manifest.listServerIds().stream()
                     .filter(nodeId -> Optional.ofNullable(statuses.get(nodeId))
                             .filter(status -> describeState(status).equals(READY_STATE))
                             .isEmpty())
                     .toList();
-            return unavailableShards.isEmpty() && removedNodeIds.containsAll(unreadyNodeIds) ? 0 : 1;
+            boolean layoutValid = redundancy == null || redundancy.layoutProblems().isEmpty();
+            return layoutValid && unavailableShards.isEmpty() && removedNodeIds.containsAll(unreadyNodeIds) ? 0 : 1;
         }
 
         private static void printHomeShards(WorldStatus world) {

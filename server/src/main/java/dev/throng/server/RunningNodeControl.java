@@ -1,5 +1,6 @@
 package dev.throng.server;
 
+import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.protocol.settings.VersionedSettings;
@@ -112,6 +113,15 @@ record RunningNodeControl(
     public GossipView getGossipView() {
         Components running = components.get();
         return running == null ? new GossipView(List.of(), List.of(), List.of()) : running.getGossipView();
+    }
+
+    @Override
+    public @Nullable Redundancy findRedundancy() {
+        Components running = components.get();
+        int ensembleSize = coordination.registry().countEmbeddedMembers();
+        return running == null
+                ? null
+                : running.callDirectoryThread(() -> running.getAvailability().assessRedundancy(ensembleSize));
     }
 
     @Override

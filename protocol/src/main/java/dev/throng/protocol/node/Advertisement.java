@@ -206,9 +206,14 @@ public sealed interface Advertisement extends DirectoryUpdate {
      * The state of a shard's Raft group.
      *
      * @param committing false if the advertised leader cannot commit its entry, or has resigned and has no successor
+     * @param laggingNodeIds the members that the leader has not found healthy for seconds
      */
-    record Replication(List<Integer> memberNodeIds, boolean committing) {
+    record Replication(List<Integer> memberNodeIds, boolean committing, List<Integer> laggingNodeIds) {
         public static final Replication UNKNOWN = new Replication(List.of(), true);
+
+        public Replication(List<Integer> memberNodeIds, boolean committing) {
+            this(memberNodeIds, committing, List.of());
+        }
     }
 
     /**

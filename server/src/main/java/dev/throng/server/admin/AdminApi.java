@@ -44,9 +44,7 @@ public final class AdminApi {
     public Map<String, AdminServer.Route> createRoutes(boolean faultInjection) {
         Map<String, AdminServer.Route> routes = new HashMap<>(new SettingsRoutes(node, waiting).createRoutes());
         routes.putAll(new AvatarRoutes(node, waiting).createRoutes());
-        routes.put("GET /health", _ -> run(node::checkHealth));
-        routes.put("GET /health/cluster", _ -> run(this::requireAvailableShards));
-        routes.put("GET /ready", _ -> run(this::requireReady));
+        routes.putAll(new HealthRoutes(node).createRoutes());
         routes.put("GET /metrics", _ -> getMetrics().scrape());
         routes.put("GET /api/status", _ -> Response.ofJson(node.getStatus()));
         routes.put("GET /api/cluster", _ -> clusterStatus.get().status());
@@ -75,27 +73,6 @@ public final class AdminApi {
             metrics = new Metrics(node);
         }
         return metrics;
-    }
-
-    /** An unavailable shard is the same on every node, so failing for it would make a load balancer drop them all. */
-    private void requireReady() {
-        WorldStatus world = node.getStatus().world();
-        if (world.draining() || !world.health().serving()) {
-            throw new ApiException(
-                    ApiException.UNAVAILABLE,
-                    world.draining() ? "the node is draining" : "the node has not joined a running world");
-        }
-    }
-
-    private void requireAvailableShards() {
-        int unavailableCount =
-                node.getStatus().world().health().unavailableShardIds().size();
-        if (unavailableCount > 0) {
-            throw new ApiException(
-                    ApiException.UNAVAILABLE,
-                    "unavailableShardCount=%d; GET /api/cluster lists the shards that cannot commit"
-                            .formatted(unavailableCount));
-        }
     }
 
     private void grantItem(AdminMessages.ItemGrant grant) {

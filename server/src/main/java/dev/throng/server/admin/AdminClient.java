@@ -36,7 +36,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** Creates the client with which a server calls others, at addresses that {@code node.pem} need not name. */
     static AdminClient createForServer(Credentials credentials) {
-        return new AdminClient(credentials, credentials.createServerContext());
+        return new AdminClient(credentials, credentials.createAnyHostContext());
     }
 
     private AdminClient(Credentials credentials, SSLContext tls) {

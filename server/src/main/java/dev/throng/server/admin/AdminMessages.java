@@ -1,5 +1,7 @@
 package dev.throng.server.admin;
 
+import org.jspecify.annotations.Nullable;
+import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Rectangle;
@@ -11,7 +13,7 @@ import java.util.Objects;
 public final class AdminMessages {
     private AdminMessages() {}
 
-    /** The answer of {@code GET /api/cluster}. The last two lists hold the dedicated gateways. */
+    /** The answer of {@code GET /api/cluster}. The last two lists hold the dedicated gateways. {@code redundancy} is null before the server has joined. */
     public record ClusterStatus(
             long generatedAtMs,
             List<NodeStatus> nodes,
@@ -19,7 +21,8 @@ public final class AdminMessages {
             List<UnavailableShard> unavailableShards,
             List<Integer> removedNodeIds,
             List<NodeStatus> gateways,
-            List<NodeDescriptor> unreachableGateways) {}
+            List<NodeDescriptor> unreachableGateways,
+@Nullable Redundancy redundancy) {}
 
     /** The answer of {@code GET /api/map}: what a player may know of the cluster. */
     public record WorldMap(List<String> gatewayAddresses, List<MapRegion> regions) {}

@@ -1,5 +1,7 @@
 package dev.throng.server.admin;
 
+import org.jspecify.annotations.Nullable;
+import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.WorldStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -43,6 +45,7 @@ final class Metrics {
         JvmGarbageCollectorMetrics.builder().register(registry);
         ProcessMetrics.builder().register(registry);
         registry.register((MultiCollector) () -> convert(node.getStatus()));
+        registry.register((MultiCollector) () -> convertRedundancy(node.findRedundancy()));
     }
 
     Response scrape() throws IOException {
@@ -114,6 +117,21 @@ final class Metrics {
         metrics.add(statistics.build());
         metrics.addAll(telemetryMetrics.convert(status.telemetry()));
         return new MetricSnapshots(metrics);
+    }
+
+    private static MetricSnapshots convertRedundancy(@Nullable Redundancy redundancy) {
+        return redundancy == null
+                ? new MetricSnapshots()
+                : new MetricSnapshots(
+                        createGauge("zones", "The zones that the cluster's nodes name", redundancy.zoneCount()),
+                        createGauge(
+                                "survives_two_nodes",
+                                "1 if the cluster would carry its load without any two servers",
+                                redundancy.twoNodes().survivable() ? 1 : 0),
+                        createGauge(
+                                "survives_zone",
+                                "1 if the cluster would carry its load without any one zone",
+                                redundancy.zone().survivable() ? 1 : 0));
     }
 
     private static GaugeSnapshot createGauge(String name, String help, Number value) {

@@ -1,5 +1,7 @@
 package dev.throng.server.admin;
 
+import org.jspecify.annotations.Nullable;
+import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.UnavailableShard;
 import dev.throng.protocol.settings.VersionedSettings;
@@ -22,6 +24,10 @@ public interface NodeControl {
     NodeStatus getStatus();
 
     GossipView getGossipView();
+
+    /** Returns null while the server waits for its cluster definition. */
+    @Nullable
+    Redundancy findRedundancy();
 
     /** Returns 0 while the server waits for its cluster definition. */
     long findClusterId();

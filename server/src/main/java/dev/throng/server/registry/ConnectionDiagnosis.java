@@ -53,7 +53,7 @@ final class ConnectionDiagnosis {
 
     String describeEnsemble() {
         Credentials credentials = ensemble.credentials();
-        SSLContext tls = credentials == null ? null : credentials.createServerContext();
+        SSLContext tls = credentials == null ? null : credentials.createMutualContext();
         boolean embedded = !ensemble.members().isEmpty();
         List<String> failures = probeAll(
                 ensemble.listServers(),

@@ -23,16 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record Ensemble(
         String connectString, List<URI> members, @Nullable Credentials credentials) {
-    /** ZooKeeper instantiates it by name. */
-    public static final class TlsSupplier implements Supplier<SSLContext> {
-        private static volatile @Nullable SSLContext context;
-
-        @Override
-        public SSLContext get() {
-            return Objects.requireNonNull(context);
-        }
-    }
-
     /** Parses {@code HOST:PORT,...}. A member serves clients on PORT and its peers on the next two ports. */
     public static Ensemble parseEmbedded(String addresses, @Nullable Credentials credentials) {
         List<URI> members = parseAddresses("--ensemble", addresses);
@@ -68,21 +58,10 @@ public record Ensemble(
                 .collect(Collectors.toSet());
     }
 
-    /** Sets the system properties from which ZooKeeper's client and server take their TLS settings. */
     void configureTls() {
-        if (credentials == null) {
-            return;
+        if (credentials != null) {
+            ZooKeeperTls.configure(credentials);
         }
-        TlsSupplier.context = credentials.createServerContext();
-        for (String prefix : List.of("zookeeper.ssl.", "zookeeper.ssl.quorum.")) {
-            System.setProperty(prefix + "context.supplier.class", TlsSupplier.class.getName());
-            System.setProperty(prefix + "clientAuth", "need");
-            // All nodes share one certificate, so its names identify no particular node.
-            System.setProperty(prefix + "hostnameVerification", "false");
-        }
-        System.setProperty("zookeeper.client.secure", "true");
-        System.setProperty("zookeeper.clientCnxnSocket", "org.apache.zookeeper.ClientCnxnSocketNetty");
-        System.setProperty("zookeeper.serverCnxnFactory", "org.apache.zookeeper.server.NettyServerCnxnFactory");
     }
 
     private static List<URI> parseAddresses(String optionName, String addresses) {

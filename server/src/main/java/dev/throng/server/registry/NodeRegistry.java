@@ -143,6 +143,11 @@ public final class NodeRegistry implements AutoCloseable {
         wakeups.release();
     }
 
+    /** Returns 0 for an external ensemble. */
+    public int countEmbeddedMembers() {
+        return ensemble.members().size();
+    }
+
     /** Returns whether the node's entry was written in the last attempt. */
     public boolean isRegistered() {
         return registered;

@@ -97,28 +97,31 @@ public record Credentials(Path directory) {
 
     /** Returns a JDK context that trusts only {@code ca.pem} and presents no certificate. */
     public SSLContext createTrustingContext() {
-        return createContext(null, readAuthorities().createTrustManagers().getTrustManagers());
+        return createContext(null, createTrustManager());
     }
 
-    /**
-     * Returns a JDK context with which a server calls others. It presents {@code node.pem} and verifies no host name, since all
-     * servers share that certificate.
-     */
-    public SSLContext createServerContext() {
-        var authorities = (X509TrustManager) readAuthorities().createTrustManagers().getTrustManagers()[0];
-        return createContext(
-                PemFile.read(getNodeFile()).createKeyManagers().getKeyManagers(),
-                new TrustManager[] {new AnyHostTrustManager(authorities)});
+    /** As {@link #createTrustingContext}, for a server that calls others. It verifies no host name, since all share one certificate. */
+    public SSLContext createAnyHostContext() {
+        return createContext(null, new AnyHostTrustManager(createTrustManager()));
+    }
+
+    /** Returns a JDK context that also presents {@code node.pem}. */
+    public SSLContext createMutualContext() {
+        return createContext(PemFile.read(getNodeFile()).createKeyManagers().getKeyManagers(), createTrustManager());
+    }
+
+    public X509TrustManager createTrustManager() {
+        return (X509TrustManager) readAuthorities().createTrustManagers().getTrustManagers()[0];
     }
 
     PemFile readAuthorities() {
         return PemFile.read(getAuthorityFile());
     }
 
-    private static SSLContext createContext(KeyManager @Nullable [] keyManagers, TrustManager[] trustManagers) {
+    private static SSLContext createContext(KeyManager @Nullable [] keyManagers, TrustManager trustManager) {
         try {
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(keyManagers, trustManagers, null);
+            context.init(keyManagers, new TrustManager[] {trustManager}, null);
             return context;
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("the JDK lacks TLS", e);

@@ -1,5 +1,8 @@
 package dev.throng.server.security;
 
+import java.security.cert.CertificateFactory;
+import java.io.ByteArrayInputStream;
+import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 import dev.throng.server.TextFiles;
 import dev.throng.server.UsageException;
@@ -32,24 +35,27 @@ import org.bouncycastle.pkcs.PKCS8EncryptedPrivateKeyInfo;
  * The certificates and keys of a PEM file, in any order and among other text. Every TLS context is built from this one parser,
  * since those of Netty, ZooKeeper and the JDK accept different formats.
  */
-record PemFile(Path path, List<X509Certificate> certificates, List<PrivateKeyInfo> keys) {
+record PemFile(Path path, List<X509Certificate> certificates, List<PKCS8EncodedKeySpec> keys) {
     private static final Pattern BLOCK = Pattern.compile("-----BEGIN ([A-Z0-9 ]+)-----(.*?)-----END \\1-----", Pattern.DOTALL);
     private static final char[] NO_PASSWORD = {};
 
     /** Reads PKCS #1, SEC 1 and PKCS #8 keys. Throws {@link UsageException} if the file is invalid or has no certificate. */
     static PemFile read(Path path) {
         List<X509Certificate> certificates = new ArrayList<>();
-        List<PrivateKeyInfo> keys = new ArrayList<>();
+        List<PKCS8EncodedKeySpec> keys = new ArrayList<>();
         try {
             for (MatchResult block : BLOCK.matcher(TextFiles.readText(path)).results().toList()) {
-                String text = "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n".formatted(block.group(1), block.group(2).strip());
-                switch (new PEMParser(new StringReader(text)).readObject()) {
-                    case X509CertificateHolder holder ->
-                        certificates.add(new JcaX509CertificateConverter().getCertificate(holder));
-                    case PEMKeyPair pair -> keys.add(pair.getPrivateKeyInfo());
-                    case PrivateKeyInfo key -> keys.add(key);
-                    case PEMEncryptedKeyPair _, PKCS8EncryptedPrivateKeyInfo _ ->
-                        throw new IOException("its private key is encrypted; decrypt it with 'openssl pkey'");
+                String type = block.group(1);
+                if (type.equals("ENCRYPTED PRIVATE KEY") || block.group(2).contains("Proc-Type:")) {
+                    throw new IOException("its private key is encrypted; decrypt it with 'openssl pkey'");
+                }
+                byte[] content = Base64.getMimeDecoder().decode(block.group(2));
+                switch (type) {
+                    case "CERTIFICATE" ->
+                        certificates.add((X509Certificate) CertificateFactory.getInstance("X.509")
+                                .generateCertificate(new ByteArrayInputStream(content)));
+                    case "PRIVATE KEY" -> keys.add(new PKCS8EncodedKeySpec(content));
+                    case "RSA PRIVATE KEY", "EC PRIVATE KEY" -> keys.add(convertToPkcs8(block.group()));
                     default -> {}
                 }
             }
@@ -82,7 +88,7 @@ record PemFile(Path path, List<X509Certificate> certificates, List<PrivateKeyInf
         List<X509Certificate> chain = listChain();
         try {
             PrivateKey key = KeyFactory.getInstance(chain.getFirst().getPublicKey().getAlgorithm())
-                    .generatePrivate(new PKCS8EncodedKeySpec(keys.getFirst().getEncoded()));
+                    .generatePrivate(keys.getFirst());
             KeyStore store = createStore();
             store.setKeyEntry("key", key, NO_PASSWORD, chain.toArray(X509Certificate[]::new));
             var factory = KeyManagerFactory.getInstance("SunX509");
@@ -105,6 +111,12 @@ record PemFile(Path path, List<X509Certificate> certificates, List<PrivateKeyInf
         } catch (IOException | GeneralSecurityException e) {
             throw createError(path, e.getMessage());
         }
+    }
+
+    /** Only these formats load Bouncy Castle, whose signed jars are slow to verify. */
+    private static PKCS8EncodedKeySpec convertToPkcs8(String block) throws IOException {
+        var pair = (PEMKeyPair) new PEMParser(new StringReader(block)).readObject();
+        return new PKCS8EncodedKeySpec(pair.getPrivateKeyInfo().getEncoded());
     }
 
     private Optional<X509Certificate> findCertificate(Predicate<X509Certificate> filter) {

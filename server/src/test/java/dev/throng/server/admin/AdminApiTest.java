@@ -1,5 +1,6 @@
 package dev.throng.server.admin;
 
+import dev.throng.protocol.node.Redundancy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
@@ -60,6 +61,7 @@ import org.junit.jupiter.api.io.TempDir;
 class AdminApiTest {
     private static final NodeDescriptor NODE = new NodeDescriptor(1, 1, "domain", "", "ws://127.0.0.1:1", "", 3000);
 
+    private static final Redundancy.Loss SURVIVABLE_LOSS = new Redundancy.Loss(true, 1, 1, List.of());
     private static final ProcessIdentity IDENTITY = new ProcessIdentity(42, 1, 1, "https://node-1", 1_000);
 
     private final RecordingControl control = new RecordingControl();
@@ -77,6 +79,7 @@ class AdminApiTest {
         volatile GrantResult grantResult = GrantResult.GRANTED;
         volatile GossipView view = new GossipView(List.of(), List.of(), List.of());
         volatile boolean serving = true;
+        volatile Redundancy redundancy = new Redundancy(true, 3, List.of(), SURVIVABLE_LOSS, SURVIVABLE_LOSS);
         volatile long clusterId = 42;
         volatile Runnable onGrant = () -> {};
 
@@ -123,6 +126,11 @@ class AdminApiTest {
         @Override
         public GossipView getGossipView() {
             return view;
+        }
+
+        @Override
+        public Redundancy findRedundancy() {
+            return redundancy;
         }
 
         @Override
@@ -298,7 +306,7 @@ class AdminApiTest {
         control.knownNodes = List.of(new NodeDescriptor(1, 1, "domain", "", "", getAddress(), 3000));
         control.gateways = control.knownNodes;
         for (String route : routes.keySet()) {
-            int expectedStatus = List.of("GET /health", "GET /health/cluster", "GET /ready", "GET /api/map")
+            int expectedStatus = List.of("GET /health", "GET /health/cluster", "GET /health/redundancy", "GET /ready", "GET /api/map")
                             .contains(route)
                     ? 200
                     : 401;
@@ -506,6 +514,24 @@ class AdminApiTest {
             }
         }
         return headers.isEmpty() ? "" : headers.getFirst();
+    }
+
+    @Test
+    void failsClusterHealthForUnsafeLayoutButNotForStoppedNode() throws Exception {
+        var fatalLoss = new Redundancy.Loss(false, 1, 1, List.of("a problem"));
+        control.redundancy = new Redundancy(false, 3, List.of(), fatalLoss, SURVIVABLE_LOSS);
+        assertThat(send("GET /health/cluster", "", "").statusCode()).isEqualTo(200);
+        assertThat(send("GET /health/redundancy", "", "").statusCode()).isEqualTo(503);
+        assertThat(sendAsAdmin("GET /metrics", "").body())
+                .contains("throng_survives_two_nodes 0.0", "throng_survives_zone 1.0", "throng_zones 3.0");
+
+        control.redundancy = new Redundancy(false, 3, List.of("a problem"), fatalLoss, fatalLoss);
+        assertThat(send("GET /health/cluster", "", "").statusCode()).isEqualTo(503);
+        assertThat(send("GET /ready", "", "").statusCode()).isEqualTo(200);
+        assertThat(Json.MAPPER
+                        .readValue(sendAsAdmin("GET /api/cluster", "").body(), AdminMessages.ClusterStatus.class)
+                        .redundancy())
+                .isEqualTo(control.redundancy);
     }
 
     @Test

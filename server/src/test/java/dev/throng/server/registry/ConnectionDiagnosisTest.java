@@ -37,7 +37,7 @@ class ConnectionDiagnosisTest {
     void namesCertificateOfAnotherAuthority(@TempDir Path directory) throws IOException {
         Credentials own = Credentials.generate(directory.resolve("own"), List.of());
         Credentials other = Credentials.generate(directory.resolve("other"), List.of());
-        try (ServerSocket listener = other.createServerContext()
+        try (ServerSocket listener = other.createMutualContext()
                 .getServerSocketFactory()
                 .createServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
             Thread.startVirtualThread(() -> {

@@ -1,5 +1,6 @@
 package dev.throng.world.cluster;
 
+import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.ClusterDefinition;
@@ -95,6 +96,12 @@ public final class ShardAvailability {
                 serving, unavailableIds, ledCount + (hasLowestLiveNodeId() ? unavailableIds.size() : 0));
     }
 
+    /** See {@link RedundancyCheck#assessCluster}. */
+    public Redundancy assessRedundancy(int ensembleSize) {
+        return RedundancyCheck.assessCluster(
+                directory, listUnavailableShards().stream().map(UnavailableShard::shardId).toList(), ensembleSize);
+    }
+
     private boolean isAvailable(Advertisement.Shard shard) {
         return connectedSinceNs.get().isPresent()
                 && hasCommittingLeader(directory, shard)
@@ -106,7 +113,7 @@ public final class ShardAvailability {
     }
 
     /** The child of a split owns nothing before the fence, and never will after an abort. */
-    private static boolean isHomeWithoutRange(Directory directory, Advertisement.Shard shard) {
+    static boolean isHomeWithoutRange(Directory directory, Advertisement.Shard shard) {
         return ShardIds.getAddedHomeIndex(shard.shardId()) != 0
                 && !directory.getHomeMap().listAddedShardIds().contains(shard.shardId());
     }

@@ -72,8 +72,7 @@ public final class Leadership {
 
     private long advertisementCount;
 
-    /** When a tick last found healthy voters in enough failure domains to acknowledge an entry. */
-    private long enoughDomainsNs;
+    private final ReplicaHealth health;
 
     Leadership(
             NodeContext context,
@@ -96,7 +95,7 @@ public final class Leadership {
         this.home = ShardIds.isHome(replica.getShardId());
         this.startNs = context.nanoTime();
         this.dueNs = startNs;
-        this.enoughDomainsNs = startNs;
+        this.health = new ReplicaHealth(replica, startNs);
         this.timer = new TickTimer(context.getStages(), startNs);
         this.handoffTimer = new HandoffTimer(outbox.getChannels(), replica.getPrecedingOutageNs(), startNs);
         this.stateTimeNs = lastApplyNs;
@@ -128,12 +127,11 @@ public final class Leadership {
 
     public Advertisement.Shard createAdvertisement() {
         long nowNs = context.nanoTime();
-        boolean committing = nowNs - enoughDomainsNs < UNAVAILABLE_TIMEOUT_NS
-                && (proposals.isEmpty() || nowNs - proposals.element().proposedNs < UNAVAILABLE_TIMEOUT_NS);
+        boolean proposalOverdue = !proposals.isEmpty() && nowNs - proposals.element().proposedNs >= UNAVAILABLE_TIMEOUT_NS;
         Advertisement.Shard shard = leader.createAdvertisement(term, ++advertisementCount);
         return (home ? shard : addUnadvertisedPeers(shard))
                 .withReplication(
-                        advertisementCount, new Advertisement.Replication(replica.getMemberNodeIds(), committing));
+                        advertisementCount, health.describeReplication(nowNs, proposalOverdue));
     }
 
     public void onMessage(int senderNodeId, WorldMessage.ForShard message) {
@@ -167,9 +165,7 @@ public final class Leadership {
         }
         tickDue = true;
         dueNs = tickNs;
-        if (replica.getHealthyNodeIds().size() >= Replica.MIN_DOMAIN_COUNT) {
-            enoughDomainsNs = context.nanoTime();
-        }
+        health.onTick(context.nanoTime());
         leader.onTick();
         flushChannels();
         if (declinedEntry != null && replica.propose(declinedEntry)) {
