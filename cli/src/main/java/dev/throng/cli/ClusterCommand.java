@@ -1,10 +1,10 @@
 package dev.throng.cli;
 
-import dev.throng.protocol.node.Redundancy;
 import dev.throng.loadtest.cluster.ClusterManifest;
 import dev.throng.loadtest.cluster.ClusterOptions;
 import dev.throng.loadtest.cluster.CpuList;
 import dev.throng.loadtest.cluster.LocalCluster;
+import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.UnavailableShard;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.admin.AdminClient;
@@ -177,7 +177,8 @@ final class ClusterCommand {
                             .filter(status -> describeState(status).equals(READY_STATE))
                             .isEmpty())
                     .toList();
-            boolean layoutValid = redundancy == null || redundancy.layoutProblems().isEmpty();
+            boolean layoutValid =
+                    redundancy == null || redundancy.layoutProblems().isEmpty();
             return layoutValid && unavailableShards.isEmpty() && removedNodeIds.containsAll(unreadyNodeIds) ? 0 : 1;
         }
 

@@ -24,18 +24,22 @@ class OpenSslCredentialsTest {
         runOpenSsl("req -x509 -newkey ed25519 -nodes -keyout ca.key -out ca.crt -subj /CN=authority");
         runOpenSsl("req -newkey ed25519 -nodes -keyout node.key -out node.csr -subj /CN=node");
         Files.writeString(directory.resolve("extensions"), "subjectAltName=IP:127.0.0.1\n");
-        runOpenSsl("x509 -req -in node.csr -CA ca.crt -CAkey ca.key -set_serial 2 -extfile extensions -text -out node.crt");
+        runOpenSsl(
+                "x509 -req -in node.csr -CA ca.crt -CAkey ca.key -set_serial 2 -extfile extensions -text -out node.crt");
         Path stateDirectory = directory.resolve("cluster");
-        Credentials credentials =
-                Credentials.generate(ClusterManifest.getCredentials(stateDirectory).directory(), List.of());
+        Credentials credentials = Credentials.generate(
+                ClusterManifest.getCredentials(stateDirectory).directory(), List.of());
         Files.writeString(credentials.getAuthorityFile(), readAsWindowsText("ca.crt"));
         Files.writeString(credentials.getNodeFile(), readAsWindowsText("node.crt") + readAsWindowsText("node.key"));
 
-        try (LocalCluster cluster =
-                LocalCluster.start(new ClusterOptions(stateDirectory, 5, 100, null, true, null, 0, false, null));
+        try (LocalCluster cluster = LocalCluster.start(
+                        new ClusterOptions(stateDirectory, 5, 100, null, true, null, 0, false, null));
                 var players = new TestPlayers(cluster)) {
             assertThat(players.logInAtSavedPosition(7).getState().avatarId()).isEqualTo(7);
-            assertThat(cluster.getAdminClient().fetchClusterStatus(cluster.getAdminAddress(1)).nodes()).hasSize(5);
+            assertThat(cluster.getAdminClient()
+                            .fetchClusterStatus(cluster.getAdminAddress(1))
+                            .nodes())
+                    .hasSize(5);
         }
     }
 

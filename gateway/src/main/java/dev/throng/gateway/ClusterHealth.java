@@ -5,8 +5,9 @@ import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.DirectoryRequest;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Transport;
+import dev.throng.protocol.node.ZoneLimit;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +32,7 @@ final class ClusterHealth {
     private final NodeDescriptor self;
     private final Transport transport;
     private final Directory directory;
-    private final Set<String> reachedDomains = new HashSet<>();
+    private final Set<NodeDescriptor> reachedNodes = new LinkedHashSet<>();
     private volatile long confirmedUntilNs = Long.MIN_VALUE;
     private volatile boolean disconnected;
     private boolean checkRequested;
@@ -72,7 +73,7 @@ final class ClusterHealth {
         addReachedNode(nodeId);
         // An embedded gateway reaches its own node.
         addReachedNode(self.nodeId());
-        if (reachedDomains.size() >= REQUIRED_DOMAIN_COUNT) {
+        if (couldReachedNodesCommit()) {
             confirmConnection(nowNs);
             endCheck();
         }
@@ -96,18 +97,26 @@ final class ClusterHealth {
         return roundDueNs;
     }
 
+    /** A zone that is cut off has many failure domains, but at most two replicas of any shard. */
+    private boolean couldReachedNodesCommit() {
+        List<NodeDescriptor> nodes = List.copyOf(reachedNodes);
+        return ZoneLimit.selectReplicas(nodes, List.of(), true).size() >= REQUIRED_DOMAIN_COUNT
+                || (ZoneLimit.selectReplicas(nodes, List.of(), false).size() >= REQUIRED_DOMAIN_COUNT
+                        && !ZoneLimit.isEnforced(directory));
+    }
+
     private void endCheck() {
         disconnected = false;
         checkRequested = false;
         roundCount = 0;
         targets = List.of();
-        reachedDomains.clear();
+        reachedNodes.clear();
     }
 
     private void addReachedNode(int nodeId) {
         Advertisement.Node node = directory.findNode(nodeId);
         if (node != null) {
-            reachedDomains.add(node.descriptor().failureDomain());
+            reachedNodes.add(node.descriptor());
         }
     }
 

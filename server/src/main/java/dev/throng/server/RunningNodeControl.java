@@ -1,7 +1,7 @@
 package dev.throng.server;
 
-import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.protocol.telemetry.CpuAllocation;

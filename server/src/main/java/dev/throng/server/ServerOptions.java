@@ -1,11 +1,11 @@
 package dev.throng.server;
 
-import dev.throng.server.net.NameCache;
 import dev.throng.gateway.GatewayOptions;
 import dev.throng.gateway.datagram.DatagramServer;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.ShardIds;
+import dev.throng.server.net.NameCache;
 import dev.throng.server.registry.Ensemble;
 import dev.throng.server.security.Credentials;
 import io.netty.util.NetUtil;

@@ -26,7 +26,7 @@ class ZoneTest {
     private SimulatedCluster cluster;
 
     @ParameterizedTest
-    @CsvSource({"kill, 0", "partition, 3"})
+    @CsvSource({"kill, 3", "partition, 0", "partition, 3"})
     void playersOutlastLossOfZone(String action, int gatewayCount) {
         Scenario scenario = ScenarioReader.parse("""
                 {
@@ -42,7 +42,9 @@ class ZoneTest {
         List<Redundancy> samples = new ArrayList<>();
 
         SeedResult result = Simulation.runSpec(
-                SimulationSpec.ofScenario(scenario, 9, 40).withGatewayCount(gatewayCount).withZoneCount(3),
+                SimulationSpec.ofScenario(scenario, 9, 40)
+                        .withGatewayCount(gatewayCount)
+                        .withZoneCount(3),
                 running -> running.getNodes().stream()
                         .flatMap(node -> node.findProcess().stream())
                         .map(process -> process.getWorld().getAvailability().assessRedundancy(ENSEMBLE_SIZE))
@@ -52,7 +54,9 @@ class ZoneTest {
         assertThat(result.report().faults().getFirst().nodeIds()).hasSize(3 + gatewayCount / 3);
         assertThat(result.report().recoveryMs().p99()).isLessThan(2_000);
         assertThat(result.counters().get("raftLearnersPromoted")).isPositive();
-        assertThat(samples).allMatch(sample -> sample.layoutProblems().isEmpty()).anyMatch(sample -> !sample.healthy());
+        assertThat(samples)
+                .allMatch(sample -> sample.layoutProblems().isEmpty())
+                .anyMatch(sample -> !sample.healthy());
         assertThat(samples.getLast().healthy()).isTrue();
     }
 
@@ -115,7 +119,10 @@ class ZoneTest {
 
         assertThat(cluster.isReady()).isTrue();
         assertThat(assessRedundancy().twoNodes().survivable()).isFalse();
-        assertThat(assessRedundancy().layoutProblems()).singleElement().asString().contains("five failure domains");
+        assertThat(assessRedundancy().layoutProblems())
+                .singleElement()
+                .asString()
+                .contains("five failure domains");
     }
 
     @Test
@@ -129,7 +136,9 @@ class ZoneTest {
 
     private void startCluster(int nodeCount, int zoneCount) {
         cluster = new SimulatedCluster(
-                loop, ClusterProfile.createDataCentre(nodeCount, 100).withZoneCount(zoneCount), new SplittableRandom(1));
+                loop,
+                ClusterProfile.createDataCentre(nodeCount, 100).withZoneCount(zoneCount),
+                new SplittableRandom(1));
         runSeconds(5);
     }
 
@@ -148,7 +157,9 @@ class ZoneTest {
     }
 
     private List<WorldStatus.ShardStatus> listShards() {
-        return cluster.listStatuses().stream().flatMap(status -> status.shards().stream()).toList();
+        return cluster.listStatuses().stream()
+                .flatMap(status -> status.shards().stream())
+                .toList();
     }
 
     private Redundancy assessRedundancy() {

@@ -1,18 +1,9 @@
 package dev.throng.client.netty;
 
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.util.Collection;
-import java.security.cert.CertificateFactory;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateException;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import io.netty.handler.ssl.SslProvider;
-import dev.throng.client.netty.internal.TlsProviders;
 import dev.throng.client.ClientLoop;
 import dev.throng.client.ClientTransport;
 import dev.throng.client.netty.internal.ReadBufferAllocator;
+import dev.throng.client.netty.internal.TlsProviders;
 import dev.throng.protocol.game.Limits;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
@@ -25,13 +16,21 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Threads that run clients over real sockets. One thread serves many clients. */
@@ -109,7 +108,8 @@ public final class NettyClientGroup implements AutoCloseable {
     }
 
     /** The JDK's parser skips text between certificates, but not a byte order mark. */
-    private static Collection<? extends Certificate> readCertificates(Path file) throws IOException, CertificateException {
+    private static Collection<? extends Certificate> readCertificates(Path file)
+            throws IOException, CertificateException {
         byte[] ascii = Files.readString(file, StandardCharsets.ISO_8859_1)
                 .replaceAll("\\P{ASCII}", "")
                 .getBytes(StandardCharsets.US_ASCII);

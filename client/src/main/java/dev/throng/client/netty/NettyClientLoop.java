@@ -1,6 +1,5 @@
 package dev.throng.client.netty;
 
-import java.net.InetSocketAddress;
 import dev.throng.client.ClientListener;
 import dev.throng.client.ClientLoop;
 import dev.throng.client.ClientTransport;
@@ -15,6 +14,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -80,7 +80,9 @@ final class NettyClientLoop implements ClientLoop, Connector {
 
     private DatagramSockets.Socket openUdpSocket(String host, int port, DatagramSockets.Receiver receiver) {
         return ResolvingUdpSocket.openSocket(
-                BackgroundResolver.SYSTEM.getResolver(eventLoop).resolve(InetSocketAddress.createUnresolved(host, port)),
+                BackgroundResolver.SYSTEM
+                        .getResolver(eventLoop)
+                        .resolve(InetSocketAddress.createUnresolved(host, port)),
                 address -> openResolvedUdpSocket(address, port, receiver));
     }
 

@@ -1,7 +1,7 @@
 package dev.throng.protocol.node;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Which further failures the cluster would survive, as one server sees it.

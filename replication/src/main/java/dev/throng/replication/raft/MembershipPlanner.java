@@ -3,7 +3,7 @@ package dev.throng.replication.raft;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.ShardIds;
-import dev.throng.replication.ZoneLimit;
+import dev.throng.protocol.node.ZoneLimit;
 import dev.throng.replication.log.Membership;
 import dev.throng.replication.log.Membership.Member;
 import java.util.ArrayList;

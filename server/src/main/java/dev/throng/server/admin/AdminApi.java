@@ -6,7 +6,6 @@ import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
-import dev.throng.protocol.node.WorldStatus;
 import dev.throng.server.Json;
 import dev.throng.server.security.Credentials;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package dev.throng.server.admin;
 
-import javax.net.ssl.SSLContext;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.throng.server.Json;
 import dev.throng.server.UsageException;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Gatherers;
+import javax.net.ssl.SSLContext;
 
 /** Calls the admin API of local or remote nodes. An address is a base URL. It is thread-safe. */
 public final class AdminClient implements AutoCloseable {

@@ -38,7 +38,8 @@ final class AdminConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(40);
 
     private static final int MIN_COMPRESSED_BYTES = 1024;
-    private static final String CONTENT_SECURITY_POLICY = "default-src 'self'; img-src 'self' data:; connect-src 'self' ws: wss:; worker-src blob:; frame-ancestors 'none'";
+    private static final String CONTENT_SECURITY_POLICY =
+            "default-src 'self'; img-src 'self' data:; connect-src 'self' ws: wss:; worker-src blob:; frame-ancestors 'none'";
 
     /** A request whose body is still arriving. After a refusal, the rest of the body is discarded. */
     private static final class Exchange {
@@ -91,7 +92,8 @@ final class AdminConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         boolean malformed = part.decoderResult().isFailure();
         if (malformed) {
-            String reason = "the request is malformed: " + part.decoderResult().cause().getMessage();
+            String reason =
+                    "the request is malformed: " + part.decoderResult().cause().getMessage();
             current.route = new Refusal(new ApiException(ApiException.BAD_REQUEST, reason));
         }
         if (malformed || part instanceof LastHttpContent) {
@@ -116,8 +118,8 @@ final class AdminConnection extends SimpleChannelInboundHandler<HttpObject> {
             return;
         }
         if (content.content().readableBytes() > maxBytes - current.body.size()) {
-            current.route = new Refusal(
-                    new ApiException(ApiException.TOO_LARGE, "request body exceeds maxBytes=" + maxBytes));
+            current.route =
+                    new Refusal(new ApiException(ApiException.TOO_LARGE, "request body exceeds maxBytes=" + maxBytes));
         } else {
             current.body.writeBytes(ByteBufUtil.getBytes(content.content()));
         }

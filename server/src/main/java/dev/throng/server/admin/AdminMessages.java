@@ -1,13 +1,13 @@
 package dev.throng.server.admin;
 
-import org.jspecify.annotations.Nullable;
-import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.Rectangle;
+import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.UnavailableShard;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON bodies of the admin API, other than {@link NodeStatus}. */
 public final class AdminMessages {
@@ -22,7 +22,7 @@ public final class AdminMessages {
             List<Integer> removedNodeIds,
             List<NodeStatus> gateways,
             List<NodeDescriptor> unreachableGateways,
-@Nullable Redundancy redundancy) {}
+            @Nullable Redundancy redundancy) {}
 
     /** The answer of {@code GET /api/map}: what a player may know of the cluster. */
     public record WorldMap(List<String> gatewayAddresses, List<MapRegion> regions) {}

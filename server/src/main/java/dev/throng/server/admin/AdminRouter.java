@@ -1,18 +1,18 @@
 package dev.throng.server.admin;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.io.IOException;
 import dev.throng.gateway.TokenVerifier;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Authenticates an admin request and finds its route, before its body is read. */
 final class AdminRouter {

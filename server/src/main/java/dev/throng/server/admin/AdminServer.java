@@ -68,7 +68,8 @@ public final class AdminServer implements AutoCloseable {
             Map<String, Route> routes) {
         var router = new AdminRouter(adminToken, loginTokens, routes);
         var connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
-        var loop = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("admin", true), NioIoHandler.newFactory());
+        var loop =
+                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("admin", true), NioIoHandler.newFactory());
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop)
                 .channel(NioServerSocketChannel.class)

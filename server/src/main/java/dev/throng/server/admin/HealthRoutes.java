@@ -45,7 +45,9 @@ record HealthRoutes(NodeControl node) {
         require(
                 redundancy.healthy(),
                 "survivesTwoNodes=%s survivesZone=%s; see redundancy in GET /api/cluster"
-                        .formatted(redundancy.twoNodes().survivable(), redundancy.zone().survivable()));
+                        .formatted(
+                                redundancy.twoNodes().survivable(),
+                                redundancy.zone().survivable()));
     }
 
     private Redundancy getRedundancy() {

@@ -1,6 +1,5 @@
 package dev.throng.server.admin;
 
-import org.jspecify.annotations.Nullable;
 import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.WorldStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Renders a {@link NodeStatus} and the JVM's statistics in the Prometheus text format. */
 final class Metrics {

@@ -1,14 +1,14 @@
 package dev.throng.server.admin;
 
-import org.jspecify.annotations.Nullable;
-import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.UnavailableShard;
 import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.world.GrantResult;
 import dev.throng.world.admin.AvatarCommand;
 import dev.throng.world.admin.AvatarReport;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the admin API does to its node. A method throws {@link ApiException} while the node cannot answer. */
 public interface NodeControl {

@@ -58,9 +58,12 @@ final class ConnectionDiagnosis {
         List<String> failures = probeAll(
                 ensemble.listServers(),
                 server -> findFailure(server.getHost(), server.getPort(), tls)
-                        .or(() -> embedded ? findFailure(server.getHost(), server.getPort() + 2, null) : Optional.empty()));
+                        .or(() -> embedded
+                                ? findFailure(server.getHost(), server.getPort() + 2, null)
+                                : Optional.empty()));
         int serverCount = ensemble.listServers().size();
-        String summary = "No ZooKeeper session, with %d of %d servers reachable".formatted(serverCount - failures.size(), serverCount);
+        String summary = "No ZooKeeper session, with %d of %d servers reachable"
+                .formatted(serverCount - failures.size(), serverCount);
         if (failures.size() * 2 < serverCount) {
             summary += embedded
                     ? ". They have no quorum: all nodes need the same --ensemble and --tls, and must reach each member's PORT+1"

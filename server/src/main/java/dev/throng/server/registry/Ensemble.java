@@ -1,8 +1,5 @@
 package dev.throng.server.registry;
 
-import javax.net.ssl.SSLContext;
-import java.util.function.Supplier;
-import java.util.Objects;
 import dev.throng.server.UsageException;
 import dev.throng.server.security.Credentials;
 import java.net.URI;

@@ -1,6 +1,5 @@
 package dev.throng.server.registry;
 
-import java.util.ArrayList;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.replication.log.Membership;
@@ -9,6 +8,7 @@ import dev.throng.server.Json;
 import dev.throng.server.UsageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;

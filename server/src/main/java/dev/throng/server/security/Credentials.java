@@ -1,28 +1,24 @@
 package dev.throng.server.security;
 
-import org.jspecify.annotations.Nullable;
-import javax.net.ssl.X509TrustManager;
-import javax.net.ssl.TrustManager;
-import javax.net.ssl.KeyManager;
-import dev.throng.server.TextFiles;
 import dev.throng.server.DurableFiles;
+import dev.throng.server.TextFiles;
 import dev.throng.server.UsageException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.SecureRandom;
-import java.security.cert.CertificateFactory;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A credentials directory. Every node of a cluster has a copy of the same one.
@@ -77,8 +73,9 @@ public record Credentials(Path directory) {
         String token = readSecret(ADMIN_TOKEN_FILE);
         UsageException.requireRange("--credentials: length of " + ADMIN_TOKEN_FILE, token.length(), SECRET_BYTES, 1024);
         if (!token.matches("\\p{Graph}+")) {
-            throw new UsageException("--credentials: %s must be one line of ASCII without spaces, since it is sent in an HTTP header"
-                    .formatted(directory.resolve(ADMIN_TOKEN_FILE)));
+            throw new UsageException(
+                    "--credentials: %s must be one line of ASCII without spaces, since it is sent in an HTTP header"
+                            .formatted(directory.resolve(ADMIN_TOKEN_FILE)));
         }
         return token;
     }

@@ -1,11 +1,8 @@
 package dev.throng.server.security;
 
-import java.security.cert.CertificateFactory;
-import java.io.ByteArrayInputStream;
-import java.util.Base64;
-import org.jspecify.annotations.Nullable;
 import dev.throng.server.TextFiles;
 import dev.throng.server.UsageException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
@@ -13,9 +10,11 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -23,20 +22,17 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.TrustManagerFactory;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
-import org.bouncycastle.cert.X509CertificateHolder;
-import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
-import org.bouncycastle.openssl.PEMEncryptedKeyPair;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.pkcs.PKCS8EncryptedPrivateKeyInfo;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The certificates and keys of a PEM file, in any order and among other text. Every TLS context is built from this one parser,
  * since those of Netty, ZooKeeper and the JDK accept different formats.
  */
 record PemFile(Path path, List<X509Certificate> certificates, List<PKCS8EncodedKeySpec> keys) {
-    private static final Pattern BLOCK = Pattern.compile("-----BEGIN ([A-Z0-9 ]+)-----(.*?)-----END \\1-----", Pattern.DOTALL);
+    private static final Pattern BLOCK =
+            Pattern.compile("-----BEGIN ([A-Z0-9 ]+)-----(.*?)-----END \\1-----", Pattern.DOTALL);
     private static final char[] NO_PASSWORD = {};
 
     /** Reads PKCS #1, SEC 1 and PKCS #8 keys. Throws {@link UsageException} if the file is invalid or has no certificate. */
@@ -44,7 +40,8 @@ record PemFile(Path path, List<X509Certificate> certificates, List<PKCS8EncodedK
         List<X509Certificate> certificates = new ArrayList<>();
         List<PKCS8EncodedKeySpec> keys = new ArrayList<>();
         try {
-            for (MatchResult block : BLOCK.matcher(TextFiles.readText(path)).results().toList()) {
+            for (MatchResult block :
+                    BLOCK.matcher(TextFiles.readText(path)).results().toList()) {
                 String type = block.group(1);
                 if (type.equals("ENCRYPTED PRIVATE KEY") || block.group(2).contains("Proc-Type:")) {
                     throw new IOException("its private key is encrypted; decrypt it with 'openssl pkey'");
@@ -76,7 +73,8 @@ record PemFile(Path path, List<X509Certificate> certificates, List<PKCS8EncodedK
                 .or(() -> Optional.of(certificates.getFirst()));
         while (next.isPresent()) {
             chain.add(next.get());
-            next = findCertificate(certificate -> !chain.contains(certificate) && isIssuer(certificate, chain.getLast()));
+            next = findCertificate(
+                    certificate -> !chain.contains(certificate) && isIssuer(certificate, chain.getLast()));
         }
         return chain;
     }
@@ -87,7 +85,8 @@ record PemFile(Path path, List<X509Certificate> certificates, List<PKCS8EncodedK
         }
         List<X509Certificate> chain = listChain();
         try {
-            PrivateKey key = KeyFactory.getInstance(chain.getFirst().getPublicKey().getAlgorithm())
+            PrivateKey key = KeyFactory.getInstance(
+                            chain.getFirst().getPublicKey().getAlgorithm())
                     .generatePrivate(keys.getFirst());
             KeyStore store = createStore();
             store.setKeyEntry("key", key, NO_PASSWORD, chain.toArray(X509Certificate[]::new));

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import javax.net.ssl.SSLException;
 
 /** Tries a server's key and certificate in a handshake in memory, since a context accepts any pair. */
 final class ServerCertificateCheck {
@@ -38,8 +37,7 @@ final class ServerCertificateCheck {
                 .trustManager(InsecureTrustManagerFactory.INSTANCE)
                 .endpointIdentificationAlgorithm(null)
                 .build();
-        runHandshake(
-                context, client, file + " fails a TLS handshake; its private key must belong to its certificate");
+        runHandshake(context, client, file + " fails a TLS handshake; its private key must belong to its certificate");
     }
 
     /** Checks that {@code ca.pem} accepts {@code node.pem} on both sides of a connection. */

@@ -1,24 +1,19 @@
 package dev.throng.server.security;
 
-import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.KeyManagerFactory;
-import java.security.cert.X509Certificate;
-import java.util.stream.Stream;
-import java.util.List;
 import dev.throng.client.netty.internal.TlsProviders;
 import dev.throng.server.UsageException;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.IdentityCipherSuiteFilter;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import java.io.File;
 import java.io.IOException;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
-import javax.net.ssl.SSLContext;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
 
 /**
  * The TLS configuration of a server. Peer and client sockets use BoringSSL where it loads and supports the keys, and the JDK otherwise.
@@ -34,8 +29,9 @@ public record TlsContexts(SslContext peerServer, SslContext peerClient, SslConte
         KeyManagerFactory nodeKeys = node.createKeyManagers();
         TrustManagerFactory trust = authorities.createTrustManagers();
         // While certificates are replaced, only ca.pem shows which keys the peers may have.
-        SslProvider peerProvider = selectProvider(
-                Stream.concat(node.certificates().stream(), authorities.certificates().stream()).toList());
+        SslProvider peerProvider =
+                selectProvider(Stream.concat(node.certificates().stream(), authorities.certificates().stream())
+                        .toList());
         try {
             return new TlsContexts(
                     SslContextBuilder.forServer(nodeKeys)
@@ -55,7 +51,9 @@ public record TlsContexts(SslContext peerServer, SslContext peerClient, SslConte
                             .sslProvider(selectProvider(gateway.certificates()))
                             .protocols("TLSv1.3", "TLSv1.2")
                             .build(),
-                    SslContextBuilder.forServer(nodeKeys).sslProvider(SslProvider.JDK).build());
+                    SslContextBuilder.forServer(nodeKeys)
+                            .sslProvider(SslProvider.JDK)
+                            .build());
         } catch (SSLException | IllegalArgumentException e) {
             throw new UsageException(
                     "--credentials=%s is invalid: %s".formatted(credentials.directory(), e.getMessage()));

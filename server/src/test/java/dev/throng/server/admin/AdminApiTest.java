@@ -1,6 +1,5 @@
 package dev.throng.server.admin;
 
-import dev.throng.protocol.node.Redundancy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
@@ -10,6 +9,7 @@ import dev.throng.gateway.token.JwtTokens;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.UnavailableShard;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.protocol.settings.VersionedSettings;
@@ -19,7 +19,6 @@ import dev.throng.server.FreePorts;
 import dev.throng.server.Json;
 import dev.throng.server.security.Credentials;
 import dev.throng.server.security.TlsContexts;
-import dev.throng.testing.ExpectedFailure;
 import dev.throng.world.GrantResult;
 import dev.throng.world.admin.AvatarCommand;
 import dev.throng.world.admin.AvatarReport;
@@ -306,7 +305,12 @@ class AdminApiTest {
         control.knownNodes = List.of(new NodeDescriptor(1, 1, "domain", "", "", getAddress(), 3000));
         control.gateways = control.knownNodes;
         for (String route : routes.keySet()) {
-            int expectedStatus = List.of("GET /health", "GET /health/cluster", "GET /health/redundancy", "GET /ready", "GET /api/map")
+            int expectedStatus = List.of(
+                                    "GET /health",
+                                    "GET /health/cluster",
+                                    "GET /health/redundancy",
+                                    "GET /ready",
+                                    "GET /api/map")
                             .contains(route)
                     ? 200
                     : 401;

@@ -44,8 +44,10 @@ class AdminServerTest {
             assertThat(sendBytes("%s /health?probe=1 %s\r\n\r\n".formatted(method, version)))
                     .startsWith("HTTP/1.1 200")
                     .endsWith(method.equals("HEAD") ? "\r\n\r\n" : "\"healthy\"");
-            assertThat(sendBytes("%s /ready %s\r\n\r\n".formatted(method, version))).startsWith("HTTP/1.1 503");
-            assertThat(sendBytes("%s /api/status %s\r\n\r\n".formatted(method, version))).startsWith("HTTP/1.1 401");
+            assertThat(sendBytes("%s /ready %s\r\n\r\n".formatted(method, version)))
+                    .startsWith("HTTP/1.1 503");
+            assertThat(sendBytes("%s /api/status %s\r\n\r\n".formatted(method, version)))
+                    .startsWith("HTTP/1.1 401");
         }
     }
 
@@ -53,7 +55,8 @@ class AdminServerTest {
     void acceptsLargeCookiesAndRefusesLargerHead() throws IOException {
         String request = "GET /health HTTP/1.0\r\nCookie: a=%s\r\n\r\n";
         assertThat(sendBytes(request.formatted("x".repeat(60_000)))).startsWith("HTTP/1.1 200");
-        assertThat(sendBytes("GET /%s HTTP/1.0\r\n\r\n".formatted("x".repeat(4200)).substring(0, 4200)))
+        assertThat(sendBytes(
+                        "GET /%s HTTP/1.0\r\n\r\n".formatted("x".repeat(4200)).substring(0, 4200)))
                 .startsWith("HTTP/1.1 400");
     }
 
@@ -64,7 +67,8 @@ class AdminServerTest {
                         + POST_HEAD + "Expect: 100-continue\r\nContent-Length: 3\r\n\r\ndef"
                         + "HEAD /health HTTP/1.1\r\n\r\n"
                         + "GET /ready HTTP/1.1\r\n\r\n"))
-                .containsSubsequence("HTTP/1.1 413", "\r\nabc", "HTTP/1.1 100", "\r\ndef", "\r\n\r\nHTTP/1.1 503", "draining");
+                .containsSubsequence(
+                        "HTTP/1.1 413", "\r\nabc", "HTTP/1.1 100", "\r\ndef", "\r\n\r\nHTTP/1.1 503", "draining");
     }
 
     @ParameterizedTest

@@ -89,6 +89,7 @@ class NameCacheTest {
     }
 
     private List<InetAddress> lookUpName() throws UnknownHostException {
-        return cache.lookupByName("node.invalid", LookupPolicy.of(LookupPolicy.IPV4)).toList();
+        return cache.lookupByName("node.invalid", LookupPolicy.of(LookupPolicy.IPV4))
+                .toList();
     }
 }

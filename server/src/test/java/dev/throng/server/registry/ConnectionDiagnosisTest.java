@@ -20,7 +20,8 @@ class ConnectionDiagnosisTest {
 
     @Test
     void namesClosedPorts() throws IOException {
-        var diagnosis = new ConnectionDiagnosis(Ensemble.parseEmbedded(String.join(",", address, address, address), null));
+        var diagnosis =
+                new ConnectionDiagnosis(Ensemble.parseEmbedded(String.join(",", address, address, address), null));
         assertThat(diagnosis.describeEnsemble()).contains("0 of 3 servers reachable", address + ": cannot connect");
         assertThat(ConnectionDiagnosis.describePeers(List.of(new NodeDescriptor(7, 1, "domain", address, "", "", 1))))
                 .contains("nodeId=7 at " + address + ": cannot connect");

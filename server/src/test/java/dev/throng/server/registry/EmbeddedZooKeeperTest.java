@@ -1,7 +1,5 @@
 package dev.throng.server.registry;
 
-import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.condition.EnabledOnOs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -35,6 +33,8 @@ import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirDeletionStrategy;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,7 +124,8 @@ class EmbeddedZooKeeperTest {
     void memberBindsItsBindAddressInsteadOfItsAdvertisedOne() throws Exception {
         for (int memberId : List.of(1, 2)) {
             String addresses = IntStream.rangeClosed(1, 3)
-                    .mapToObj(otherId -> getAddress(otherId).replace("127.0.0.1", otherId == memberId ? "127.0.1.1" : "127.0.0.1"))
+                    .mapToObj(otherId ->
+                            getAddress(otherId).replace("127.0.0.1", otherId == memberId ? "127.0.1.1" : "127.0.0.1"))
                     .collect(Collectors.joining(","));
             startMember(memberId, addresses);
         }
@@ -201,7 +202,8 @@ class EmbeddedZooKeeperTest {
     }
 
     private void startMember(int memberId) {
-        startMember(memberId, IntStream.rangeClosed(1, 3).mapToObj(this::getAddress).collect(Collectors.joining(",")));
+        startMember(
+                memberId, IntStream.rangeClosed(1, 3).mapToObj(this::getAddress).collect(Collectors.joining(",")));
     }
 
     private void startMember(int memberId, String addresses) {

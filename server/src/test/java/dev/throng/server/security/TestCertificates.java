@@ -9,13 +9,13 @@ import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.sec.ECPrivateKey;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
-import org.bouncycastle.asn1.sec.ECPrivateKey;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -41,12 +41,15 @@ public record TestCertificates(String root, String intermediate, String leaf, Ke
         PrivateKeyInfo key = PrivateKeyInfo.getInstance(leafKeys.getPrivate().getEncoded());
         return switch (format) {
             case "PKCS1" ->
-                encodePem(new PemObject("RSA PRIVATE KEY", key.parsePrivateKey().toASN1Primitive().getEncoded()));
+                encodePem(new PemObject(
+                        "RSA PRIVATE KEY",
+                        key.parsePrivateKey().toASN1Primitive().getEncoded()));
             case "SEC1" -> {
                 var curve = key.getPrivateKeyAlgorithm().getParameters();
                 var privateKey = (java.security.interfaces.ECPrivateKey) leafKeys.getPrivate();
                 var encoded = new ECPrivateKey(privateKey.getParams().getOrder().bitLength(), privateKey.getS(), curve);
-                yield encodePem(new PemObject("EC PARAMETERS", curve.toASN1Primitive().getEncoded()))
+                yield encodePem(new PemObject(
+                                "EC PARAMETERS", curve.toASN1Primitive().getEncoded()))
                         + encodePem(new PemObject("EC PRIVATE KEY", encoded.getEncoded()));
             }
             default -> encodePem(new PemObject("PRIVATE KEY", key.getEncoded()));
@@ -76,12 +79,11 @@ public record TestCertificates(String root, String intermediate, String leaf, Ke
         if (purposes.length > 0) {
             builder.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
         }
-        String algorithm =
-                switch (issuerKeys.getPublic().getAlgorithm()) {
-                    case "RSA" -> "SHA256withRSA";
-                    case "EC" -> "SHA256withECDSA";
-                    default -> "Ed25519";
-                };
+        String algorithm = switch (issuerKeys.getPublic().getAlgorithm()) {
+            case "RSA" -> "SHA256withRSA";
+            case "EC" -> "SHA256withECDSA";
+            default -> "Ed25519";
+        };
         return encodePem(builder.build(new JcaContentSignerBuilder(algorithm).build(issuerKeys.getPrivate())));
     }
 

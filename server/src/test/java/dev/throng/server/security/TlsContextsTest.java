@@ -1,11 +1,7 @@
 package dev.throng.server.security;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.bouncycastle.asn1.x509.KeyPurposeId;
-import java.util.Base64;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.throng.server.UsageException;
@@ -14,9 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TlsContextsTest {
     @TempDir
@@ -46,8 +46,8 @@ class TlsContextsTest {
                 key + files.leaf() + files.intermediate(),
                 files.root() + files.intermediate() + files.leaf() + key,
                 "\uFEFF" + (files.leaf() + "\uFEFF" + files.intermediate() + key).replace("\n", "\r\n"),
-                "Bag Attributes\n    friendlyName: n\u00f6de\n" + key + "subject=CN = leaf\n" + files.leaf().strip()
-                        + files.intermediate());
+                "Bag Attributes\n    friendlyName: n\u00f6de\n" + key + "subject=CN = leaf\n"
+                        + files.leaf().strip() + files.intermediate());
         Credentials credentials = Credentials.generate(directory.resolve("credentials"), List.of());
         Files.writeString(credentials.getAuthorityFile(), "\uFEFFThe root\r\n" + files.root());
         for (String layout : layouts) {
@@ -78,7 +78,8 @@ class TlsContextsTest {
         Credentials credentials = Credentials.generate(directory.resolve("credentials"), List.of());
         TestCertificates files = TestCertificates.generate("P-256");
         Files.writeString(credentials.getNodeFile(), files.leaf());
-        assertThatThrownBy(() -> verifyCredentials(credentials)).hasMessageContainingAll("node.pem", "privateKeyCount=0");
+        assertThatThrownBy(() -> verifyCredentials(credentials))
+                .hasMessageContainingAll("node.pem", "privateKeyCount=0");
         Files.writeString(credentials.getNodeFile(), files.encodeKey("SEC1"));
         assertThatThrownBy(() -> verifyCredentials(credentials)).hasMessageContainingAll("node.pem", "CERTIFICATE");
     }
@@ -90,7 +91,8 @@ class TlsContextsTest {
         Path tokenFile = credentials.directory().resolve("admin.token");
         Files.writeString(tokenFile, "\uFEFF" + adminToken + "\r\n");
         Files.writeString(
-                credentials.directory().resolve("token.key"), "\uFEFF" + Base64.getMimeEncoder().encodeToString(new byte[64]));
+                credentials.directory().resolve("token.key"),
+                "\uFEFF" + Base64.getMimeEncoder().encodeToString(new byte[64]));
         assertThat(credentials.readAdminToken()).isEqualTo(adminToken);
         assertThat(credentials.readTokenKey()).hasSize(64);
 

@@ -5,8 +5,8 @@ import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeState;
 import dev.throng.protocol.node.Redundancy;
+import dev.throng.protocol.node.ZoneLimit;
 import dev.throng.replication.Replica;
-import dev.throng.replication.ZoneLimit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -100,7 +100,8 @@ public final class RedundancyCheck {
                     "have more than two replicas in one zone",
                     shard -> shard.members.size() == ReplicaPlacement.REPLICA_COUNT
                             && zones.stream()
-                                    .anyMatch(zone -> countInZone(shard.members, zone) > ZoneLimit.MAX_REPLICAS_PER_ZONE));
+                                    .anyMatch(zone ->
+                                            countInZone(shard.members, zone) > ZoneLimit.MAX_REPLICAS_PER_ZONE));
             problems.addAll(ensembleProblems);
         }
         return List.copyOf(problems);
@@ -121,11 +122,14 @@ public final class RedundancyCheck {
                 problems,
                 "would stop with the loss of two nodes",
                 shard -> !shard.survivesLoss(shard.usable, TOLERATED_FAILURE_COUNT));
-        return createLoss("two servers", problems, capacities -> capacities.stream()
-                .map(Capacity::amount)
-                .sorted(Comparator.reverseOrder())
-                .skip(TOLERATED_FAILURE_COUNT)
-                .reduce(0L, Long::sum));
+        return createLoss(
+                "two servers",
+                problems,
+                capacities -> capacities.stream()
+                        .map(Capacity::amount)
+                        .sorted(Comparator.reverseOrder())
+                        .skip(TOLERATED_FAILURE_COUNT)
+                        .reduce(0L, Long::sum));
     }
 
     private Redundancy.Loss assessLossOfZone(List<String> ensembleProblems) {
@@ -142,17 +146,23 @@ public final class RedundancyCheck {
                     problems,
                     "would stop with the loss of zone=" + zone,
                     shard -> !shard.survivesLoss(
-                            shard.usable.stream().filter(node -> !node.zone().equals(zone)).toList(), 0));
+                            shard.usable.stream()
+                                    .filter(node -> !node.zone().equals(zone))
+                                    .toList(),
+                            0));
         }
         // Servers without a zone could all be in the largest one.
-        return createLoss("a zone", problems, capacities -> capacities.stream()
-                .filter(capacity -> !capacity.zone.isEmpty())
-                .collect(Collectors.groupingBy(Capacity::zone, Collectors.summingLong(Capacity::amount)))
-                .values()
-                .stream()
-                .sorted(Comparator.reverseOrder())
-                .skip(1)
-                .reduce(0L, Long::sum));
+        return createLoss(
+                "a zone",
+                problems,
+                capacities -> capacities.stream()
+                        .filter(capacity -> !capacity.zone.isEmpty())
+                        .collect(Collectors.groupingBy(Capacity::zone, Collectors.summingLong(Capacity::amount)))
+                        .values()
+                        .stream()
+                        .sorted(Comparator.reverseOrder())
+                        .skip(1)
+                        .reduce(0L, Long::sum));
     }
 
     private Redundancy.Loss createLoss(
@@ -172,11 +182,15 @@ public final class RedundancyCheck {
                     .formatted(lossName, sessionCapacity, sessionCount));
         }
         return new Redundancy.Loss(
-                problems.isEmpty(), avatarCapacity - avatarCount, sessionCapacity - sessionCount, List.copyOf(problems));
+                problems.isEmpty(),
+                avatarCapacity - avatarCount,
+                sessionCapacity - sessionCount,
+                List.copyOf(problems));
     }
 
     private void addShardProblem(List<String> problems, String description, Predicate<Shard> hasProblem) {
-        List<Integer> shardIds = shards.stream().filter(hasProblem).map(Shard::shardId).toList();
+        List<Integer> shardIds =
+                shards.stream().filter(hasProblem).map(Shard::shardId).toList();
         if (!shardIds.isEmpty()) {
             problems.add("%d shards %s: shardIds=%s".formatted(shardIds.size(), description, formatIds(shardIds)));
         }

@@ -1,8 +1,8 @@
 package dev.throng.world.cluster;
 
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.ZoneLimit;
 import dev.throng.replication.ShardDefinition;
-import dev.throng.replication.ZoneLimit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

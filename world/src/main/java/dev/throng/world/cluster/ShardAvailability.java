@@ -1,11 +1,11 @@
 package dev.throng.world.cluster;
 
-import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.Leaf;
+import dev.throng.protocol.node.Redundancy;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.UnavailableShard;
 import dev.throng.protocol.node.WorldStatus;
@@ -99,7 +99,9 @@ public final class ShardAvailability {
     /** See {@link RedundancyCheck#assessCluster}. */
     public Redundancy assessRedundancy(int ensembleSize) {
         return RedundancyCheck.assessCluster(
-                directory, listUnavailableShards().stream().map(UnavailableShard::shardId).toList(), ensembleSize);
+                directory,
+                listUnavailableShards().stream().map(UnavailableShard::shardId).toList(),
+                ensembleSize);
     }
 
     private boolean isAvailable(Advertisement.Shard shard) {

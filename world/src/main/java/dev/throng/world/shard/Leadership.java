@@ -127,11 +127,11 @@ public final class Leadership {
 
     public Advertisement.Shard createAdvertisement() {
         long nowNs = context.nanoTime();
-        boolean proposalOverdue = !proposals.isEmpty() && nowNs - proposals.element().proposedNs >= UNAVAILABLE_TIMEOUT_NS;
+        boolean proposalOverdue =
+                !proposals.isEmpty() && nowNs - proposals.element().proposedNs >= UNAVAILABLE_TIMEOUT_NS;
         Advertisement.Shard shard = leader.createAdvertisement(term, ++advertisementCount);
         return (home ? shard : addUnadvertisedPeers(shard))
-                .withReplication(
-                        advertisementCount, health.describeReplication(nowNs, proposalOverdue));
+                .withReplication(advertisementCount, health.describeReplication(nowNs, proposalOverdue));
     }
 
     public void onMessage(int senderNodeId, WorldMessage.ForShard message) {

@@ -1,16 +1,12 @@
-package dev.throng.replication;
+package dev.throng.protocol.node;
 
-import dev.throng.protocol.node.Advertisement;
-import dev.throng.protocol.node.Directory;
-import dev.throng.protocol.node.NodeDescriptor;
-import dev.throng.protocol.node.NodeState;
-import dev.throng.replication.log.Membership;
 import java.util.ArrayList;
 import java.util.List;
 
 /** No zone holds more than two of a shard's replicas, so its loss leaves a quorum. Nodes without a zone are not limited. */
 public final class ZoneLimit {
     public static final int MAX_REPLICAS_PER_ZONE = 2;
+    private static final int REPLICA_COUNT = 5;
 
     private ZoneLimit() {}
 
@@ -35,7 +31,7 @@ public final class ZoneLimit {
     }
 
     public static boolean isAchievable(List<NodeDescriptor> nodes) {
-        return selectReplicas(nodes, List.of(), true).size() == Membership.VOTER_COUNT;
+        return selectReplicas(nodes, List.of(), true).size() == REPLICA_COUNT;
     }
 
     /** Extends {@code selected} to at most five replicas with the first {@code candidates} that are in further failure domains. */
@@ -43,7 +39,7 @@ public final class ZoneLimit {
             List<NodeDescriptor> candidates, List<NodeDescriptor> selected, boolean zoneLimited) {
         List<NodeDescriptor> replicas = new ArrayList<>(selected);
         for (NodeDescriptor candidate : candidates) {
-            if (replicas.size() == Membership.VOTER_COUNT) {
+            if (replicas.size() == REPLICA_COUNT) {
                 break;
             }
             if (!(zoneLimited && isZoneFull(replicas, candidate))
