@@ -29,7 +29,7 @@ final class SendRateLimit implements Prefetchable {
 
     @Override
     public long prefetchState() {
-        return earliestSendNs;
+        return earliestSendNs + backlogBudget.prefetchState();
     }
 
     Verdict takeTokens(int tokenCount, long nowNs) {

@@ -1,9 +1,10 @@
 package dev.throng.gateway;
 
+import dev.throng.protocol.node.Prefetchable;
 import java.util.concurrent.TimeUnit;
 
 /** A rate limit that starts full. */
-final class TokenBucket {
+final class TokenBucket implements Prefetchable {
     private final long tokenNs;
     private final long burstNs;
     private long emptyAtNs;
@@ -12,6 +13,11 @@ final class TokenBucket {
         tokenNs = TimeUnit.SECONDS.toNanos(1) / tokensPerSecond;
         burstNs = tokenNs * burstTokens;
         emptyAtNs = nowNs - burstNs;
+    }
+
+    @Override
+    public long prefetchState() {
+        return emptyAtNs;
     }
 
     boolean tryTake(int tokenCount, long nowNs) {

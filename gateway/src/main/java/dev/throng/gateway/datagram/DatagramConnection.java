@@ -22,18 +22,8 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
     /** A client that is this far behind moves to the WebSocket, whose flow control decides whether it needs a reset. */
     private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** How long UDP stays suspended after a stall. It doubles with each further one. */
-    private static final long MIN_SUSPENSION_NS = TimeUnit.SECONDS.toNanos(5);
-
-    private static final long MAX_SUSPENSION_NS = TimeUnit.SECONDS.toNanos(80);
-
     /** Below the idle timeouts of common proxies. */
     private static final long KEEPALIVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(25);
-
-    /** The pings of one path check get copies. Without that limit, a client that takes copies as progress would never fall back. */
-    private static final int MAX_REPETITION_COUNT = 2;
-
-    private static final long REPETITION_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
     private static final int MAX_QUEUED_BYTES = 32 << 10;
 
@@ -48,18 +38,11 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
 
     private int connectionId;
     private long keepaliveDueNs;
-    private long suspendedUntilNs = Long.MIN_VALUE;
-    private long suspensionNs = MIN_SUSPENSION_NS;
-    private long repetitionIntervalEndNs = Long.MIN_VALUE;
-    private int repetitionCount;
-
-    /** A gateway sends nothing before it has verified the client's token. */
-    private boolean authenticated;
+    private ConnectionState state = ConnectionState.UNAUTHENTICATED;
+    private @Nullable StallHistory stalls;
 
     /** Only a write can end it, so frames over UDP need not read the WebSocket's state. */
     private boolean webSocketWritable;
-
-    private boolean closed;
 
     DatagramConnection(DatagramServer<A> server, ClientConnection webSocket) {
         this.server = server;
@@ -72,15 +55,17 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
     }
 
     boolean isUdpActive() {
-        return endpoint != null && endpoint.isUdpActive();
+        return state == ConnectionState.STREAM_OVER_UDP;
     }
 
     @Override
     public void send(byte[] bytes, int offset, int length) {
         if (endpoint == null) {
-            authenticated = true;
+if (state == ConnectionState.UNAUTHENTICATED) {
+transitionTo(ConnectionState.WEBSOCKET);
+}
             webSocket.send(bytes, offset, length);
-        } else if (!closed) {
+        } else if (!isClosed()) {
             long nowNs = server.clock.nanoTime();
             endpoint.queueMessage(bytes, offset, length);
             endpoint.flushMessages(nowNs);
@@ -98,7 +83,7 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
             // Messages that only wait for a flush must not make the connection unwritable, which would prevent that
             // flush.
             send(message, 0, message.length);
-        } else if (!closed) {
+        } else if (!isClosed()) {
             endpoint.queueMessage(message, 0, message.length);
         }
     }
@@ -113,7 +98,7 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
 
     @Override
     public void close(int code, String reason) {
-        if (endpoint != null && !closed) {
+        if (endpoint != null && !isClosed()) {
             // The close frame must not overtake a message.
             endpoint.fallBack();
             endpoint.flushMessages(server.clock.nanoTime());
@@ -124,10 +109,10 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
 
     @Override
     public void onMessage(byte[] bytes, int offset, int length) {
-        if (closed) {
+        if (isClosed()) {
             return;
         }
-        if (endpoint == null && authenticated && length == 1 && bytes[offset] == DatagramFormat.REQUEST_TAG) {
+        if (state == ConnectionState.WEBSOCKET && length == 1 && bytes[offset] == DatagramFormat.REQUEST_TAG) {
             sendOffer();
             onControlMessage(length);
         } else if (endpoint != null && length > 0 && DatagramEndpoint.isStreamTag(bytes[offset])) {
@@ -181,7 +166,7 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
 
     @Override
     public long prefetchState() {
-        return isUdpActive() ? getEndpoint().prefetchSendState() + prefetchAddress() : 0;
+        return isUdpActive() ? getEndpoint().prefetchSendState() + prefetchAddress() : webSocket.prefetchState();
     }
 
     @Override
@@ -204,7 +189,7 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
 
     void receiveDatagram(A source, byte[] datagram, int length, long nowNs) {
         // An earlier datagram of the batch may have closed the connection.
-        if (closed) {
+        if (isClosed()) {
             server.context.countRejectedDatagram();
             return;
         }
@@ -237,7 +222,7 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
 
     @Override
     public void deliverMessage(byte[] bytes, int offset, int length) {
-        if (!closed) {
+        if (!isClosed()) {
             Objects.requireNonNull(handler).onMessage(bytes, offset, length);
         }
     }
@@ -247,7 +232,9 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
         if (type == PacketType.PROBE) {
             sendChallenge(datagramBytes, datagramBytes);
         } else if (type == PacketType.RESPONSE
-                && addresses.verifyResponse(Objects.requireNonNull(currentSource), token)) {
+                && addresses.verifyResponse(Objects.requireNonNull(currentSource), token)
+                && state == ConnectionState.STREAM_OVER_WEBSOCKET) {
+            transitionTo(ConnectionState.STREAM_OVER_UDP);
             webSocketWritable = false;
             getEndpoint().activateUdp();
         }
@@ -256,6 +243,9 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
     @Override
     public void onFallback() {
         addresses.clearAddresses();
+if (isUdpActive()) {
+transitionTo(ConnectionState.STREAM_OVER_WEBSOCKET);
+}
     }
 
     private void sendOffer() {
@@ -263,6 +253,7 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
         if (offer != null) {
             byte[] message = offer.encodeMessage();
             webSocket.send(message, 0, message.length);
+            transitionTo(ConnectionState.STREAM_OVER_WEBSOCKET);
             connectionId = offer.connectionId();
             keepaliveDueNs = server.clock.nanoTime() + KEEPALIVE_INTERVAL_NS;
             endpoint = new DatagramEndpoint(
@@ -280,9 +271,9 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
         A source = currentSource;
         currentSource = null;
         if (source != null
-                && !closed
+                && !isClosed()
                 && challengeBytes <= requestBytes
-                && server.clock.nanoTime() >= suspendedUntilNs) {
+                && (stalls == null || !stalls.isUdpSuspended(server.clock.nanoTime()))) {
             byte[] challenge = getEndpoint()
                     .createPathDatagram(PacketType.CHALLENGE, addresses.issueToken(source), challengeBytes);
             server.sender.sendDatagram(source, challenge, challenge.length);
@@ -291,14 +282,7 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
 
     /** A client that checks its path may lack these segments, and need not wait for them until the check has ended. */
     private void repeatOverdueSegments(DatagramEndpoint active, long nowNs) {
-        if (!active.isAcknowledgementOverdue(0, nowNs)) {
-            return;
-        }
-        if (nowNs >= repetitionIntervalEndNs) {
-            repetitionIntervalEndNs = nowNs + REPETITION_INTERVAL_NS;
-            repetitionCount = 0;
-        }
-        if (repetitionCount++ < MAX_REPETITION_COUNT) {
+        if (active.isAcknowledgementOverdue(0, nowNs) && getStalls().tryTakeRepetition(nowNs)) {
             active.repeatOverWebSocket();
         }
     }
@@ -307,8 +291,7 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
         if (active.isStalled(STALL_TIMEOUT_NS, nowNs)) {
             active.checkPath(active.getWaitStartNs(), Limits.TICK_NS, nowNs);
             if (!active.isUdpActive()) {
-                suspendedUntilNs = nowNs + suspensionNs;
-                suspensionNs = Math.min(2 * suspensionNs, MAX_SUSPENSION_NS);
+getStalls().suspendUdp(nowNs);
             }
         } else if (nowNs >= keepaliveDueNs) {
             keepaliveDueNs = nowNs + KEEPALIVE_INTERVAL_NS;
@@ -322,9 +305,29 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
     }
 
     private void markClosed() {
-        if (!closed && endpoint != null) {
-            server.removeConnection(connectionId);
+        if (!isClosed()) {
+            transitionTo(ConnectionState.CLOSED);
+            if (endpoint != null) {
+                server.removeConnection(connectionId);
+            }
         }
-        closed = true;
+    }
+
+    private boolean isClosed() {
+        return state == ConnectionState.CLOSED;
+    }
+
+    private void transitionTo(ConnectionState next) {
+        if (!state.canBecome(next)) {
+            throw new IllegalStateException("state=%s of connectionId=%d cannot become %s".formatted(state, connectionId, next));
+        }
+        state = next;
+    }
+
+    private StallHistory getStalls() {
+        if (stalls == null) {
+            stalls = new StallHistory();
+        }
+        return stalls;
     }
 }

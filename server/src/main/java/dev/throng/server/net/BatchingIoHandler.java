@@ -1,7 +1,7 @@
 package dev.throng.server.net;
 
+import java.util.function.LongSupplier;
 import dev.throng.client.netty.internal.ReadBufferAllocator;
-import dev.throng.gateway.ClientConnection;
 import dev.throng.protocol.node.Prefetchable;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -49,14 +49,14 @@ final class BatchingIoHandler implements IoHandler {
     }
 
     /**
-     * Batches the further reads of {@code channel}, if it uses epoll. Its handlers then get no {@code channelReadComplete}. Call it on
-     * the channel's thread.
+     * Batches the further reads of {@code channel}, if it uses epoll. Its handlers then get no {@code channelReadComplete}. {@code prefetcher} is as {@link
+     * Prefetchable#prefetchState}. Call it on the channel's thread.
      */
-    static void batchReads(Channel channel, ClientConnection.Handler receiver) {
+    static void batchReads(Channel channel, LongSupplier prefetcher) {
         if (channel instanceof EpollSocketChannel socket
                 && CURRENT.get().handlesByDescriptor.get(socket.fd()) instanceof SocketHandle handle) {
             handle.pipeline = channel.pipeline();
-            handle.receiver = receiver;
+            handle.prefetcher = prefetcher;
         }
     }
 
@@ -110,6 +110,9 @@ final class BatchingIoHandler implements IoHandler {
             prefetchChecksum += ready.handle.prefetchState();
         }
         for (Readiness ready : batch) {
+            prefetchChecksum += Objects.requireNonNull(ready.handle.prefetcher).getAsLong();
+        }
+        for (Readiness ready : batch) {
             // An earlier read may have closed this socket, whose descriptor number may already belong to another.
             if (ready.handle.descriptor.isOpen() && !ready.handle.tryRead()) {
                 ready.handle.channelHandle.handle(ready.registration, ready.event);
@@ -125,7 +128,7 @@ final class BatchingIoHandler implements IoHandler {
         @Nullable
         ChannelPipeline pipeline;
 
-        ClientConnection.@Nullable Handler receiver;
+        @Nullable LongSupplier prefetcher;
 
         @Nullable
         BooleanSupplier reader;
@@ -175,9 +178,8 @@ final class BatchingIoHandler implements IoHandler {
 
         @Override
         public long prefetchState() {
-            return Objects.requireNonNull(receiver).prefetchMessageState()
-                    + (descriptor.isOpen() ? 1 : 0)
-                    + (Objects.requireNonNull(pipeline).last() == null ? 1 : 0);
+            ChannelPipeline current = Objects.requireNonNull(pipeline);
+            return (descriptor.isOpen() ? 1 : 0) + (current.first() == null ? 1 : 0) + (current.last() == null ? 1 : 0);
         }
 
         /** Returns whether it has read data. Epoll is level-triggered, so it reports any further data again. */

@@ -48,7 +48,7 @@ final class WebSocketConnection extends FrameDecoder implements ClientConnection
     void open() {
         try {
             handler = thread.acceptor.apply(this);
-            BatchingIoHandler.batchReads(channel, handler);
+            BatchingIoHandler.batchReads(channel, this::prefetchReadState);
         } catch (Throwable e) {
             thread.loop.fail(e);
         }
@@ -78,6 +78,15 @@ final class WebSocketConnection extends FrameDecoder implements ClientConnection
             queuedBytes += FrameFormat.MAX_HEADER_BYTES + message.length;
             thread.counters.clientBytesSent.add(message.length);
         }
+    }
+
+    @Override
+    public long prefetchState() {
+        return writer.prefetchState();
+    }
+
+    private long prefetchReadState() {
+        return (handler == null ? 0 : handler.prefetchMessageState()) + writer.prefetchState();
     }
 
     @Override

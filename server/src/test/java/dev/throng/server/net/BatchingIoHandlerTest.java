@@ -3,7 +3,6 @@ package dev.throng.server.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.throng.gateway.ClientConnection;
 import dev.throng.server.fault.NetworkPartition;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -37,10 +36,10 @@ class BatchingIoHandlerTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             "--client-port");
 
-    private final class Echo extends ChannelInboundHandlerAdapter implements ClientConnection.Handler {
+    private final class Echo extends ChannelInboundHandlerAdapter {
         @Override
         public void channelActive(ChannelHandlerContext context) {
-            BatchingIoHandler.batchReads(context.channel(), this);
+            BatchingIoHandler.batchReads(context.channel(), () -> 0);
             channels.add(context.channel());
         }
 
@@ -51,12 +50,6 @@ class BatchingIoHandlerTest {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {}
-
-        @Override
-        public void onMessage(byte[] bytes, int offset, int length) {}
-
-        @Override
-        public void onClosed() {}
     }
 
     @AfterEach

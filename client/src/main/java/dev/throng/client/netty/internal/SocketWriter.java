@@ -1,5 +1,6 @@
 package dev.throng.client.netty.internal;
 
+import dev.throng.protocol.node.Prefetchable;
 import dev.throng.protocol.client.MessageFragments;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Encrypts and writes all bytes of one connection, in order. It writes straight to a native socket while nothing is
  * queued, since Netty's pipeline and queue are a dozen cache misses per write. See journal/tls-path.md.
  */
-public final class SocketWriter extends ChannelOutboundHandlerAdapter {
+public final class SocketWriter extends ChannelOutboundHandlerAdapter implements Prefetchable {
     /** A client can decrypt only whole records, so a larger one would hide the arrival of the fragments in it. */
     private static final int MAX_RECORD_PLAINTEXT_BYTES = MessageFragments.MAX_FRAGMENT_BYTES + 16;
 
@@ -69,6 +70,11 @@ public final class SocketWriter extends ChannelOutboundHandlerAdapter {
             channel.pipeline().addLast(new TlsReader(engine, writer));
         }
         return writer;
+    }
+
+    @Override
+    public long prefetchState() {
+        return (socket != null && socket.isOpen() ? 1 : 0) + (engine != null && engine.getUseClientMode() ? 1 : 0);
     }
 
     public boolean isWritable() {
