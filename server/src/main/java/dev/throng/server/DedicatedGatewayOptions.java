@@ -13,6 +13,15 @@ final class DedicatedGatewayOptions extends ServerOptions {
     int sessionThreadCount =
             Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, MAX_SESSION_THREAD_COUNT);
 
+    @Option(
+            names = "--pin-session-threads",
+            arity = "1",
+            paramLabel = "BOOLEAN",
+            preprocessor = NonEmptyBoolean.class,
+            description =
+                    "Whether each session thread gets its own share of the CPUs, on Linux and without a CPU limit.")
+    boolean sessionThreadsPinned = true;
+
     @Override
     void validate() {
         super.validate();

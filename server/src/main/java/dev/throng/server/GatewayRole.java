@@ -2,6 +2,7 @@ package dev.throng.server;
 
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.server.net.ClusterIdentity;
+import dev.throng.server.net.CpuAffinity;
 import dev.throng.server.net.PeerNetwork;
 import dev.throng.server.registry.Coordination;
 import dev.throng.server.registry.DefinitionStore;
@@ -25,13 +26,15 @@ record GatewayRole(DedicatedGatewayOptions options, ServerContext context) imple
     public Components startComponents(ClusterDefinition definition, PeerNetwork network) {
         definition.founders().forEach(founder -> GatewayComponents.requireDistinctId(options.nodeId, founder));
         network.setIdentity(ClusterIdentity.of(definition, VersionedRules.NO_RULES_ID));
-        return new GatewayComponents(
+        RunningGateway gateway = RunningGateway.startDedicated(
                 context,
-                RunningGateway.startDedicated(
-                        context,
-                        definition,
-                        network.getGatewayTransport(),
-                        options.createGatewayOptions(),
-                        options.sessionThreadCount));
+                definition,
+                network.getGatewayTransport(),
+                options.createGatewayOptions(),
+                options.sessionThreadCount);
+        if (options.sessionThreadsPinned) {
+            CpuAffinity.pinThreads(gateway.sessionThreads());
+        }
+        return new GatewayComponents(context, gateway);
     }
 }

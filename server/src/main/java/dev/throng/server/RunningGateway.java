@@ -55,6 +55,8 @@ record RunningGateway(
         transport.startOnIoThread(gateway.getInputSender());
         Executor tokenExecutor = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().daemon().name("token").factory());
+        // Its thread would otherwise inherit the CPU affinity of a session thread.
+        tokenExecutor.execute(() -> {});
         List<SessionThread> threads = new ArrayList<>();
         for (int index = 0; index < sessionThreadCount; index++) {
             ComponentLoop loop = context.createLoop("session-" + index);

@@ -61,9 +61,9 @@ final class DatagramConnection<A> implements ClientConnection, ClientConnection.
     @Override
     public void send(byte[] bytes, int offset, int length) {
         if (endpoint == null) {
-if (state == ConnectionState.UNAUTHENTICATED) {
-transitionTo(ConnectionState.WEBSOCKET);
-}
+            if (state == ConnectionState.UNAUTHENTICATED) {
+                transitionTo(ConnectionState.WEBSOCKET);
+            }
             webSocket.send(bytes, offset, length);
         } else if (!isClosed()) {
             long nowNs = server.clock.nanoTime();
@@ -243,9 +243,9 @@ transitionTo(ConnectionState.WEBSOCKET);
     @Override
     public void onFallback() {
         addresses.clearAddresses();
-if (isUdpActive()) {
-transitionTo(ConnectionState.STREAM_OVER_WEBSOCKET);
-}
+        if (isUdpActive()) {
+            transitionTo(ConnectionState.STREAM_OVER_WEBSOCKET);
+        }
     }
 
     private void sendOffer() {
@@ -291,7 +291,7 @@ transitionTo(ConnectionState.STREAM_OVER_WEBSOCKET);
         if (active.isStalled(STALL_TIMEOUT_NS, nowNs)) {
             active.checkPath(active.getWaitStartNs(), Limits.TICK_NS, nowNs);
             if (!active.isUdpActive()) {
-getStalls().suspendUdp(nowNs);
+                getStalls().suspendUdp(nowNs);
             }
         } else if (nowNs >= keepaliveDueNs) {
             keepaliveDueNs = nowNs + KEEPALIVE_INTERVAL_NS;
@@ -319,7 +319,8 @@ getStalls().suspendUdp(nowNs);
 
     private void transitionTo(ConnectionState next) {
         if (!state.canBecome(next)) {
-            throw new IllegalStateException("state=%s of connectionId=%d cannot become %s".formatted(state, connectionId, next));
+            throw new IllegalStateException(
+                    "state=%s of connectionId=%d cannot become %s".formatted(state, connectionId, next));
         }
         state = next;
     }

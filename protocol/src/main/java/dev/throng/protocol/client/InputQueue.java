@@ -75,7 +75,12 @@ public final class InputQueue implements Prefetchable {
         Limits.requireRange("sequence", sequence, acknowledgedSequence + 1, lastSequence);
         int index = getIndex(sequence);
         int step = steps[index];
-        return new Input((byte) step, (byte) (step >> 8), (byte) (step >> 16), step >>> 24, actionCount == 0 ? null : actions[index]);
+        return new Input(
+                (byte) step,
+                (byte) (step >> 8),
+                (byte) (step >> 16),
+                step >>> 24,
+                actionCount == 0 ? null : actions[index]);
     }
 
     /** Drops the inputs up to {@code sequence}, which may exceed the last one, and returns whether that is progress. */

@@ -1,6 +1,5 @@
 package dev.throng.server.net;
 
-import java.util.function.LongSupplier;
 import dev.throng.client.netty.internal.ReadBufferAllocator;
 import dev.throng.protocol.node.Prefetchable;
 import io.netty.buffer.ByteBuf;
@@ -24,6 +23,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,7 +128,8 @@ final class BatchingIoHandler implements IoHandler {
         @Nullable
         ChannelPipeline pipeline;
 
-        @Nullable LongSupplier prefetcher;
+        @Nullable
+        LongSupplier prefetcher;
 
         @Nullable
         BooleanSupplier reader;

@@ -1,7 +1,7 @@
 package dev.throng.client.netty.internal;
 
-import dev.throng.protocol.node.Prefetchable;
 import dev.throng.protocol.client.MessageFragments;
+import dev.throng.protocol.node.Prefetchable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
