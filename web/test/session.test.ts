@@ -16,9 +16,9 @@ test("login passes over a silent address, and repeats its sessionId with its age
   const gateways = new FakeGateways(context, listAddresses(2));
   const startMs = performance.now();
   gateways.onConnect = (socket) => (socket.responsive = gateways.sockets.length > 1);
-  await gateways.advance(200);
+  await gateways.advance(450);
   gateways.sockets[1]!.close(4008);
-  await gateways.advance(400);
+  await gateways.advance(800);
   const logins = gateways.sockets.flatMap((socket) => socket.listReceived("Login"));
   assert.equal(logins.length, 2);
   assert.deepEqual(logins[1], { ...logins[0], ageMs: logins[1]!.ageMs });
@@ -27,7 +27,7 @@ test("login passes over a silent address, and repeats its sessionId with its age
     agesMs,
     gateways.sockets.flatMap((socket) => socket.loginTimesMs).map((timeMs) => timeMs - startMs),
   );
-  assert.ok(agesMs[0]! >= 150 && agesMs[1]! > agesMs[0]!, `agesMs=${agesMs}`);
+  assert.ok(agesMs[0]! >= 400 && agesMs[1]! > agesMs[0]!, `agesMs=${agesMs}`);
 });
 
 test("login moves only to a gateway that answers a ping, past three that are partitioned", async (context) => {
@@ -188,6 +188,28 @@ test("group chat moves the cursor of the next resume, and reaches onUpdate unles
   assert.deepEqual(active.listReceived("Resume")[0]!.groupCursors, [
     { groupId: 5, sequence: 72, joinRosterVersion: 51 },
   ]);
+});
+
+test("a gateway that has said that it is late is suspected only after 1.5 s", async (context) => {
+  const [gateways, active] = await FakeGateways.createLoggedIn(context);
+  active.deliver({ type: "Late" });
+  active.responsive = false;
+  await gateways.advance(1_480);
+  assert.deepEqual(
+    gateways.sockets.flatMap((socket) => socket.listReceived("Ping")),
+    [],
+  );
+  await gateways.advance(50);
+  assert.equal(gateways.listResumedSockets().length, 1);
+});
+
+test("a login opens few connections while handshakes are slow", async (context) => {
+  const gateways = new FakeGateways(context, listAddresses(1));
+  gateways.onConnect = (socket) => (socket.responsive = false);
+  await gateways.advance(650);
+  assert.equal(gateways.sockets.length, 1);
+  await gateways.advance(1_300);
+  assert.equal(gateways.sockets.length, 2);
 });
 
 test("a gateway is kept without acknowledgements until it reports a disconnection", async (context) => {

@@ -181,6 +181,7 @@ export const gatewayMessage = createUnion({
   GroupPosition: [100, { cursor: groupCursor, gap: bool }],
   GroupChat: [101, { groupId: int, sequence: int, speakerId: int, inputSequence: int, text: string }],
   GroupEnded: [102, { groupId: int, gap: bool }],
+  Late: [103, {}],
   AccessAreas: [160, { settingsVersion: int, areas: createArray(accessArea) }],
 });
 

@@ -6,6 +6,14 @@ const STANDBY_RETRY_MS = 1_000;
 /** A standby that leaves the list is replaced after one to three times this long. */
 const REPLACEMENT_DELAY_MS = 1_000;
 const DIAL_INTERVAL_MS = 150;
+/**
+ * How long an unanswered attempt delays the next before the first session. A busy gateway's handshakes take longer than
+ * the dial interval, and each further attempt would slow them. The login still takes under 1 s if two seeds are silent.
+ */
+const LOGIN_DIAL_INTERVAL_MS = 400;
+/** The same once every seed, or three, have an unanswered attempt. It doubles for each of those after the first. */
+const REPEATED_DIAL_INTERVAL_MS = 700;
+const TOLERATED_FAILURE_COUNT = 2;
 /** How many addresses are tried before the first backoff, and between later ones. */
 const FIRST_ROUND_SIZE = 8;
 const LATER_ROUND_SIZE = 3;
@@ -38,6 +46,7 @@ export class ConnectionPool {
   private duplicateIntervalEndMs = -Infinity;
   private handshakeTimeoutMs = MIN_HANDSHAKE_TIMEOUT_MS;
   private lastAbortMs = -Infinity;
+  private lastDialMs = -Infinity;
   private nextDialMs = 0;
   private nextStandbyMs = 0;
   private backoffMs = MIN_BACKOFF_MS;
@@ -135,6 +144,7 @@ export class ConnectionPool {
     this.abortBlockingHandshake();
     const nowMs = performance.now();
     if (nowMs < this.nextDialMs || this.listConnections().length >= MAX_CONNECTION_COUNT) return;
+    if (nowMs - this.lastDialMs < this.getLoginDialIntervalMs()) return;
     const disconnected = this.connections.filter((connection) => connection.disconnected);
     if (disconnected.length >= OUTAGE_GATEWAY_COUNT) {
       const newest = disconnected.filter((connection) => connection !== active).at(-1)!;
@@ -158,6 +168,7 @@ export class ConnectionPool {
       if (this.untriedAddresses.length > 0) this.backoffMs = Math.min(MAX_BACKOFF_MS, 2 * this.backoffMs);
     } else {
       this.openConnection(address);
+      this.lastDialMs = nowMs;
       this.nextDialMs = nowMs + DIAL_INTERVAL_MS;
     }
   }
@@ -187,6 +198,15 @@ export class ConnectionPool {
   closeAll(): void {
     this.listConnections().forEach((connection) => connection.close());
     this.untriedAddresses = this.listFirstRound();
+  }
+
+  private getLoginDialIntervalMs(): number {
+    const attempts = this.connections.filter(({ state }) => state === "connecting");
+    if (this.recentAddresses.length > 0 || attempts.length === 0) return 0;
+    const addressCount = new Set(attempts.map(({ address }) => address)).size;
+    return addressCount < this.seedAddresses.length && attempts.length <= TOLERATED_FAILURE_COUNT
+      ? LOGIN_DIAL_INTERVAL_MS
+      : REPEATED_DIAL_INTERVAL_MS * 2 ** (attempts.length - 1);
   }
 
   private findConnection(address: string): Connection | undefined {

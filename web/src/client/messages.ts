@@ -70,6 +70,7 @@ export const gatewayMessageCodec = unionOf("GatewayMessage", {
   GroupPosition: [100, { cursor: groupCursorCodec, gap: boolean }],
   GroupChat: [101, { groupId: long, sequence: long, speakerId: long, inputSequence: long, text: string() }],
   GroupEnded: [102, { groupId: long, gap: boolean }],
+  Late: [103, {}],
   AccessAreas: [160, { settingsVersion: long, areas: listOf(accessAreaCodec) }],
 });
 export type GatewayMessage = Decoded<typeof gatewayMessageCodec>;

@@ -122,6 +122,8 @@ export class Router implements ConnectionListener {
       if (this.migrationTarget?.state === "closed") this.migrationTarget = undefined;
     } else if (message.type === "Redirect") {
       this.startMigration(this.findStandby(message.alternativeIds) ?? this.pool.connect(message.gateway.address));
+    } else if (message.type === "Late") {
+      this.silence.onGatewayLate(nowMs);
     } else if (message.type === "Health") {
       if (this.session.isLoggedIn() || performance.now() < this.loginConfirmationDueMs) return;
       this.loginConfirmationDueMs = performance.now() + LOGIN_CONFIRMATION_INTERVAL_MS;

@@ -3,6 +3,8 @@ const TIMEOUT_MS = 240;
 const SLOW_TIMEOUT_MS = 1_000;
 /** Applies once the reply to an uplink probe is overdue: a gateway that gets no TCP acknowledgements soon stops sending. */
 const PROBING_TIMEOUT_MS = 75;
+/** Applies after a gateway's report that it is late. If it then fails, the client still resumes within 2 s. */
+const LATE_TIMEOUT_MS = 1_500;
 const LONG_GAP_MS = TIMEOUT_MS / 2;
 /** How long a connection may be slow after the start of a view, or after one long gap between messages. */
 const OBSERVATION_MS = 200;
@@ -16,6 +18,7 @@ export class SilenceTimer {
   private replyDeadlineMs: number | undefined;
   private lastMessageMs = 0;
   private slowUntilMs = -Infinity;
+  private lateUntilMs = -Infinity;
   private messageIncomplete = false;
   private loggedIn = false;
 
@@ -24,6 +27,16 @@ export class SilenceTimer {
     this.adjustmentMs = Math.abs(this.adjustmentMs);
     this.lastMessageMs = nowMs;
     this.messageIncomplete = false;
+    this.lateUntilMs = -Infinity;
+  }
+
+  onGatewayLate(nowMs: number): void {
+    this.lateUntilMs = nowMs + LATE_TIMEOUT_MS;
+  }
+
+  /** Returns whether the gateway was late at its latest message. */
+  isGatewayLate(): boolean {
+    return this.lastMessageMs < this.lateUntilMs;
   }
 
   onViewStarted(nowMs: number): void {
@@ -54,7 +67,7 @@ export class SilenceTimer {
       this.replyDeadlineMs !== undefined
         ? Math.max(PROBING_TIMEOUT_MS, this.replyDeadlineMs - this.lastMessageMs)
         : TIMEOUT_MS + this.adjustmentMs;
-    return nowMs - this.lastMessageMs >= Math.max(minTimeoutMs, timeoutMs);
+    return nowMs >= this.lateUntilMs && nowMs - this.lastMessageMs >= Math.max(minTimeoutMs, timeoutMs);
   }
 
   /** Returns whether the connection was slow, or may have been, at its latest message. */

@@ -21,7 +21,7 @@ export class UplinkMonitor {
 
   /** Records a frame, and returns whether to send a probe now. `oldestPendingSequence` is 0 if no input is pending. */
   recordFrame(oldestPendingSequence: number, frameBoundMs: number, roundTripMs: number, nowMs: number): boolean {
-    if (oldestPendingSequence === 0 || oldestPendingSequence !== this.pendingSequence) {
+    if (oldestPendingSequence === 0 || oldestPendingSequence !== this.pendingSequence || this.silence.isGatewayLate()) {
       this.restart();
       this.pendingSequence = oldestPendingSequence;
       this.probeDueMs = nowMs + PROBE_DELAY_MS;

@@ -28,7 +28,10 @@ public interface Connector {
             return false;
         }
 
-        /** Closes the connection, or abandons the attempt. The client ignores later calls to the listener. */
+        /** Reports that the gateway is late, so that missing datagrams are no sign of a failed path for a time. */
+default void onGatewayLate() {}
+
+/** Closes the connection, or abandons the attempt. The client ignores later calls to the listener. */
         void close();
     }
 

@@ -23,6 +23,9 @@ final class DatagramConnection
     private static final long SILENCE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(170);
 
     private static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** After a gateway's report that it is late, the path is not checked for this long. {@link SilenceTimer} waits longer. */
+    private static final long LATE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MIN_PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(16);
@@ -42,7 +45,8 @@ final class DatagramConnection
     private DatagramSockets.@Nullable Socket socket;
     private long activatedNs;
     private long silenceDeadlineNs;
-    private long probeIntervalNs;
+    private long lateUntilNs = Long.MIN_VALUE;
+private long probeIntervalNs;
     private long probeDueNs;
     private long pollDueNs = NEVER;
     private boolean active;
@@ -117,7 +121,12 @@ final class DatagramConnection
     }
 
     @Override
-    public void close() {
+public void onGatewayLate() {
+lateUntilNs = loop.nanoTime() + LATE_TIMEOUT_NS;
+}
+
+@Override
+public void close() {
         closed = true;
         updateSocket();
         webSocket.close();
@@ -277,8 +286,12 @@ final class DatagramConnection
             return;
         }
         long nowNs = loop.nanoTime();
-        if (endpoint.isUdpActive()) {
-            // The awaited datagram may lie unread in the socket.
+        if (endpoint.isUdpActive() && nowNs < lateUntilNs) {
+requestPoll(lateUntilNs);
+return;
+}
+if (endpoint.isUdpActive()) {
+// The awaited datagram may lie unread in the socket.
             long backlogNs = loop.getReadBacklogNs();
             boolean stalled = endpoint.isStalled(STALL_TIMEOUT_NS + backlogNs, nowNs);
             if (stalled || nowNs >= silenceDeadlineNs + backlogNs) {

@@ -75,6 +75,12 @@ final class GatewayLink implements Connector.Listener {
         }
     }
 
+    void onGatewayLate() {
+        if (connection != null) {
+            connection.onGatewayLate();
+        }
+    }
+
     boolean isPongAwaited() {
         return connection != null && connection.isPongAwaited();
     }

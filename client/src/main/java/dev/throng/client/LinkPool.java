@@ -20,13 +20,23 @@ import org.jspecify.annotations.Nullable;
 /** Opens and closes a client's connections: to any gateway while it needs one, and otherwise to two standbys. */
 final class LinkPool {
     private static final int STANDBY_COUNT = 2;
-    private static final int MAX_PARALLEL_ATTEMPTS = 4;
+    private static final int TOLERATED_FAILURE_COUNT = 2;
+private static final int MAX_PARALLEL_ATTEMPTS = 4;
     private static final int FIRST_ROUND_SIZE = 8;
 
     /** Small rounds keep the attempts of a whole crowd cheap while the cluster is down. */
     private static final int LATER_ROUND_SIZE = 3;
 
     private static final long ATTEMPT_STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(150);
+    /**
+     * How long an unanswered attempt delays the next before the first session. A busy gateway's handshakes take longer than {@link
+     * #ATTEMPT_STAGGER_NS}, and each further attempt would slow them. The login is still answered within 1 s if two seeds are silent.
+     */
+    private static final long LOGIN_STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** The same once every seed, or three, have an unanswered attempt. It doubles for each of those after the first. */
+    private static final long REPEAT_STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(700);
+
     private static final long ANSWER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
     /** Below the idle timeouts of common proxies. */
@@ -193,11 +203,12 @@ final class LinkPool {
      * message since {@code suspectedSinceNs} is late and not half-open.
      */
     long connectToAny(@Nullable GatewayLink active, boolean activeStalled, long suspectedSinceNs, long nowNs) {
-        if (nowNs < attemptDueNs) {
-            return attemptDueNs;
+        List<GatewayLink> open = listLinks();
+        long dueNs = Math.max(attemptDueNs, findLoginAttemptDueNs(open));
+        if (nowNs < dueNs) {
+            return dueNs;
         }
         attemptDueNs = nowNs + ATTEMPT_STAGGER_NS;
-        List<GatewayLink> open = listLinks();
         List<GatewayLink> disconnected =
                 open.stream().filter(GatewayLink::isDisconnected).toList();
         if (disconnected.size() >= OUTAGE_GATEWAY_COUNT) {
@@ -282,6 +293,19 @@ final class LinkPool {
 
     void closeLinks() {
         listLinks().forEach(GatewayLink::close);
+    }
+
+    /** Returns until when the unanswered attempts of a login delay the next one. */
+    private long findLoginAttemptDueNs(List<GatewayLink> open) {
+        List<GatewayLink> attempts = open.stream().filter(link -> !link.isWelcomed()).toList();
+        if (!recentAddresses.isEmpty() || attempts.isEmpty()) {
+            return Long.MIN_VALUE;
+        }
+        long addressCount = attempts.stream().map(GatewayLink::getAddress).distinct().count();
+        long staggerNs = addressCount < seedAddresses.size() && attempts.size() <= TOLERATED_FAILURE_COUNT
+                ? LOGIN_STAGGER_NS
+                : REPEAT_STAGGER_NS << (attempts.size() - 1);
+        return attempts.getLast().getAwaitedSinceNs() + staggerNs;
     }
 
     private boolean areAllCandidatesAmong(List<GatewayLink> someLinks) {

@@ -12,6 +12,9 @@ final class SilenceTimer {
     /** Applies once the reply to an uplink probe is overdue: a gateway that gets no TCP acknowledgements soon stops sending. */
     private static final long PROBING_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(75);
 
+    /** Applies after a gateway's report that it is late. If it then fails, the client still resumes within 2 s. */
+    private static final long LATE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
     private static final long LONG_GAP_NS = TIMEOUT_NS / 2;
 
     /** How long a connection may be slow after the start of a view, or after one long gap between messages. */
@@ -22,7 +25,8 @@ final class SilenceTimer {
 
     private long lastMessageNs;
     private long slowUntilNs = Long.MIN_VALUE;
-    private long adjustmentNs;
+    private long lateUntilNs = Long.MIN_VALUE;
+private long adjustmentNs;
     private boolean messageIncomplete;
     private boolean loggedIn;
     private long replyDeadlineNs = GatewayLink.NEVER;
@@ -37,6 +41,15 @@ final class SilenceTimer {
     void onSwitch(long nowNs) {
         restart(nowNs);
         adjustmentNs = Math.abs(adjustmentNs);
+        lateUntilNs = Long.MIN_VALUE;
+    }
+
+    void onGatewayLate(long nowNs) {
+        lateUntilNs = nowNs + LATE_TIMEOUT_NS;
+    }
+
+    boolean isGatewayLate(long nowNs) {
+        return nowNs < lateUntilNs;
     }
 
     void onViewStarted(long nowNs) {
@@ -67,7 +80,7 @@ final class SilenceTimer {
         long timeoutNs = replyDeadlineNs != GatewayLink.NEVER
                 ? Math.max(PROBING_TIMEOUT_NS, replyDeadlineNs - lastMessageNs)
                 : TIMEOUT_NS + adjustmentNs;
-        return lastMessageNs + Math.max(isSlow() || !loggedIn ? SLOW_TIMEOUT_NS : 0, timeoutNs);
+        return Math.max(lateUntilNs, lastMessageNs + Math.max(isSlow() || !loggedIn ? SLOW_TIMEOUT_NS : 0, timeoutNs));
     }
 
     /** Returns whether the connection was slow, or may have been, at its latest message. */

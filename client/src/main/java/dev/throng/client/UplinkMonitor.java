@@ -36,7 +36,7 @@ final class UplinkMonitor {
             boolean udpActive,
             boolean pongAwaited,
             long nowNs) {
-        if (oldestPendingSequence == 0 || oldestPendingSequence != pendingSequence) {
+        if (oldestPendingSequence == 0 || oldestPendingSequence != pendingSequence || silence.isGatewayLate(nowNs)) {
             restart();
             pendingSequence = oldestPendingSequence;
             probeDueNs = nowNs + PROBE_DELAY_NS;

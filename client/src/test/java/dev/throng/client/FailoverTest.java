@@ -1,4 +1,5 @@
 package dev.throng.client;
+import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -61,6 +62,48 @@ class FailoverTest implements ClientListener {
 
         assertThat(List.of(gateways.sockets.size(), gateways.sessionSockets.size()))
                 .containsExactly(socketCount, resumeCount);
+    }
+
+    @Test
+    void staysOnGatewayThatSaysItIsLateUntilItIsSilentFor1500Ms() {
+        startWithStandbys(3);
+        Socket active = gateways.sessionSockets.getFirst();
+        active.uplinkBlocked = true;
+        for (int stallCount = 0; stallCount < 10; stallCount++) {
+            active.deliverMessage(new GatewayMessage.Late());
+            gateways.stallGateway(active.nodeId, 1_200);
+            client.sendInput(STEP);
+            gateways.runFor(1_400);
+        }
+        active.deliverMessage(new GatewayMessage.Late());
+        active.blockTraffic();
+        gateways.runFor(1_490);
+        assertThat(List.of(gateways.sockets.size(), gateways.sessionSockets.size())).containsExactly(3, 1);
+
+        gateways.runFor(50);
+        assertThat(gateways.sessionSockets).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 650, 1", "1, 2000, 2", "6, 350, 1", "6, 2000, 3"})
+    void loginOpensFewConnectionsWhileHandshakesAreSlow(int seedCount, int handshakeMs, int expectedSocketCount) {
+        gateways = new ScriptedGateways(seedCount);
+        gateways.standbyDelayMs = 30_000;
+        gateways.onConnect = socket -> socket.downlinkDelayMs = handshakeMs;
+        startLogin(IntStream.rangeClosed(1, seedCount).mapToObj(String::valueOf).toArray(String[]::new));
+        gateways.runFor(handshakeMs + 10);
+
+        assertThat(gateways.sessionSockets).hasSize(1);
+        assertThat(gateways.sockets).hasSize(expectedSocketCount);
+    }
+
+    @Test
+    void loginPassesTwoSilentSeedsWithinOneSecond() {
+        gateways.onConnect = socket -> socket.downlinkBlocked = gateways.sockets.size() <= 2;
+        startLogin("1", "2", "3");
+        gateways.runFor(900);
+
+        assertThat(gatewayChangeCount).isOne();
     }
 
     /** Each connection costs a late gateway a TLS handshake. See journal/bugs/split-starts-stall.md. */

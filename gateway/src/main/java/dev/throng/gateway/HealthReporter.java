@@ -29,7 +29,8 @@ final class HealthReporter {
     private final ClusterContext cluster;
     private final Map<ClientChannel, Request> requests = new LinkedHashMap<>();
     private boolean inputAcknowledged;
-    private long delayedUntilNs = Long.MIN_VALUE;
+    private long lateUntilNs = Long.MIN_VALUE;
+private long delayedUntilNs = Long.MIN_VALUE;
     private long answerDueNs = Long.MIN_VALUE;
 
     HealthReporter(ClusterContext cluster) {
@@ -38,6 +39,11 @@ final class HealthReporter {
 
     void onInputAcknowledged() {
         inputAcknowledged = true;
+    }
+
+    /** Returns whether the thread has just been late. */
+    boolean isLate(long nowNs) {
+        return nowNs < lateUntilNs;
     }
 
     void onPing(ClientChannel channel, long nowNs) {
@@ -58,7 +64,10 @@ final class HealthReporter {
             cluster.health().confirmConnection(nowNs);
         }
         boolean disconnected = cluster.health().isDisconnected(nowNs);
-        if (disconnected || backlogNs >= LATENESS_THRESHOLD_NS) {
+        if (backlogNs >= LATENESS_THRESHOLD_NS) {
+lateUntilNs = nowNs + ANSWER_DELAY_NS;
+}
+if (disconnected || backlogNs >= LATENESS_THRESHOLD_NS) {
             delayedUntilNs = nowNs + ANSWER_DELAY_NS;
         }
         if (!requests.isEmpty() && nowNs >= answerDueNs) {

@@ -125,7 +125,7 @@ final class Session implements ViewOwner {
                 context.tasks(),
                 new GroupClient());
         placement = new SessionPlacement(context, channel);
-        heartbeat = new SessionHeartbeat(context.cluster().health(), channel, startNs);
+        heartbeat = new SessionHeartbeat(context.cluster().health(), context.health(), channel, startNs);
     }
 
     long getSessionId() {
@@ -431,7 +431,8 @@ final class Session implements ViewOwner {
             frameSent = true;
             channel.postponeSessionCheck(Math.min(settledUntilNs, relay.getNextCheckNs(context.getLatestNs())));
             voice.queueFrames();
-            channel.sendBytes(bytes, offset, length);
+            heartbeat.queueLateness(context.getLatestNs());
+channel.sendBytes(bytes, offset, length);
             groups.onFrameSent();
         }
     }

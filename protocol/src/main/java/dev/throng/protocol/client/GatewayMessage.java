@@ -84,6 +84,11 @@ public sealed interface GatewayMessage {
     /** Removes the client's cursor in a group's stream. {@code gap} is as in {@link GroupPosition}. */
     @Tag(102)
     record GroupEnded(long groupId, boolean gap) implements GatewayMessage {}
+
+    /** The gateway is behind with its work, so its silence or a missing acknowledgement is no sign of a failure for a time. */
+    @Tag(103)
+    record Late() implements GatewayMessage {}
+
     /** Replaces the client's access areas, unless it has those of a later version. */
     @Tag(160)
     record AccessAreas(long settingsVersion, List<AccessArea> areas) implements GatewayMessage {}
