@@ -253,6 +253,7 @@ final class Session implements ViewOwner {
 
         // This also answers a Resume with an empty cursor that is still on its way.
         channel.sendMessage(new GatewayMessage.Attached(sessionEpoch, logout.state()));
+groups.abortStreams(state == State.RESUMING ? groupCursors : List.of(), logout.state().roster());
         closeOffline(true);
     }
 

@@ -1,4 +1,6 @@
 package dev.throng.gateway.group;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.client.GroupCursor;
@@ -45,6 +47,8 @@ public final class SessionGroups {
     private boolean reviewDue;
 
     private boolean finishing;
+/** The groups whose readers {@link #close} has removed. */
+private List<Long> closedGroupIds = List.of();
 
     public SessionGroups(
             long avatarId,
@@ -124,8 +128,24 @@ public final class SessionGroups {
 
     /** The client keeps its cursors for its next resume. */
     public void close() {
-        List.copyOf(readers).forEach(this::removeReader);
+        closedGroupIds = readers.stream().map(reader -> reader.groupId).toList();
+ List.copyOf(readers).forEach(this::removeReader); }
+
+/**
+ * Tells a client whose session ends without a last view frame that it may lack chat of each group that it was reading.
+ *
+ * @param cursors those of a resume that has not been started
+ */
+public void abortStreams(List<GroupCursor> cursors, Roster finalRoster) {
+    Set<Long> groupIds = new LinkedHashSet<>(closedGroupIds);
+    cursors.forEach(cursor -> groupIds.add(cursor.groupId()));
+    readers.forEach(reader -> groupIds.add(reader.groupId));
+    if (finalRoster.groupId() != 0) {
+        groupIds.add(finalRoster.groupId());
     }
+    close();
+    groupIds.forEach(groupId -> client.sendMessage(new GatewayMessage.GroupEnded(groupId, true)));
+}
 
     private void setOwnRoster(Roster roster, boolean gapIfUnread) {
         ownGroupId = roster.groupId();
