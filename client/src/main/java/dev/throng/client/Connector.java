@@ -29,9 +29,9 @@ public interface Connector {
         }
 
         /** Reports that the gateway is late, so that missing datagrams are no sign of a failed path for a time. */
-default void onGatewayLate() {}
+        default void onGatewayLate() {}
 
-/** Closes the connection, or abandons the attempt. The client ignores later calls to the listener. */
+        /** Closes the connection, or abandons the attempt. The client ignores later calls to the listener. */
         void close();
     }
 

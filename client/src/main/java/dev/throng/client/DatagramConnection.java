@@ -46,7 +46,7 @@ final class DatagramConnection
     private long activatedNs;
     private long silenceDeadlineNs;
     private long lateUntilNs = Long.MIN_VALUE;
-private long probeIntervalNs;
+    private long probeIntervalNs;
     private long probeDueNs;
     private long pollDueNs = NEVER;
     private boolean active;
@@ -121,12 +121,12 @@ private long probeIntervalNs;
     }
 
     @Override
-public void onGatewayLate() {
-lateUntilNs = loop.nanoTime() + LATE_TIMEOUT_NS;
-}
+    public void onGatewayLate() {
+        lateUntilNs = loop.nanoTime() + LATE_TIMEOUT_NS;
+    }
 
-@Override
-public void close() {
+    @Override
+    public void close() {
         closed = true;
         updateSocket();
         webSocket.close();
@@ -287,11 +287,11 @@ public void close() {
         }
         long nowNs = loop.nanoTime();
         if (endpoint.isUdpActive() && nowNs < lateUntilNs) {
-requestPoll(lateUntilNs);
-return;
-}
-if (endpoint.isUdpActive()) {
-// The awaited datagram may lie unread in the socket.
+            requestPoll(lateUntilNs);
+            return;
+        }
+        if (endpoint.isUdpActive()) {
+            // The awaited datagram may lie unread in the socket.
             long backlogNs = loop.getReadBacklogNs();
             boolean stalled = endpoint.isStalled(STALL_TIMEOUT_NS + backlogNs, nowNs);
             if (stalled || nowNs >= silenceDeadlineNs + backlogNs) {

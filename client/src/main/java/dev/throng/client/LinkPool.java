@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class LinkPool {
     private static final int STANDBY_COUNT = 2;
     private static final int TOLERATED_FAILURE_COUNT = 2;
-private static final int MAX_PARALLEL_ATTEMPTS = 4;
+    private static final int MAX_PARALLEL_ATTEMPTS = 4;
     private static final int FIRST_ROUND_SIZE = 8;
 
     /** Small rounds keep the attempts of a whole crowd cheap while the cluster is down. */
@@ -297,11 +297,13 @@ private static final int MAX_PARALLEL_ATTEMPTS = 4;
 
     /** Returns until when the unanswered attempts of a login delay the next one. */
     private long findLoginAttemptDueNs(List<GatewayLink> open) {
-        List<GatewayLink> attempts = open.stream().filter(link -> !link.isWelcomed()).toList();
+        List<GatewayLink> attempts =
+                open.stream().filter(link -> !link.isWelcomed()).toList();
         if (!recentAddresses.isEmpty() || attempts.isEmpty()) {
             return Long.MIN_VALUE;
         }
-        long addressCount = attempts.stream().map(GatewayLink::getAddress).distinct().count();
+        long addressCount =
+                attempts.stream().map(GatewayLink::getAddress).distinct().count();
         long staggerNs = addressCount < seedAddresses.size() && attempts.size() <= TOLERATED_FAILURE_COUNT
                 ? LOGIN_STAGGER_NS
                 : REPEAT_STAGGER_NS << (attempts.size() - 1);

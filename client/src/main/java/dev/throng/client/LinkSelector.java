@@ -267,7 +267,8 @@ final class LinkSelector implements GatewayLink.Owner {
             case GatewayMessage.Redirect redirect when link == active -> startMigration(redirect);
             case GatewayMessage.StandbyCandidates candidates
             when link == active -> onStandbyCandidates(link, candidates);
-            case GatewayMessage.Late _ when link == active -> {
+            case GatewayMessage.Late _
+            when link == active -> {
                 silence.onGatewayLate(clock.nanoTime());
                 link.onGatewayLate();
             }

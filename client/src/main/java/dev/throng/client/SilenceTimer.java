@@ -26,7 +26,7 @@ final class SilenceTimer {
     private long lastMessageNs;
     private long slowUntilNs = Long.MIN_VALUE;
     private long lateUntilNs = Long.MIN_VALUE;
-private long adjustmentNs;
+    private long adjustmentNs;
     private boolean messageIncomplete;
     private boolean loggedIn;
     private long replyDeadlineNs = GatewayLink.NEVER;

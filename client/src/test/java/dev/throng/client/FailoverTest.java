@@ -1,5 +1,4 @@
 package dev.throng.client;
-import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.Input;
 import dev.throng.testing.ExpectedFailure;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,7 +78,8 @@ class FailoverTest implements ClientListener {
         active.deliverMessage(new GatewayMessage.Late());
         active.blockTraffic();
         gateways.runFor(1_490);
-        assertThat(List.of(gateways.sockets.size(), gateways.sessionSockets.size())).containsExactly(3, 1);
+        assertThat(List.of(gateways.sockets.size(), gateways.sessionSockets.size()))
+                .containsExactly(3, 1);
 
         gateways.runFor(50);
         assertThat(gateways.sessionSockets).hasSize(2);

@@ -30,7 +30,7 @@ final class HealthReporter {
     private final Map<ClientChannel, Request> requests = new LinkedHashMap<>();
     private boolean inputAcknowledged;
     private long lateUntilNs = Long.MIN_VALUE;
-private long delayedUntilNs = Long.MIN_VALUE;
+    private long delayedUntilNs = Long.MIN_VALUE;
     private long answerDueNs = Long.MIN_VALUE;
 
     HealthReporter(ClusterContext cluster) {
@@ -65,9 +65,9 @@ private long delayedUntilNs = Long.MIN_VALUE;
         }
         boolean disconnected = cluster.health().isDisconnected(nowNs);
         if (backlogNs >= LATENESS_THRESHOLD_NS) {
-lateUntilNs = nowNs + ANSWER_DELAY_NS;
-}
-if (disconnected || backlogNs >= LATENESS_THRESHOLD_NS) {
+            lateUntilNs = nowNs + ANSWER_DELAY_NS;
+        }
+        if (disconnected || backlogNs >= LATENESS_THRESHOLD_NS) {
             delayedUntilNs = nowNs + ANSWER_DELAY_NS;
         }
         if (!requests.isEmpty() && nowNs >= answerDueNs) {

@@ -253,7 +253,9 @@ final class Session implements ViewOwner {
 
         // This also answers a Resume with an empty cursor that is still on its way.
         channel.sendMessage(new GatewayMessage.Attached(sessionEpoch, logout.state()));
-groups.abortStreams(state == State.RESUMING ? groupCursors : List.of(), logout.state().roster());
+        groups.abortStreams(
+                state == State.RESUMING ? groupCursors : List.of(),
+                logout.state().roster());
         closeOffline(true);
     }
 
@@ -433,7 +435,7 @@ groups.abortStreams(state == State.RESUMING ? groupCursors : List.of(), logout.s
             channel.postponeSessionCheck(Math.min(settledUntilNs, relay.getNextCheckNs(context.getLatestNs())));
             voice.queueFrames();
             heartbeat.queueLateness(context.getLatestNs());
-channel.sendBytes(bytes, offset, length);
+            channel.sendBytes(bytes, offset, length);
             groups.onFrameSent();
         }
     }

@@ -1,6 +1,6 @@
 package dev.throng.gateway;
-import dev.throng.protocol.client.GatewayMessage;
 
+import dev.throng.protocol.client.GatewayMessage;
 import java.util.concurrent.TimeUnit;
 
 /** Tells one session's client of each change of the gateway's health, and repeats that while the session has no view frames. It also reports a late thread. */
@@ -16,10 +16,10 @@ final class SessionHeartbeat {
     private final ClusterHealth health;
     private final ClientChannel channel;
     private long dueNs;
-private long latenessDueNs = Long.MIN_VALUE;
+    private long latenessDueNs = Long.MIN_VALUE;
 
     SessionHeartbeat(ClusterHealth health, HealthReporter reporter, ClientChannel channel, long nowNs) {
-this.reporter = reporter;
+        this.reporter = reporter;
         this.health = health;
         this.channel = channel;
         dueNs = nowNs + INTERVAL_NS;
@@ -38,7 +38,7 @@ this.reporter = reporter;
         if ((connected != channel.isReportedConnected() || (!sendsFrames && nowNs >= dueNs)) && channel.isWritable()) {
             dueNs = nowNs + INTERVAL_NS;
             queueLateness(nowNs);
-channel.sendHealth(connected);
+            channel.sendHealth(connected);
         }
     }
 }

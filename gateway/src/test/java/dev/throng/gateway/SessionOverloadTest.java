@@ -70,23 +70,23 @@ class SessionOverloadTest {
     }
 
     @Test
-void gatewayThatHasReportedLatenessKeepsItsSessionsThroughLongerStalls() {
-List<Player> players = loginOnAllGateways();
-List<FakeCluster.Node> lateNodes = List.of(cluster.getNode(5));
+    void gatewayThatHasReportedLatenessKeepsItsSessionsThroughLongerStalls() {
+        List<Player> players = loginOnAllGateways();
+        List<FakeCluster.Node> lateNodes = List.of(cluster.getNode(5));
 
-for (int stallMs : List.of(170, 600, 1000)) {
-stallNodes(lateNodes, stallMs);
-cluster.runFor(100);
-}
-cluster.runFor(5000);
+        for (int stallMs : List.of(170, 600, 1000)) {
+            stallNodes(lateNodes, stallMs);
+            cluster.runFor(100);
+        }
+        cluster.runFor(5000);
 
-assertThat(cluster.getNode(5).gateway.getSessionCount()).isPositive();
-assertThat(cluster.sumCounter("resumes")).isZero();
-Player.assertConverged(cluster, players);
-}
+        assertThat(cluster.getNode(5).gateway.getSessionCount()).isPositive();
+        assertThat(cluster.sumCounter("resumes")).isZero();
+        Player.assertConverged(cluster, players);
+    }
 
-@Test
-void outageOfTheClusterCausesFewConnectionsAndNoResume() {
+    @Test
+    void outageOfTheClusterCausesFewConnectionsAndNoResume() {
         List<Player> players = loginOnAllGateways();
         cluster.nodes.forEach(node -> node.setHealth(Health.PARTITIONED));
         cluster.runFor(4000);

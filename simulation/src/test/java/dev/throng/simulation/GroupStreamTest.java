@@ -152,27 +152,27 @@ class GroupStreamTest {
     }
 
     @Test
-void logoutThatEndsWithResetReportsGap() {
-logInParty(1);
-listener.client.setReading(false);
-sendChat();
-listener.sendAction(new Action.Logout());
-world.runForMs(500);
+    void logoutThatEndsWithResetReportsGap() {
+        logInParty(1);
+        listener.client.setReading(false);
+        sendChat();
+        listener.sendAction(new Action.Logout());
+        world.runForMs(500);
 
-listener.client.reconnect(15_000);
-world.cluster.getNodes().forEach(node -> node.stop(true));
-world.runForMs(1_000);
-world.cluster.getNodes().forEach(SimulatedNode::start);
-listener.client.setReading(true);
-world.runForMs(17_000);
+        listener.client.reconnect(15_000);
+        world.cluster.getNodes().forEach(node -> node.stop(true));
+        world.runForMs(1_000);
+        world.cluster.getNodes().forEach(SimulatedNode::start);
+        listener.client.setReading(true);
+        world.runForMs(17_000);
 
-assertThat(listener.closeReason).isEqualTo(CloseReason.LOGGED_OUT);
-assertThat(listener.listTexts()).isEmpty();
-assertThat(listener.gapCount).isOne();
-}
+        assertThat(listener.closeReason).isEqualTo(CloseReason.LOGGED_OUT);
+        assertThat(listener.listTexts()).isEmpty();
+        assertThat(listener.gapCount).isOne();
+    }
 
-@Test
-void lastChatPrecedesLeaveAndLogoutOfItsSpeaker() {
+    @Test
+    void lastChatPrecedesLeaveAndLogoutOfItsSpeaker() {
         logInParty(1);
         String text = speaker.sendChat();
         speaker.sendAction(new Action.LeaveGroup());

@@ -1,6 +1,4 @@
 package dev.throng.gateway.group;
-import java.util.LinkedHashSet;
-import java.util.Set;
 
 import dev.throng.protocol.client.GatewayMessage;
 import dev.throng.protocol.client.GroupCursor;
@@ -9,7 +7,9 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.GroupUpdate;
 import dev.throng.protocol.node.WorldNotice;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +47,8 @@ public final class SessionGroups {
     private boolean reviewDue;
 
     private boolean finishing;
-/** The groups whose readers {@link #close} has removed. */
-private List<Long> closedGroupIds = List.of();
+    /** The groups whose readers {@link #close} has removed. */
+    private List<Long> closedGroupIds = List.of();
 
     public SessionGroups(
             long avatarId,
@@ -129,23 +129,24 @@ private List<Long> closedGroupIds = List.of();
     /** The client keeps its cursors for its next resume. */
     public void close() {
         closedGroupIds = readers.stream().map(reader -> reader.groupId).toList();
- List.copyOf(readers).forEach(this::removeReader); }
-
-/**
- * Tells a client whose session ends without a last view frame that it may lack chat of each group that it was reading.
- *
- * @param cursors those of a resume that has not been started
- */
-public void abortStreams(List<GroupCursor> cursors, Roster finalRoster) {
-    Set<Long> groupIds = new LinkedHashSet<>(closedGroupIds);
-    cursors.forEach(cursor -> groupIds.add(cursor.groupId()));
-    readers.forEach(reader -> groupIds.add(reader.groupId));
-    if (finalRoster.groupId() != 0) {
-        groupIds.add(finalRoster.groupId());
+        List.copyOf(readers).forEach(this::removeReader);
     }
-    close();
-    groupIds.forEach(groupId -> client.sendMessage(new GatewayMessage.GroupEnded(groupId, true)));
-}
+
+    /**
+     * Tells a client whose session ends without a last view frame that it may lack chat of each group that it was reading.
+     *
+     * @param cursors those of a resume that has not been started
+     */
+    public void abortStreams(List<GroupCursor> cursors, Roster finalRoster) {
+        Set<Long> groupIds = new LinkedHashSet<>(closedGroupIds);
+        cursors.forEach(cursor -> groupIds.add(cursor.groupId()));
+        readers.forEach(reader -> groupIds.add(reader.groupId));
+        if (finalRoster.groupId() != 0) {
+            groupIds.add(finalRoster.groupId());
+        }
+        close();
+        groupIds.forEach(groupId -> client.sendMessage(new GatewayMessage.GroupEnded(groupId, true)));
+    }
 
     private void setOwnRoster(Roster roster, boolean gapIfUnread) {
         ownGroupId = roster.groupId();

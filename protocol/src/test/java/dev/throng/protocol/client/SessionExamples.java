@@ -68,7 +68,7 @@ final class SessionExamples {
             new GatewayMessage.GroupPosition(new GroupCursor(5, 70, 51), true),
             new GatewayMessage.GroupChat(5, 71, 8, 900, "héllo 🎵"),
             new GatewayMessage.GroupEnded(5, false),
- new GatewayMessage.Late(),
+            new GatewayMessage.Late(),
             new GatewayMessage.AccessAreas(
                     3,
                     List.of(new AccessArea(

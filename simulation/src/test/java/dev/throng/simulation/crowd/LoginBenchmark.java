@@ -22,7 +22,8 @@ final class LoginBenchmark {
                                 {"size": 12, "weight": 1.5}, {"size": 25, "weight": 0.4}, {"size": 50, "weight": 0.15}]}
                 """.formatted(avatarCount, durationSeconds);
         var loop = new EventLoop();
-        var crowd = new SyntheticCrowd(loop, Plan.create(Populations.createScenario(1, 2 * durationSeconds, residents)));
+        var crowd =
+                new SyntheticCrowd(loop, Plan.create(Populations.createScenario(1, 2 * durationSeconds, residents)));
         var cluster = new WorldCluster(loop, nodeCount, 8_000, 1, crowd.createStreams(), crowd::onNotice);
         loop.runFor(TimeUnit.SECONDS.toNanos(5));
         crowd.start(cluster);
