@@ -33,8 +33,8 @@ public final class Backup {
     private static final String VERSION_1_COMMENT = "throng-backup 1";
     private static final String VERSION_2_COMMENT_PREFIX = "throng-backup 2 names=";
     /** ZooKeeper's data is republished by the nodes. The others describe processes, not the world. */
-    private static final Pattern OMITTED_NAME =
-            Pattern.compile(DataDirectory.ZOOKEEPER_DIRECTORY + "|disk-copy|pid|.*\\.(lock|log|spare|tmp)");
+    private static final Pattern OMITTED_NAME = Pattern.compile(
+            DataDirectory.ZOOKEEPER_DIRECTORY + "(-unreadable-[0-9]+)?|disk-copy|pid|.*\\.(lock|log|spare|tmp)");
 
     private Backup() {}
 

@@ -1,5 +1,6 @@
 package dev.throng.server.registry;
 
+import dev.throng.server.DurableFiles;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -28,6 +29,7 @@ public final class EmbeddedZooKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
     private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
     private static final int RETAINED_SNAPSHOT_COUNT = 3;
+    private static final int MAX_LOAD_ATTEMPTS = 3;
 
     private final Ensemble ensemble;
     private final int memberId;
@@ -36,6 +38,7 @@ public final class EmbeddedZooKeeper {
     private final InstantSource clock;
     private volatile @Nullable EpochCheckingPeer peer;
     private volatile boolean suspended;
+    private int loadFailureCount;
 
     public EmbeddedZooKeeper(Ensemble ensemble, int memberId, InetAddress bindAddress, Path directory) {
         this(ensemble, memberId, bindAddress, directory, InstantSource.system());
@@ -121,6 +124,7 @@ public final class EmbeddedZooKeeper {
             config.parseProperties(createProperties());
             checkElectionPort();
             main.runFromConfig(config);
+            loadFailureCount = 0;
             EpochCheckingPeer stopped = peer;
             if (stopped != null && stopped.isObsolete()) {
                 LOG.warn("The ZooKeeper member deletes directory={}, since its leader has a lower epoch", directory);
@@ -133,8 +137,7 @@ public final class EmbeddedZooKeeper {
             LOG.error("ZooKeeper member failed", e);
             stopAfterFailure();
             if (e.getCause() instanceof IOException) {
-                // Its database did not load. The other members and the nodes republish all of it.
-                FileUtils.deleteQuietly(directory.toFile());
+                onLoadFailure();
             }
         }
         peer = null;
@@ -148,6 +151,23 @@ public final class EmbeddedZooKeeper {
             socket.bind(new InetSocketAddress(bindAddress, port));
         } catch (IOException e) {
             LOG.error("ZooKeeper member cannot bind electionPort={}, and retries every second: {}", port, e.toString());
+        }
+    }
+
+    /** ZooKeeper reports damage and read errors alike, so the files are kept. The other members and the nodes republish their content. */
+    private void onLoadFailure() {
+        if (++loadFailureCount < MAX_LOAD_ATTEMPTS) {
+            return;
+        }
+        loadFailureCount = 0;
+        Path target = directory.resolveSibling(directory.getFileName() + "-unreadable-" + clock.millis());
+        try {
+            DurableFiles.move(directory, target);
+            LOG.error(
+                    "The ZooKeeper member cannot load its data, and starts empty. The files are now in directory={}",
+                    target);
+        } catch (IOException e) {
+            LOG.error("The ZooKeeper member cannot load or move directory={}: {}", directory, e.toString());
         }
     }
 

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
@@ -27,6 +28,7 @@ import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ExitCode;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.util.ZxidUtils;
@@ -131,6 +133,25 @@ class EmbeddedZooKeeperTest {
         }
         try (CuratorFramework client = connect(1)) {
             assertThat(client.getChildren().forPath("/")).containsOnly("zookeeper");
+        }
+    }
+
+    /** An epoch file without a number causes the same exception as a read error. */
+    @Test
+    void memberSetsUnreadableDataAsideAndRejoins() throws Exception {
+        storeEarlierData(1);
+        Path dataDirectory = Path.of(FileTxnSnapLog.version + FileTxnSnapLog.VERSION);
+        Path snapshot = dataDirectory.resolve(Util.makeSnapshotName(ZxidUtils.makeZxid(1, 2)));
+        byte[] storedBytes = Files.readAllBytes(getDirectory(3).resolve(snapshot));
+        Files.writeString(getDirectory(3).resolve(dataDirectory).resolve(QuorumPeer.CURRENT_EPOCH_FILENAME), "x");
+
+        IntStream.rangeClosed(1, 3).forEach(this::startMember);
+        connect(3).close();
+
+        try (Stream<Path> directories = Files.list(directory)) {
+            assertThat(directories.filter(path -> path.getFileName().toString().contains("-unreadable-")))
+                    .singleElement()
+                    .satisfies(kept -> assertThat(kept.resolve(snapshot)).hasBinaryContent(storedBytes));
         }
     }
 

@@ -6,6 +6,7 @@ import dev.throng.protocol.game.Input;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.InputRecords;
 import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.UnretainedStreams;
@@ -16,13 +17,15 @@ import dev.throng.world.entity.Avatar;
 import dev.throng.world.home.HomeState;
 import dev.throng.world.region.RegionState;
 import dev.throng.world.shard.Entry;
+import dev.throng.world.shard.NodeContext;
 import dev.throng.world.shard.Outbox;
-import dev.throng.world.shard.WorldMetrics;
+import dev.throng.world.shard.WorldTiming;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 
 /** A world with one region, and entries of earlier formats for it. */
 final class TestShards {
@@ -35,8 +38,8 @@ final class TestShards {
 
     static HomeState createHome(Outbox outbox) {
         var environment = new NodeEnvironment(1, () -> 0, new SplittableRandom(1), (_, _, _) -> {});
-var context = new NodeContext(environment, CLUSTER.founders().getFirst(), CLUSTER, WorldTiming.DEFAULT);
-return new HomeState(CLUSTER, outbox, context.getMetrics(), BlobStore.HEAP);
+        var context = new NodeContext(environment, CLUSTER.founders().getFirst(), CLUSTER, WorldTiming.DEFAULT);
+        return new HomeState(CLUSTER, outbox, context.getMetrics(), BlobStore.HEAP);
     }
 
     /** Its rules store each payload as the avatar's state. */
