@@ -42,6 +42,7 @@ class RunCommandTest {
                         .get(report.get("verdict").asText()));
         assertThat(report.get("peakAvatars").asInt()).isEqualTo(20);
         assertThat(report.get("faults")).hasSize(1);
+        assertThat(report.get("maxMirroredAvatars").asInt()).isBetween(1, 20);
         assertThat(report.at("/evidence/itemsAudited").asInt()).isPositive();
         assertThat(List.of(
                         report.at("/violations/P1").asText(),

@@ -1,10 +1,9 @@
 package dev.throng.loadtest.check;
 
 import dev.throng.loadtest.history.HistoryRecord;
+import dev.throng.loadtest.history.HistoryRecord.Activity;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /** What the histories say about one bot's avatar. Times are on the run's axis. */
@@ -22,6 +21,9 @@ final class Avatar {
 
     /** A teleport that moved the avatar, and when its client learnt of it. */
     record Teleport(long timeUs, ActionKey action) {}
+
+    /** The members of a roster, and when the avatar's client got it. */
+    record Listing(long timeUs, List<Long> memberIds) {}
 
     /** One login attempt. */
     static final class Login {
@@ -79,14 +81,18 @@ final class Avatar {
     /** The latest position sample at which the client was up to date, or its login. */
     long currentUs;
 
+    /** Two fields of the last of {@link #routes}, which every position sample of a group needs. */
+    long latestRouteUs = NEVER;
+
+    int latestOwnerNodeId;
     boolean viewAudited = true;
     long groupId;
 
     /** When the client learnt of {@code groupId}. */
     long groupJoinedUs;
 
-    /** By avatar, when its client first saw that one in a roster of {@code groupId}. */
-    final Map<Long, Long> listedSinceUsByMemberId = new HashMap<>(0);
+    /** Each roster of {@code groupId} that listed a further member, in order. */
+    final List<Listing> listings = new ArrayList<>(0);
 
     /** Until when the avatar may be in the world, which can be long after its session. */
     long inWorldUntilUs = Long.MIN_VALUE;
@@ -100,6 +106,27 @@ final class Avatar {
         slowReader = login.slowReader();
     }
 
+    /** Notes when the client was up to date in the second from {@code startUs}. */
+    void learnActivity(Activity activity, long startUs) {
+        for (int slot = 0; slot < Activity.SLOTS_PER_SECOND; slot++) {
+            learnCurrency(startUs + slot * Activity.SLOT_US, (activity.currentSlotMask() >> slot & 1) != 0);
+        }
+        if (activity.currentSlotMask() != 0) {
+            int lastSlot = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(activity.currentSlotMask());
+            long slotUs = startUs + lastSlot * Activity.SLOT_US;
+            // A fenced session that has not learnt of it yet is open too, but only the newest one can be up to date.
+            Login newest = null;
+            for (Login login : logins) {
+                if (login.loggedInUs != NEVER && (newest == null || login.firstVersion > newest.firstVersion)) {
+                    newest = login;
+                }
+            }
+            if (newest != null && newest.loggedInUs <= slotUs && newest.endedUs >= slotUs) {
+                newest.currentUs = slotUs;
+            }
+        }
+    }
+
     /** Notes whether the client was up to date at {@code timeUs}. The end of its session counts as up to date. */
     void learnCurrency(long timeUs, boolean current) {
         boolean stalled = !stalls.isEmpty() && stalls.getLast().endUs() == Interval.OPEN_US;
@@ -111,7 +138,7 @@ final class Avatar {
         } else if (!stalled && timeUs - currentUs >= Excuses.RECOVERY_US && wasOnline(timeUs, timeUs)) {
             stalls.removeIf(stall -> stall.endUs() < timeUs - AvatarRegistry.RETAINED_US);
             // A client counts as up to date while its oldest unacknowledged input is at most one slot old.
-            stalls.add(new Interval(currentUs - HistoryRecord.Activity.SLOT_US, Interval.OPEN_US));
+            stalls.add(new Interval(currentUs - Activity.SLOT_US, Interval.OPEN_US));
         }
     }
 
@@ -131,6 +158,11 @@ final class Avatar {
                 .mapToLong(reset -> Math.max(timeUs, reset.startUs()))
                 .min()
                 .orElse(NEVER);
+    }
+
+    /** Returns whether the client had seen {@code memberId} in a roster of its group by {@code timeUs}. */
+    boolean hadListed(long memberId, long timeUs) {
+        return listings.stream().anyMatch(listing -> listing.timeUs <= timeUs && listing.memberIds.contains(memberId));
     }
 
     boolean wasTeleported(long startUs, long endUs) {
@@ -202,7 +234,7 @@ final class Avatar {
 
     /** Returns the owner that the client knew at {@code timeUs}, or -1. */
     int findOwnerNodeId(long timeUs) {
-        return findRoute(timeUs).ownerNodeId;
+        return timeUs >= latestRouteUs ? latestOwnerNodeId : findRoute(timeUs).ownerNodeId;
     }
 
     /** Returns the region that the client knew at {@code timeUs}, or 0. */

@@ -4,14 +4,13 @@ import dev.throng.client.ClientListener.CloseReason;
 import dev.throng.loadtest.check.Avatar.Login;
 import dev.throng.loadtest.history.HistoryException;
 import dev.throng.loadtest.history.HistoryRecord;
-import dev.throng.loadtest.history.HistoryRecord.Activity;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,14 +37,24 @@ final class AvatarRegistry {
     private final TimeSeries series;
     private final List<Avatar> avatars = new ArrayList<>();
     private final List<Avatar> performers = new ArrayList<>();
-    private final Long2ObjectHashMap<Avatar> avatarsById = new Long2ObjectHashMap<>();
+
+    /** By identifier. A history names them in order, which a hash table would turn into cache misses. */
+    private final @Nullable Avatar[] plannedAvatars;
+
+    private final Long2ObjectHashMap<Avatar> otherAvatars = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Login> logins = new Long2ObjectHashMap<>();
     private final Map<Long, Group> groups = new LinkedHashMap<>();
+
+    /** One instance of each list, since every member of a group records its own copy. */
+    private final Map<List<Long>, List<Long>> memberLists = new HashMap<>();
+
+    private @Nullable List<Group> groupList;
     private int onlineCount;
     private int countedSecond;
     private boolean foreignAvatarSeen;
 
-    AvatarRegistry(TimeSeries series) {
+    AvatarRegistry(TimeSeries series, int plannedAvatarCount) {
+        plannedAvatars = new Avatar[plannedAvatarCount + 1];
         this.series = series;
     }
 
@@ -58,8 +67,11 @@ final class AvatarRegistry {
         return performers;
     }
 
-    Collection<Group> getGroups() {
-        return groups.values();
+    List<Group> listGroups() {
+        if (groupList == null) {
+            groupList = List.copyOf(groups.values());
+        }
+        return groupList;
     }
 
     @Nullable
@@ -70,7 +82,9 @@ final class AvatarRegistry {
     /** Returns the avatar, or null if it is no bot's: a person may play among the bots. */
     @Nullable
     Avatar find(long avatarId) {
-        return avatarsById.get(avatarId);
+        return avatarId >= 0 && avatarId < plannedAvatars.length
+                ? plannedAvatars[(int) avatarId]
+                : otherAvatars.get(avatarId);
     }
 
     /** Returns the avatar of the bot that wrote a record. */
@@ -109,7 +123,6 @@ final class AvatarRegistry {
             series.set(Metric.AVATARS, ++countedSecond, onlineCount);
         }
         switch (entry.record()) {
-            case Activity activity -> onActivity(entry, activity);
             case HistoryRecord.LoginStarted started -> onLoginStarted(entry, started);
             case HistoryRecord.LoggedIn loggedIn -> {
                 Login login = getLogin(entry, loggedIn.sessionId());
@@ -144,7 +157,11 @@ final class AvatarRegistry {
         if (avatar == null) {
             avatar = new Avatar(started, avatars.size(), entry.historyIndex());
             avatars.add(avatar);
-            avatarsById.put(avatar.id, avatar);
+            if (avatar.id >= 0 && avatar.id < plannedAvatars.length) {
+                plannedAvatars[(int) avatar.id] = avatar;
+            } else {
+                otherAvatars.put(avatar.id, avatar);
+            }
             if (avatar.performer) {
                 performers.add(avatar);
             }
@@ -165,28 +182,6 @@ final class AvatarRegistry {
                 boolean loggedOut = ended.reason() == CloseReason.LOGGED_OUT || ended.reason() == CloseReason.EXPIRED;
                 login.avatar.inWorldUntilUs =
                         timeUs + (loggedOut ? 0 : Limits.LOGOUT_TIMEOUT_MS * 1000L) + Run.SECOND_US;
-            }
-        }
-    }
-
-    private void onActivity(Entry entry, Activity activity) {
-        Avatar avatar = get(activity.avatarId());
-        long startUs = entry.toRunTimeUs(activity.second() * Run.SECOND_US);
-        for (int slot = 0; slot < Activity.SLOTS_PER_SECOND; slot++) {
-            avatar.learnCurrency(startUs + slot * Activity.SLOT_US, (activity.currentSlotMask() >> slot & 1) != 0);
-        }
-        if (activity.currentSlotMask() != 0) {
-            int lastSlot = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(activity.currentSlotMask());
-            long currentUs = startUs + lastSlot * Activity.SLOT_US;
-            // A fenced session that has not learnt of it yet is open too, but only the newest one can be up to date.
-            Login newest = null;
-            for (Login login : avatar.logins) {
-                if (login.loggedInUs != Avatar.NEVER && (newest == null || login.firstVersion > newest.firstVersion)) {
-                    newest = login;
-                }
-            }
-            if (newest != null && newest.loggedInUs <= currentUs && newest.endedUs >= currentUs) {
-                newest.currentUs = currentUs;
             }
         }
     }
@@ -227,6 +222,8 @@ final class AvatarRegistry {
         }
         routes.add(new Avatar.Route(
                 timeUs, change.regionId(), change.ownerNodeId(), change.gatewayNodeId(), newConnection));
+        avatar.latestOwnerNodeId = change.ownerNodeId();
+        avatar.latestRouteUs = timeUs;
         while (routes.size() > 1 && routes.get(1).startUs() < timeUs - RETAINED_US) {
             routes.removeFirst();
         }
@@ -234,12 +231,16 @@ final class AvatarRegistry {
 
     private void setGroup(Avatar avatar, Roster roster, long timeUs) {
         if (avatar.groupId != roster.groupId()) {
-            avatar.listedSinceUsByMemberId.clear();
+            avatar.listings.clear();
         }
-        roster.memberIds().forEach(memberId -> avatar.listedSinceUsByMemberId.putIfAbsent(memberId, timeUs));
+        if (!roster.memberIds().stream().allMatch(memberId -> avatar.hadListed(memberId, timeUs))) {
+            avatar.listings.add(
+                    new Avatar.Listing(timeUs, memberLists.computeIfAbsent(roster.memberIds(), ids -> ids)));
+        }
         if (avatar.groupId == roster.groupId()) {
             return;
         }
+        groupList = null;
         Group previous = groups.get(avatar.groupId);
         if (previous != null) {
             previous.members.remove(avatar);

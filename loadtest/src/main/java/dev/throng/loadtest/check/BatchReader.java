@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.concurrent.ForkJoinTask;
 import org.jspecify.annotations.Nullable;
 
-/** Divides a history into batches by time, and can decode the next ones on another thread. */
+/** Divides a history into batches by time, and can decode the next ones on other threads. */
 final class BatchReader implements AutoCloseable {
     private static final long BATCH_US = 50_000;
     private static final int PREFETCH_BATCH_COUNT = 20;
@@ -15,12 +15,10 @@ final class BatchReader implements AutoCloseable {
     private final boolean prefetching;
     private ArrayDeque<List<Entry>> batches = new ArrayDeque<>();
     private @Nullable ForkJoinTask<ArrayDeque<List<Entry>>> prefetch;
-    private @Nullable Entry nextEntry;
 
     BatchReader(MergedHistory history, boolean prefetching) {
         this.history = history;
         this.prefetching = prefetching;
-        nextEntry = history.readEntry();
     }
 
     /** Returns the next batch, which is not empty, or null at the end. */
@@ -42,16 +40,13 @@ final class BatchReader implements AutoCloseable {
 
     private ArrayDeque<List<Entry>> decodeBatches() {
         var decoded = new ArrayDeque<List<Entry>>();
-        Entry entry = nextEntry;
-        while (entry != null && decoded.size() < PREFETCH_BATCH_COUNT) {
-            var batch = new ArrayList<Entry>();
-            long endUs = entry.timeUs() + BATCH_US;
-            for (; entry != null && entry.timeUs() < endUs; entry = history.readEntry()) {
-                batch.add(entry);
+        for (Entry entry : history.readEntries(PREFETCH_BATCH_COUNT * BATCH_US, prefetching)) {
+            if (decoded.isEmpty()
+                    || entry.timeUs() >= decoded.getLast().getFirst().timeUs() + BATCH_US) {
+                decoded.add(new ArrayList<>());
             }
-            decoded.add(batch);
+            decoded.getLast().add(entry);
         }
-        nextEntry = entry;
         return decoded;
     }
 }

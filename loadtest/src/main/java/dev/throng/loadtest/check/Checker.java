@@ -80,7 +80,7 @@ public final class Checker {
             var checker = new Checker(history, parallel);
             try (var batches = new BatchReader(history, parallel)) {
                 for (List<Entry> batch; (batch = batches.readBatch()) != null; ) {
-                    batch.forEach(checker.run::learn);
+                    checker.run.learnBatch(batch);
                     checker.unjudgedEntries.addAll(batch);
                     checker.judgeUntil(batch.getLast().timeUs() - LOOKAHEAD_US);
                 }

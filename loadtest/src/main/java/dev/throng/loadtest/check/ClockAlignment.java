@@ -74,7 +74,6 @@ final class ClockAlignment {
         var keysAndTimes = new LongArrayList();
         boolean hasServerRecords = false;
         try (var reader = new HistoryReader(source)) {
-            reader.skipActivities();
             for (HistoryRecord record; (record = reader.readRecord()) != null; ) {
                 hasServerRecords |= record instanceof HistoryRecord.ServerSample;
                 if (record instanceof HistoryRecord.VersionSeen seen) {

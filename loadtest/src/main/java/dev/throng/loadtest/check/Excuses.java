@@ -91,6 +91,16 @@ final class Excuses {
         return interval.overlapsAny(massFailures.getSuspensions());
     }
 
+    /** Returns false if no failure can have hit or interrupted any avatar during {@code interval}. */
+    boolean isNearFailure(Interval interval) {
+        for (Fault failure : failures) {
+            if (interval.endUs() >= failure.startUs && interval.startUs() <= failure.endUs + SETTLING_US) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean isZoneSettling(Interval interval) {
         for (Fault failure : failures) {
             if (failure.zoneLoss

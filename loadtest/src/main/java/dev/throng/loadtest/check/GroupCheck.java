@@ -63,7 +63,7 @@ final class GroupCheck implements Check {
     /** Returns whether a fault hit the later join of the two, and the anchor's roster still lacked the member at {@code timeUs}. */
     private static boolean isJoinDelayed(Run run, Avatar anchor, Avatar member, long timeUs) {
         long joinedUs = Math.max(anchor.groupJoinedUs, member.groupJoinedUs);
-        return anchor.listedSinceUsByMemberId.getOrDefault(member.id, Avatar.NEVER) > timeUs
+        return !anchor.hadListed(member.id, timeUs)
                 && run.excuses.isGatheringExcused(anchor, member, new Interval(joinedUs, joinedUs + Run.SECOND_US));
     }
 
@@ -78,7 +78,7 @@ final class GroupCheck implements Check {
         while (members.size() < run.avatars.getAll().size()) {
             members.add(new Member());
         }
-        run.forEachConcurrently(List.copyOf(run.avatars.getGroups()), group -> checkGroup(group, snapshot));
+        run.forEachConcurrently(run.avatars.listGroups(), group -> checkGroup(group, snapshot));
     }
 
     private void checkGroup(Group group, Snapshot snapshot) {

@@ -9,6 +9,7 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Measures latency against the goal, voice (P3) and input delay (P5). A wait that a fault hit counts as recovery. */
 final class LatencyCheck implements Check {
@@ -94,12 +95,7 @@ final class LatencyCheck implements Check {
     public void onEntry(Entry entry) {
         switch (entry.record()) {
             case LatencySample sample -> onSample(sample, entry.toRunTimeUs(sample.dueUs()));
-            case Activity activity
-            when activity.maxDelayUs() > 0 ->
-                onInputDelay(
-                        run.avatars.get(activity.avatarId()),
-                        entry.toRunTimeUs(activity.maxDelayDueUs()),
-                        activity.maxDelayUs());
+            case HistoryRecord.ActivityBatch _ -> onActivities(entry);
             case HistoryRecord.VoiceSample sample -> {
                 run.countEvidence("voiceSamples", 1);
                 recordUnlessHit(
@@ -193,9 +189,35 @@ final class LatencyCheck implements Check {
         return subject.performer || pinned || before.countNeighbours(observer, distance) <= ViewCheck.FIRST_TIER_COUNT;
     }
 
+    /** Far from a failure, a timely input only raises its second's maximum, so one of each second suffices. */
+    private void onActivities(Entry entry) {
+        var longestTimelyBySecond = new Int2ObjectHashMap<Activity>();
+        for (Activity activity : entry.activities()) {
+            if (activity.maxDelayUs() == 0) {
+                continue;
+            }
+            Interval wait = getLongestWait(entry, activity);
+            int second = Run.toSecond(wait.startUs());
+            if (activity.maxDelayUs() > MAX_INPUT_DELAY_US
+                    || run.isWarmup(wait.startUs()) != run.isWarmup(wait.endUs())
+                    || run.excuses.isNearFailure(wait)) {
+                onInputDelay(entry, activity);
+            } else if (!(longestTimelyBySecond.get(second) instanceof Activity longest)
+                    || activity.maxDelayUs() > longest.maxDelayUs()) {
+                longestTimelyBySecond.put(second, activity);
+            }
+        }
+        longestTimelyBySecond.values().forEach(activity -> onInputDelay(entry, activity));
+    }
+
+    private static Interval getLongestWait(Entry entry, Activity activity) {
+        return Interval.at(entry.toRunTimeUs(activity.maxDelayDueUs())).extendBy(activity.maxDelayUs());
+    }
+
     /** A bot records only the oldest input of a stall, so its wait also stands for those of the later inputs. */
-    private void onInputDelay(Avatar avatar, long dueUs, long delayUs) {
-        var wholeWait = new Interval(dueUs, dueUs + delayUs);
+    private void onInputDelay(Entry entry, Activity activity) {
+        Avatar avatar = run.avatars.get(activity.avatarId());
+        Interval wholeWait = getLongestWait(entry, activity);
         recovery.recordInputWait(avatar, wholeWait);
         Interval wait = run.excuses.removeInterruptions(wholeWait, avatar, avatar);
         if (wait == null || recovery.tryRecord(avatar, avatar, wait)) {
@@ -215,7 +237,7 @@ final class LatencyCheck implements Check {
                     wait.startUs(),
                     "an input of avatar %d, owned by node %d and hit by no fault, was acknowledged after %d ms; the limit is 500 ms",
                     avatar.id,
-                    avatar.findOwnerNodeId(dueUs),
+                    avatar.findOwnerNodeId(wholeWait.startUs()),
                     wait.getDurationUs() / 1000);
         }
     }

@@ -37,6 +37,16 @@ final class LoadCheck implements Check {
             markedCount += activity.markedCount();
         }
 
+        void add(Totals other) {
+            clientSecondCount += other.clientSecondCount;
+            byteCount += other.byteCount;
+            observationCount += other.observationCount;
+            markedCount += other.markedCount;
+            expectedInputCount += other.expectedInputCount;
+            inputCount += other.inputCount;
+            lateInputCount += other.lateInputCount;
+        }
+
         double getBytesPerClientPerSecond() {
             return Math.rint(byteCount / (double) Math.max(1, clientSecondCount));
         }
@@ -46,13 +56,33 @@ final class LoadCheck implements Check {
         }
     }
 
+    /** The totals of one entry, or of the run. */
+    private static final class Summary {
+        final Totals judged = new Totals();
+        final Totals faultFree = new Totals();
+        final Map<String, Totals> populations = new HashMap<>();
+        final Int2ObjectHashMap<Totals> seconds = new Int2ObjectHashMap<>();
+
+        Totals getPopulation(String name) {
+            return populations.computeIfAbsent(name, _ -> new Totals());
+        }
+
+        Totals getSecond(int second) {
+            return seconds.computeIfAbsent(second, (int _) -> new Totals());
+        }
+
+        synchronized void add(Summary other) {
+            judged.add(other.judged);
+            faultFree.add(other.faultFree);
+            other.populations.forEach((name, totals) -> getPopulation(name).add(totals));
+            other.seconds.forEachInt((second, totals) -> getSecond(second).add(totals));
+        }
+    }
+
     private final Run run;
     private final List<RunPlan> plans;
     private final long startSpreadUs;
-    private final Totals judged = new Totals();
-    private final Totals faultFree = new Totals();
-    private final Map<String, Totals> populations = new HashMap<>();
-    private final Int2ObjectHashMap<Totals> seconds = new Int2ObjectHashMap<>();
+    private final Summary summary = new Summary();
     private int endedHistoryCount;
     private double worstLateFraction;
 
@@ -68,7 +98,7 @@ final class LoadCheck implements Check {
     }
 
     double getStaleFraction() {
-        return faultFree.getStaleFraction();
+        return summary.faultFree.getStaleFraction();
     }
 
     double getWorstLateFraction() {
@@ -76,25 +106,31 @@ final class LoadCheck implements Check {
     }
 
     double getBytesPerClientPerSecond() {
-        return judged.getBytesPerClientPerSecond();
+        return summary.judged.getBytesPerClientPerSecond();
     }
 
     double getBytesPerClientPerSecond(String population) {
-        return populations.getOrDefault(population, new Totals()).getBytesPerClientPerSecond();
+        return summary.getPopulation(population).getBytesPerClientPerSecond();
     }
 
     @Override
-    public void onEntry(Entry entry) {
-        if (entry.record() instanceof Activity activity) {
-            onActivity(activity, entry.toRunTimeUs(activity.second() * Run.SECOND_US));
-        } else if (entry.record() instanceof HistoryRecord.RunEnded) {
-            endedHistoryCount++;
-        }
+    public void onEntries(List<Entry> entries) {
+        endedHistoryCount += (int) entries.stream()
+                .filter(entry -> entry.record() instanceof HistoryRecord.RunEnded)
+                .count();
+        run.forEachConcurrently(
+                entries.stream().filter(entry -> !entry.activities().isEmpty()).toList(), entry -> {
+                    var part = new Summary();
+                    for (Activity activity : entry.activities()) {
+                        addActivity(part, activity, entry.toRunTimeUs(activity.second() * Run.SECOND_US));
+                    }
+                    summary.add(part);
+                });
     }
 
     @Override
     public void finish() {
-        seconds.forEachInt((second, totals) -> {
+        summary.seconds.forEachInt((second, totals) -> {
             run.series.set(Metric.INPUTS, second, (double) totals.inputCount);
             run.series.set(Metric.LATE_INPUTS, second, (double) totals.lateInputCount);
             run.series.set(Metric.BYTES_PER_CLIENT, second, totals.getBytesPerClientPerSecond());
@@ -110,25 +146,25 @@ final class LoadCheck implements Check {
         checkCompleteness();
     }
 
-    private void onActivity(Activity activity, long startUs) {
+    private void addActivity(Summary part, Activity activity, long startUs) {
         Avatar avatar = run.avatars.get(activity.avatarId());
         long middleUs = startUs + Run.SECOND_US / 2;
-        Totals second = seconds.computeIfAbsent(Run.toSecond(middleUs), (int _) -> new Totals());
+        Totals second = part.getSecond(Run.toSecond(middleUs));
         second.add(activity);
         second.inputCount += activity.inputCount();
         second.lateInputCount += activity.lateInputCount();
         if (!run.isJudgedSecond(Run.toSecond(middleUs))) {
             return;
         }
-        judged.add(activity);
-        populations.computeIfAbsent(avatar.population, _ -> new Totals()).add(activity);
+        part.judged.add(activity);
+        part.getPopulation(avatar.population).add(activity);
         var interval = new Interval(startUs - Run.SECOND_US, startUs + Run.SECOND_US);
-        if (!run.excuses.isStaleMarkExcused(avatar, interval)) {
-            faultFree.add(activity);
+        if (activity.observationCount() > 0 && !run.excuses.isStaleMarkExcused(avatar, interval)) {
+            part.faultFree.add(activity);
         }
         if (avatar.wasPlaying(interval.startUs(), interval.endUs() + Run.SECOND_US)) {
-            judged.expectedInputCount += INPUTS_PER_SECOND;
-            judged.inputCount += activity.inputCount();
+            part.judged.expectedInputCount += INPUTS_PER_SECOND;
+            part.judged.inputCount += activity.inputCount();
         }
     }
 
@@ -190,6 +226,7 @@ final class LoadCheck implements Check {
                     "the bots fell behind: they sent %.1f%% of their inputs over 50 ms late in the 10 s from %d s",
                     100 * worstLateFraction, worstSecond);
         }
+        Totals judged = summary.judged;
         if (judged.inputCount < MIN_OFFERED_INPUT_FRACTION * judged.expectedInputCount) {
             run.findings.reportLoadMissed(
                     "the bots sent only %d of %d due inputs", judged.inputCount, judged.expectedInputCount);

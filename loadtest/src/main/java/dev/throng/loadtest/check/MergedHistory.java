@@ -10,7 +10,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.PriorityQueue;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Streams the records of all histories in the order of their aligned times. */
@@ -18,18 +19,20 @@ final class MergedHistory implements AutoCloseable {
     private final List<HistoryReader> readers = new ArrayList<>();
     private final List<HistoryHeader> headers;
     private final long[] offsetsUs;
-    private final PriorityQueue<Entry> nextEntries =
-            new PriorityQueue<>(Comparator.comparingLong(Entry::timeUs).thenComparingInt(Entry::historyIndex));
+
+    /** By history, its next entry, or null at its end. */
+    private final @Nullable Entry[] nextEntries;
 
     MergedHistory(List<? extends HistorySource> unorderedSources) {
         headers = HistoryHeader.readAll(unorderedSources);
         List<HistorySource> sources =
                 headers.stream().map(HistoryHeader::source).toList();
         offsetsUs = ClockAlignment.estimateOffsetsUs(sources);
+        nextEntries = new Entry[sources.size()];
         try {
             for (HistorySource source : sources) {
                 readers.add(new HistoryReader(source));
-                advance(readers.size() - 1);
+                readNextEntry(readers.size() - 1);
             }
         } catch (HistoryException e) {
             close();
@@ -55,13 +58,22 @@ final class MergedHistory implements AutoCloseable {
         return shards.size() > 1 && shards.stream().anyMatch(header -> header.start() == null);
     }
 
-    @Nullable
-    Entry readEntry() {
-        Entry entry = nextEntries.poll();
-        if (entry != null) {
-            advance(entry.historyIndex());
-        }
-        return entry;
+    /** Returns the entries of the {@code durationUs} from the next one on, or none at the end. */
+    List<Entry> readEntries(long durationUs, boolean parallel) {
+        long endUs = durationUs
+                + Arrays.stream(nextEntries)
+                        .filter(Objects::nonNull)
+                        .mapToLong(Entry::timeUs)
+                        .min()
+                        .orElse(0);
+        IntStream indexes = IntStream.range(0, readers.size());
+        var entries = new ArrayList<Entry>();
+        (parallel ? indexes.parallel() : indexes)
+                .mapToObj(index -> readUntil(index, endUs))
+                .toList()
+                .forEach(entries::addAll);
+        entries.sort(Comparator.comparingLong(Entry::timeUs));
+        return entries;
     }
 
     @Override
@@ -69,11 +81,26 @@ final class MergedHistory implements AutoCloseable {
         readers.forEach(HistoryReader::close);
     }
 
-    private void advance(int index) {
+    private List<Entry> readUntil(int index, long endUs) {
+        var entries = new ArrayList<Entry>();
+        for (Entry entry; (entry = nextEntries[index]) != null && entry.timeUs() < endUs; readNextEntry(index)) {
+            entries.add(entry);
+        }
+        return entries;
+    }
+
+    private void readNextEntry(int index) {
         HistoryReader reader = readers.get(index);
         HistoryRecord record = reader.readRecord();
-        if (record != null) {
-            nextEntries.add(new Entry(index, offsetsUs[index], reader.getTimeUs() + offsetsUs[index], record));
-        }
+        nextEntries[index] = record == null
+                ? null
+                : new Entry(
+                        index,
+                        offsetsUs[index],
+                        reader.getTimeUs() + offsetsUs[index],
+                        record,
+                        record instanceof HistoryRecord.ActivityBatch batch
+                                ? reader.decodeActivities(batch)
+                                : List.of());
     }
 }

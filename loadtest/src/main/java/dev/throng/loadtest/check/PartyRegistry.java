@@ -137,7 +137,7 @@ final class PartyRegistry {
     }
 
     private Stream<AvatarRegistry.Group> streamOnlineGroups(long excludedPartyId, Interval interval) {
-        return avatars.getGroups().stream()
+        return avatars.listGroups().stream()
                 .filter(group -> group.members.getFirst().groupId != excludedPartyId
                         && group.members.stream().anyMatch(member -> !isOffline(member.id, interval)));
     }

@@ -4,6 +4,7 @@ import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Rectangle;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.IntIntConsumer;
@@ -22,19 +23,20 @@ final class PointIndex {
     private final int[] xs;
     private final int[] ys;
 
-    /** Indexes the points at the {@code included} indexes of {@code allXs} and {@code allYs}. */
-    PointIndex(int[] allXs, int[] allYs, IntPredicate included) {
-        keys = IntStream.range(0, allXs.length)
+    /** Indexes the points at the {@code included} indexes below {@code count}. */
+    PointIndex(int count, IntUnaryOperator xByIndex, IntUnaryOperator yByIndex, IntPredicate included) {
+        keys = IntStream.range(0, count)
                 .filter(included)
-                .mapToLong(index ->
-                        (long) (allYs[index] / ROW_HEIGHT) << ROW_SHIFT | (long) allXs[index] << X_SHIFT | index)
+                .mapToLong(index -> (long) (yByIndex.applyAsInt(index) / ROW_HEIGHT) << ROW_SHIFT
+                        | (long) xByIndex.applyAsInt(index) << X_SHIFT
+                        | index)
                 .toArray();
         Arrays.sort(keys);
         xs = new int[keys.length];
         ys = new int[keys.length];
         for (int offset = 0; offset < keys.length; offset++) {
-            xs[offset] = allXs[getIndex(offset)];
-            ys[offset] = allYs[getIndex(offset)];
+            xs[offset] = xByIndex.applyAsInt(getIndex(offset));
+            ys[offset] = yByIndex.applyAsInt(getIndex(offset));
         }
     }
 

@@ -10,6 +10,9 @@ import java.util.stream.LongStream;
 final class PositionHistory {
     private static final int RETAINED_SLOTS = 64;
 
+    /** A latency sample, which is the last user of a spatial index, is written about 3 s after its input. */
+    private static final int INDEXED_SLOTS = 20;
+
     private final AvatarRegistry avatars;
     private final Map<Long, Snapshot> snapshots = new ConcurrentHashMap<>();
     private volatile long sealedSlot = -1;
@@ -18,12 +21,18 @@ final class PositionHistory {
         this.avatars = avatars;
     }
 
-    void learn(Entry entry) {
-        if (!(entry.record() instanceof Activity activity)) {
-            return;
-        }
-        Avatar avatar = avatars.get(activity.avatarId());
-        long firstSlot = Snapshot.toSlot(entry.toRunTimeUs(activity.second() * Run.SECOND_US) + Activity.SLOT_US / 2);
+    /** Makes room for every known avatar. Call it before {@link #learnActivity}. */
+    void reserveAvatars() {
+        snapshots.forEach((slot, snapshot) -> {
+            if (slot > sealedSlot) {
+                snapshot.reserveAvatars(avatars.getAll().size());
+            }
+        });
+    }
+
+    /** Stores the positions of the second from {@code startUs}. Calls for different avatars may be concurrent. */
+    void learnActivity(Avatar avatar, Activity activity, long startUs) {
+        long firstSlot = Snapshot.toSlot(startUs + Activity.SLOT_US / 2);
         int x = 0;
         int y = 0;
         for (int index = 0; index < Activity.SLOTS_PER_SECOND; index++) {
@@ -38,6 +47,9 @@ final class PositionHistory {
     /** Returns the snapshot of the next slot to judge, and evicts the oldest. Unlike the getters, it is not thread-safe. */
     Snapshot advanceTo(long slot) {
         snapshots.remove(slot - RETAINED_SLOTS);
+        if (snapshots.get(slot - INDEXED_SLOTS) instanceof Snapshot older) {
+            older.releaseIndex();
+        }
         return getSnapshot(slot);
     }
 
@@ -69,22 +81,17 @@ final class PositionHistory {
         Snapshot snapshot = getOrCreate(slot);
         Snapshot previous = snapshots.get(slot - 1);
         if (previous != null) {
-            for (Avatar avatar : avatars.getAll()) {
-                if (!snapshot.contains(avatar)
-                        && previous.contains(avatar)
-                        && snapshot.getTimeUs() < avatar.inWorldUntilUs) {
-                    snapshot.put(avatar.index, previous.getX(avatar), previous.getY(avatar), false);
-                }
-            }
+            snapshot.reserveAvatars(avatars.getAll().size());
+            snapshot.fillFrom(
+                    previous, index -> snapshot.getTimeUs() < avatars.getAll().get(index).inWorldUntilUs);
         }
     }
 
     private Snapshot getOrCreate(long slot) {
         Snapshot snapshot = snapshots.get(slot);
-        if (snapshot == null) {
-            snapshot = new Snapshot(slot, avatars.getAll().size());
-            snapshots.put(slot, snapshot);
-        }
-        return snapshot;
+        return snapshot != null
+                ? snapshot
+                : snapshots.computeIfAbsent(
+                        slot, _ -> new Snapshot(slot, avatars.getAll().size()));
     }
 }

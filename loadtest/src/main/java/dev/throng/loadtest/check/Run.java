@@ -2,7 +2,9 @@ package dev.throng.loadtest.check;
 
 import dev.throng.loadtest.history.HistoryRecord;
 import dev.throng.loadtest.history.RunPlan;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,9 +22,9 @@ final class Run {
     /** The tick, skew and update rate limits that were missed within the warm-up. They are reported, but are no violations. */
     final Findings warmupMisses = new Findings(new TimeSeries());
 
-    final AvatarRegistry avatars = new AvatarRegistry(series);
+    final AvatarRegistry avatars;
     final GroundObjects objects = new GroundObjects();
-    final PositionHistory positions = new PositionHistory(avatars);
+    final PositionHistory positions;
     final ZoneMap zones = new ZoneMap();
     final Excuses excuses;
     final FaultSchedule faults;
@@ -40,6 +42,8 @@ final class Run {
     Run(RunPlan plan, boolean parallel) {
         this.parallel = parallel;
         this.plan = plan;
+        avatars = new AvatarRegistry(series, plan.avatarCount());
+        positions = new PositionHistory(avatars);
         firstJudgedSecond = (int) Math.ceilDiv(plan.warmupMs(), 1000);
         endSecond = (int) Math.ceilDiv(plan.durationMs(), 1000);
         excuses = new Excuses(plan, avatars, positions, zones, () -> endSecond * SECOND_US);
@@ -50,7 +54,35 @@ final class Run {
         return (int) Math.max(0, timeUs / SECOND_US);
     }
 
-    void learn(Entry entry) {
+    /** Activities are most of a history, and each concerns one avatar, so those of different histories are learnt concurrently. */
+    void learnBatch(List<Entry> entries) {
+        var activityEntries = new TreeMap<Integer, List<Entry>>();
+        for (Entry entry : entries) {
+            learn(entry);
+            if (!entry.activities().isEmpty()) {
+                activityEntries
+                        .computeIfAbsent(entry.historyIndex(), _ -> new ArrayList<>())
+                        .add(entry);
+            }
+        }
+        positions.reserveAvatars();
+        forEachConcurrently(
+                List.copyOf(activityEntries.values()), ofHistory -> ofHistory.forEach(this::learnActivities));
+    }
+
+    private void learnActivities(Entry entry) {
+        for (HistoryRecord.Activity activity : entry.activities()) {
+            Avatar avatar = avatars.get(activity.avatarId());
+            long startUs = entry.toRunTimeUs(activity.second() * SECOND_US);
+            // Two histories have the same avatar if a shard was played twice.
+            synchronized (avatar) {
+                avatar.learnActivity(activity, startUs);
+                positions.learnActivity(avatar, activity, startUs);
+            }
+        }
+    }
+
+    private void learn(Entry entry) {
         if (entry.record() instanceof HistoryRecord.StopScheduled(long endUs) && endUs < plan.durationMs() * 1000) {
             endSecond = Math.min(endSecond, toSecond(entry.toRunTimeUs(endUs)));
             stopped = true;
@@ -60,7 +92,6 @@ final class Run {
         }
         avatars.learn(entry);
         objects.learn(entry);
-        positions.learn(entry);
         faults.learn(entry);
     }
 

@@ -4,27 +4,28 @@ import dev.throng.loadtest.history.HistoryRecord.Activity;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Rectangle;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.agrona.collections.IntIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The horizontal position of every avatar at one time, as its own client knew it. */
 final class Snapshot {
-    private static final byte UNCERTAIN = 1;
-    private static final byte CURRENT = 2;
+    private static final int COORDINATE_BITS = 24;
+    private static final int COORDINATE_MASK = (1 << COORDINATE_BITS) - 1;
+    private static final long PRESENT = 1L << 2 * COORDINATE_BITS;
+    private static final long CURRENT = PRESENT << 1;
 
     final long slot;
-    private int[] xs;
-    private int[] ys;
-    private byte[] states;
+
+    /** By {@link Avatar#index}, from the lowest bit: x, y and the flags. An absent avatar has 0. */
+    private long[] points;
 
     /** Built on first use, when the snapshot is complete. */
-    private volatile @Nullable PointIndex points;
+    private volatile @Nullable PointIndex index;
 
     Snapshot(long slot, int capacity) {
         this.slot = slot;
-        xs = new int[capacity];
-        ys = new int[capacity];
-        states = new byte[capacity];
+        points = new long[capacity];
     }
 
     static long toSlot(long timeUs) {
@@ -43,34 +44,53 @@ final class Snapshot {
         return slot % Activity.SLOTS_PER_SECOND == 0;
     }
 
-    void put(int avatarIndex, int x, int y, boolean current) {
-        if (avatarIndex >= states.length) {
-            xs = Arrays.copyOf(xs, 2 * avatarIndex + 1);
-            ys = Arrays.copyOf(ys, xs.length);
-            states = Arrays.copyOf(states, xs.length);
+    void reserveAvatars(int avatarCount) {
+        if (avatarCount > points.length) {
+            points = Arrays.copyOf(points, avatarCount + avatarCount / 8);
         }
-        if (current || states[avatarIndex] != CURRENT) {
-            xs[avatarIndex] = Math.clamp(x, 0, Limits.WORLD_SIZE);
-            ys[avatarIndex] = Math.clamp(y, 0, Limits.WORLD_SIZE);
-            states[avatarIndex] = current ? CURRENT : UNCERTAIN;
+    }
+
+    void put(int avatarIndex, int x, int y, boolean current) {
+        if (current || (points[avatarIndex] & CURRENT) == 0) {
+            points[avatarIndex] = Math.clamp(x, 0, Limits.WORLD_SIZE)
+                    | (long) Math.clamp(y, 0, Limits.WORLD_SIZE) << COORDINATE_BITS
+                    | PRESENT
+                    | (current ? CURRENT : 0);
+        }
+    }
+
+    /** Adds, at uncertain positions, the avatars that only {@code previous} has and whose index is {@code included}. */
+    void fillFrom(Snapshot previous, IntPredicate included) {
+        for (int avatarIndex = 0; avatarIndex < previous.points.length; avatarIndex++) {
+            if (previous.points[avatarIndex] != 0 && points[avatarIndex] == 0 && included.test(avatarIndex)) {
+                points[avatarIndex] = previous.points[avatarIndex] & ~CURRENT;
+            }
         }
     }
 
     boolean contains(Avatar avatar) {
-        return avatar.index < states.length && states[avatar.index] != 0;
+        return avatar.index < points.length && points[avatar.index] != 0;
     }
 
     /** Returns whether the avatar's client was online and up to date, so that its position is certain. */
     boolean isCurrent(Avatar avatar) {
-        return avatar.index < states.length && states[avatar.index] == CURRENT;
+        return avatar.index < points.length && (points[avatar.index] & CURRENT) != 0;
     }
 
     int getX(Avatar avatar) {
-        return xs[avatar.index];
+        return getX(avatar.index);
     }
 
     int getY(Avatar avatar) {
-        return ys[avatar.index];
+        return getY(avatar.index);
+    }
+
+    private int getX(int avatarIndex) {
+        return (int) points[avatarIndex] & COORDINATE_MASK;
+    }
+
+    private int getY(int avatarIndex) {
+        return (int) (points[avatarIndex] >> COORDINATE_BITS) & COORDINATE_MASK;
     }
 
     double getDistance(Avatar avatar, int x, int y) {
@@ -85,22 +105,22 @@ final class Snapshot {
 
     /** Returns the indexes of the avatars within {@code distance} of {@code center}, its own included. */
     int[] findWithin(Avatar center, double distance) {
-        return getPoints().findWithin(getX(center), getY(center), distance);
+        return getIndex().findWithin(getX(center), getY(center), distance);
     }
 
     /** Returns the number of other avatars within {@code distance} of {@code center}. */
     int countNeighbours(Avatar center, double distance) {
-        return getPoints().countWithin(getX(center), getY(center), distance) - 1;
+        return getIndex().countWithin(getX(center), getY(center), distance) - 1;
     }
 
     /** Returns the distance of the {@code rank}-th nearest other avatar, or {@code maxDistance} if that is less. */
     double findRankDistance(Avatar center, int rank, int maxDistance) {
-        return getPoints().findRankDistance(getX(center), getY(center), rank, maxDistance);
+        return getIndex().findRankDistance(getX(center), getY(center), rank, maxDistance);
     }
 
     /** Passes x and y of each avatar inside {@code bounds}. */
     void forEachInside(Rectangle bounds, IntIntConsumer consumer) {
-        getPoints().forEachInside(bounds, consumer);
+        getIndex().forEachInside(bounds, consumer);
     }
 
     int countInside(Rectangle bounds) {
@@ -109,15 +129,20 @@ final class Snapshot {
         return count[0];
     }
 
-    private PointIndex getPoints() {
-        PointIndex built = points;
-        return built != null ? built : buildPoints();
+    /** Frees the spatial index, which is twice the size of the positions. A later query builds it again. */
+    void releaseIndex() {
+        index = null;
     }
 
-    private synchronized PointIndex buildPoints() {
-        if (points == null) {
-            points = new PointIndex(xs, ys, index -> states[index] != 0);
+    private PointIndex getIndex() {
+        PointIndex built = index;
+        return built != null ? built : buildIndex();
+    }
+
+    private synchronized PointIndex buildIndex() {
+        if (index == null) {
+            index = new PointIndex(points.length, this::getX, this::getY, avatarIndex -> points[avatarIndex] != 0);
         }
-        return points;
+        return index;
     }
 }

@@ -5,12 +5,13 @@ import dev.throng.loadtest.history.HistoryRecord.ActivityBatch;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.MalformedMessageException;
-import java.util.Arrays;
+import java.util.AbstractList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Stores {@link Activity} records by column, each value as its difference from the same avatar's previous record. One
@@ -51,22 +52,38 @@ final class ActivityCodec {
         return new ActivityBatch(columns.stream().map(Deflation::compress).toList());
     }
 
-    void decodeBatch(ActivityBatch batch, Consumer<Activity> consumer) {
+    /** The list holds one array, and creates each element on demand: the checker retains millions of them. */
+    List<Activity> decodeBatch(ActivityBatch batch) {
         if (batch.columns().size() != FIELD_COUNT + 1) {
             throw new MalformedMessageException(
                     "columnCount=%d must be %d".formatted(batch.columns().size(), FIELD_COUNT + 1));
         }
         ByteReader[] columns =
                 batch.columns().stream().map(Deflation::decompress).toArray(ByteReader[]::new);
-        long avatarId = 0;
-        while (columns[FIELD_COUNT].hasRemaining()) {
+        var avatarIds = new LongArrayList();
+        for (long avatarId = 0; columns[FIELD_COUNT].hasRemaining(); ) {
             avatarId += columns[FIELD_COUNT].readVarint();
-            long[] fields = getPreviousFields(avatarId);
+            avatarIds.addLong(avatarId);
+        }
+        var rows = new long[avatarIds.size() * FIELD_COUNT];
+        for (int row = 0; row < avatarIds.size(); row++) {
+            long[] fields = getPreviousFields(avatarIds.getLong(row));
             for (int index = 0; index < FIELD_COUNT; index++) {
                 fields[index] += columns[index].readSigned();
             }
-            consumer.accept(toActivity(avatarId, fields));
+            System.arraycopy(fields, 0, rows, row * FIELD_COUNT, FIELD_COUNT);
         }
+        return new AbstractList<>() {
+            @Override
+            public Activity get(int row) {
+                return toActivity(avatarIds.getLong(row), rows, row * FIELD_COUNT);
+            }
+
+            @Override
+            public int size() {
+                return avatarIds.size();
+            }
+        };
     }
 
     private long[] getPreviousFields(long avatarId) {
@@ -93,22 +110,31 @@ final class ActivityCodec {
         return fields;
     }
 
-    private static Activity toActivity(long avatarId, long[] fields) {
-        var coordinates = new Integer[COORDINATE_COUNT];
-        for (int index = 0; index < COORDINATE_COUNT; index++) {
-            coordinates[index] = (int) fields[index];
-        }
+    private static Activity toActivity(long avatarId, long[] rows, int offset) {
+        List<Integer> coordinates = new AbstractList<>() {
+            @Override
+            public Integer get(int index) {
+                return (int) rows[offset + Objects.checkIndex(index, COORDINATE_COUNT)];
+            }
+
+            @Override
+            public int size() {
+                return COORDINATE_COUNT;
+            }
+        };
         return new Activity(
                 avatarId,
-                (int) fields[SECOND],
-                Arrays.asList(coordinates),
-                (int) fields[SLOT_MASK],
-                (int) fields[INPUTS],
-                (int) fields[LATE_INPUTS],
-                fields[DELAY] * 1000,
-                fields[SECOND] * 1_000_000 + fields[DUE_TICK] * Session.TICK_US + fields[DUE_PHASE],
-                (int) fields[OBSERVATIONS],
-                (int) fields[MARKED],
-                fields[BYTES] * Activity.BYTE_COUNT_UNIT);
+                (int) rows[offset + SECOND],
+                coordinates,
+                (int) rows[offset + SLOT_MASK],
+                (int) rows[offset + INPUTS],
+                (int) rows[offset + LATE_INPUTS],
+                rows[offset + DELAY] * 1000,
+                rows[offset + SECOND] * 1_000_000
+                        + rows[offset + DUE_TICK] * Session.TICK_US
+                        + rows[offset + DUE_PHASE],
+                (int) rows[offset + OBSERVATIONS],
+                (int) rows[offset + MARKED],
+                rows[offset + BYTES] * Activity.BYTE_COUNT_UNIT);
     }
 }

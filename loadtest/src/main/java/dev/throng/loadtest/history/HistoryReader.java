@@ -5,7 +5,6 @@ import dev.throng.protocol.codec.MalformedMessageException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +14,7 @@ public final class HistoryReader implements AutoCloseable {
     private final String name;
     private final InputStream input;
     private final ActivityCodec activityCodec = new ActivityCodec();
-    private final ArrayDeque<HistoryRecord> batchedRecords = new ArrayDeque<>();
     private ByteReader block = new ByteReader(new byte[0]);
-    private boolean decodingActivities = true;
     private boolean headerRead;
     private int blockCount;
     private long timeUs;
@@ -31,39 +28,43 @@ public final class HistoryReader implements AutoCloseable {
         }
     }
 
-    /** Returns activities as their undecoded batches from now on, which is several times faster. */
-    public void skipActivities() {
-        decodingActivities = false;
-    }
-
     /** Returns the next record, or null at the end. */
     public @Nullable HistoryRecord readRecord() {
         try {
             if (!headerRead) {
                 readHeader();
             }
-            while (batchedRecords.isEmpty()) {
-                if (!block.hasRemaining() && !readBlock()) {
+            while (!block.hasRemaining()) {
+                if (!readBlock()) {
                     return null;
                 }
-                timeUs += block.readSigned();
-                switch (HistoryRecord.CODEC.read(block)) {
-                    case HistoryRecord.ActivityBatch batch
-                    when decodingActivities -> activityCodec.decodeBatch(batch, batchedRecords::add);
-                    case HistoryRecord.ViewSample sample ->
-                        batchedRecords.add(sample.mapIds(HistoryReader::sumDifferences));
-                    case HistoryRecord record -> batchedRecords.add(record);
-                }
             }
-            return batchedRecords.remove();
+            timeUs += block.readSigned();
+            HistoryRecord record = HistoryRecord.CODEC.read(block);
+            return record instanceof HistoryRecord.ViewSample sample
+                    ? sample.mapIds(HistoryReader::sumDifferences)
+                    : record;
         } catch (IOException | MalformedMessageException e) {
-            throw new HistoryException("cannot read history=%s at block=%d".formatted(name, blockCount), e);
+            throw createReadError(e);
+        }
+    }
+
+    /** Each batch depends on the previous ones, so decode all of this history's, in order, or none. */
+    public List<HistoryRecord.Activity> decodeActivities(HistoryRecord.ActivityBatch batch) {
+        try {
+            return activityCodec.decodeBatch(batch);
+        } catch (MalformedMessageException e) {
+            throw createReadError(e);
         }
     }
 
     /** Returns the time of the record that was last read. */
     public long getTimeUs() {
         return timeUs;
+    }
+
+    private HistoryException createReadError(Exception cause) {
+        return new HistoryException("cannot read history=%s at block=%d".formatted(name, blockCount), cause);
     }
 
     private static List<Long> sumDifferences(List<Long> differences) {

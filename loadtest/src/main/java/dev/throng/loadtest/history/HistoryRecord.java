@@ -245,7 +245,7 @@ public sealed interface HistoryRecord {
     record VersionBatch(byte[] entityIds, byte[] versions, byte[] ownerNodeIds, byte[] digests)
             implements HistoryRecord {}
 
-    /** {@link Activity} records as they are stored; {@link HistoryReader} returns them one by one. */
+    /** {@link Activity} records as they are stored; see {@link HistoryReader#decodeActivities}. */
     @Tag(25)
     record ActivityBatch(List<byte[]> columns) implements HistoryRecord {}
 

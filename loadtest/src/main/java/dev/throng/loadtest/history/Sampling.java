@@ -37,6 +37,7 @@ record Sampling(
     private static final long MAX_VIEW_INTERVAL_US = 40_000_000;
     private static final int MAX_VIEW_SLICE_COUNT = 16;
     private static final int WHOLE_VIEWS_PER_CROWD_SAMPLE = 10;
+    private static final int AVATARS_WITH_SAMPLED_VOICE = 10_000;
     private static final int AVATARS_WITH_SAMPLED_ARRIVALS = 300;
 
     static Sampling create(int avatarCount) {
@@ -73,7 +74,7 @@ record Sampling(
                         viewIntervalUs,
                         viewMask,
                         crowdInterval,
-                        20,
+                        20 * Math.max(1, avatarCount / AVATARS_WITH_SAMPLED_VOICE),
                         arrivalInterval);
     }
 

@@ -23,7 +23,7 @@ final class VoiceAudit {
     /** Returns a frame that holds the speaker and the frame's index. */
     byte[] createFrame(long nowUs) {
         long frameIndex = frameCount++;
-        if (isSampled(frameIndex)) {
+        if (isSampled(session.avatarId, frameIndex)) {
             var probe = new Probe(session, frameIndex, nowUs);
             for (long memberId : session.roster.memberIds()) {
                 Session listener = session.history.findSession(memberId);
@@ -46,7 +46,7 @@ final class VoiceAudit {
             return;
         }
         long frameIndex = content.getLong();
-        if (isSampled(frameIndex)) {
+        if (isSampled(speakerId, frameIndex)) {
             for (Iterator<Probe> probes = session.voiceProbes.iterator(); probes.hasNext(); ) {
                 Probe probe = probes.next();
                 if (probe.speaker.avatarId == speakerId && probe.frameIndex == frameIndex) {
@@ -65,8 +65,8 @@ final class VoiceAudit {
         }
     }
 
-    private boolean isSampled(long frameIndex) {
-        return frameIndex % session.history.sampling.voiceFrameInterval() == 0;
+    private boolean isSampled(long speakerId, long frameIndex) {
+        return (speakerId + frameIndex) % session.history.sampling.voiceFrameInterval() == 0;
     }
 
     private void recordSample(Probe probe, long nowUs) {

@@ -16,7 +16,7 @@ import java.util.concurrent.Executors;
 
 /** Records each server's status once a second. Each has its own thread, so a paused one delays no other. */
 final class StatusSampler implements AutoCloseable {
-    private static final String MIRRORED_AVATARS = "mirroredAvatars";
+    private static final String MIRRORED_AVATARS = "gateway.mirroredAvatars";
     private static final String BYTES_ACROSS_ZONES = "peerBytesSentAcrossZones";
 
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();

@@ -19,7 +19,7 @@ class PointIndexTest {
             int[] xs = random.ints(400, origin, origin + size).toArray();
             int[] ys = random.ints(400, origin, origin + size).toArray();
             IntPredicate included = index -> index % 7 != 1;
-            var points = new PointIndex(xs, ys, included);
+            var points = new PointIndex(xs.length, offset -> xs[offset], offset -> ys[offset], included);
             double[] distances = IntStream.range(0, xs.length)
                     .mapToDouble(index -> Math.sqrt(Math.pow(xs[index] - xs[0], 2) + Math.pow(ys[index] - ys[0], 2)))
                     .toArray();

@@ -40,8 +40,10 @@ class BlockEncoderTest {
         writer.close();
 
         try (var reader = new HistoryReader(history)) {
-            while (reader.readRecord() instanceof Activity activity) {
-                assertThat(reader.getTimeUs() - writtenUs.remove(activity)).isBetween(0L, 999_999L);
+            while (reader.readRecord() instanceof HistoryRecord.ActivityBatch batch) {
+                for (Activity activity : reader.decodeActivities(batch)) {
+                    assertThat(reader.getTimeUs() - writtenUs.remove(activity)).isBetween(0L, 999_999L);
+                }
             }
         }
         assertThat(writtenUs).isEmpty();

@@ -27,10 +27,18 @@ import org.agrona.collections.Hashing;
  */
 public final class LargeHistoryGenerator {
     private static final int BOTS_PER_PROCESS = 4_000;
-    private static final int GROUP_SIZE = 6;
+    private static final int GROUP_SIZE = 12;
     private static final int SPACING = 120;
-    private static final int OBSERVING_PROCESS_COUNT = 12;
+    private static final int OBSERVING_PROCESS_COUNT = 3;
     private static final int PUSHES_PER_MINUTE = 5;
+
+    private static final List<Offset> NEAREST_OFFSETS = IntStream.rangeClosed(-36, 36)
+            .boxed()
+            .flatMap(row -> IntStream.rangeClosed(-36, 36).mapToObj(column -> new Offset(row, column)))
+            .sorted(Comparator.comparingDouble(offset -> Math.hypot(offset.row, offset.column)))
+            .toList();
+
+    private record Offset(int row, int column) {}
 
     private final RunPlan plan;
     private final int columnCount;
@@ -74,7 +82,12 @@ public final class LargeHistoryGenerator {
     private void writeHistory() {
         writer.append(new HistoryRecord.RunStarted(plan));
         writer.flush();
-        for (long id : avatarIds) {
+        // As in a real run, the order of the logins is unrelated to the identifiers.
+        for (long id : LongStream.of(avatarIds)
+                .boxed()
+                .sorted(Comparator.comparingInt(id -> Hashing.hash(getRoster(id).groupId())))
+                .toList()) {
+            timeUs.incrementAndGet();
             writer.append(
                     new HistoryRecord.LoginStarted((int) id, new Identity(id, false, getRoster(id)), "fans", false, 0));
             writer.append(new HistoryRecord.LoggedIn(
@@ -93,7 +106,7 @@ public final class LargeHistoryGenerator {
             writer.append(new HistoryRecord.RouteChanged(id, 1, 1, 1, -1));
         }
         for (int second = 0; second < plan.durationMs() / 1000; second++) {
-            timeUs.set(second * 1_000_000L);
+            timeUs.set(second * 1_000_000L + BOTS_PER_PROCESS + GROUP_SIZE);
             writeSamples(second);
             writeVersions(second);
             timeUs.set(second * 1_000_000L + 800_000);
@@ -120,12 +133,13 @@ public final class LargeHistoryGenerator {
     }
 
     private void writeSamples(int second) {
+        Sampling sampling = Sampling.create(plan.avatarCount());
         for (int count = 0; count < 5_000 / plan.shardCount(); count++) {
             long id = drawAvatarId();
             writer.append(new HistoryRecord.LatencySample(
                     id, getRoster(id).groupId(), timeUs.get(), 60_000, 0, 1, false, false, false));
         }
-        for (int count = 0; count < avatarIds.length * 0.4; count++) {
+        for (int count = 0; count < avatarIds.length * 8.0 / sampling.voiceFrameInterval(); count++) {
             long id = drawAvatarId();
             writer.append(new HistoryRecord.VoiceSample(id, getRoster(id).groupId(), 20));
         }
@@ -138,9 +152,8 @@ public final class LargeHistoryGenerator {
                     new HistoryRecord.OwnEvent(push.targetId(), sequence, new EntityEvent.Pushed(id, sequence, 0, 0)));
             writer.append(new HistoryRecord.ActionAnswered(id, sequence, push, ActionStatus.OK));
         }
-        Sampling sampling = Sampling.create(plan.avatarCount());
         for (int index = plan.shardIndex();
-                index < plan.avatarCount() * 1e6 / sampling.viewIntervalUs();
+                index < plan.avatarCount() * 1e6 / sampling.auditedGroupInterval() / sampling.viewIntervalUs();
                 index += plan.shardCount()) {
             long id = drawAvatarId();
             List<Long> nearestIds = listNearestIds(id);
@@ -171,13 +184,11 @@ public final class LargeHistoryGenerator {
     }
 
     private List<Long> listNearestIds(long observerId) {
-        return IntStream.rangeClosed(-36, 36)
-                .boxed()
-                .flatMap(row -> LongStream.rangeClosed(-36, 36)
-                        .mapToObj(column -> observerId + (long) row * columnCount + column))
+        long observerColumn = observerId % columnCount;
+        return NEAREST_OFFSETS.stream()
+                .filter(offset -> observerColumn + offset.column >= 0 && observerColumn + offset.column < columnCount)
+                .map(offset -> observerId + (long) offset.row * columnCount + offset.column)
                 .filter(id -> id >= 1 && id <= plan.avatarCount())
-                .sorted(Comparator.comparingDouble(
-                        id -> Math.hypot(getX(id) - getX(observerId), getY(id) - getY(observerId))))
                 .limit(1_001)
                 .toList();
     }
