@@ -15,12 +15,23 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The placement of leaves and regions in small clusters. It depends on timing, so each test tries several seeds. */
 class PlacementTest {
     private static final int CAPACITY = 50;
     private static final String IDLE = step(0, "idle", "");
+
+    @ParameterizedTest
+    @CsvSource({"16, 1, 1", "120, 2, 3", "600, 2, 3"})
+    void crowdThatManyGatewaysSubscribeToTakesMoreNodes(int subscriberCount, long minNodeCount, long maxNodeCount) {
+        String dancers = createSoloPopulation("dancers", 120, rectangle(9_000, 10_000, 100, 100), 4, IDLE);
+        var run = new CrowdRun(createScenario(1, 30, dancers), 6, 200);
+        run.cluster.subscriberCount = subscriberCount;
+
+        assertThat(run.runUntil(30).countBusyNodes()).isBetween(minNodeCount, maxNodeCount);
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})

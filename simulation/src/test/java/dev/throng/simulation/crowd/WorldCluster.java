@@ -32,6 +32,7 @@ import dev.throng.world.shard.VersionedRules;
 import dev.throng.world.shard.WorldMessage;
 import dev.throng.world.shard.WorldTiming;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -216,7 +217,13 @@ final class WorldCluster {
         private final class TickObserver implements RegionStreams {
             @Override
             public RegionStreams.Stream openStream(int regionId, Collection<? extends PublishedEntity> entities) {
-                return streams.openStream(regionId, entities);
+                RegionStreams.Stream stream = streams.openStream(regionId, entities);
+                return (RegionStreams.Stream) Proxy.newProxyInstance(
+                        getClass().getClassLoader(),
+                        new Class<?>[] {RegionStreams.Stream.class},
+                        (_, method, arguments) -> method.getName().equals("countSubscribers")
+                                ? subscriberCount
+                                : method.invoke(stream, arguments));
             }
 
             @Override
@@ -316,6 +323,10 @@ final class WorldCluster {
     private final SplittableRandom random;
     private final int nodeCapacity;
     private final RegionStreams streams;
+
+    /** The gateways that subscribe to every position. */
+    int subscriberCount;
+
     private final Consumer<WorldNotice> noticeListener;
     private final List<Node> nodes = new ArrayList<>();
     private final Map<String, Long> stoppedCounters = new TreeMap<>();

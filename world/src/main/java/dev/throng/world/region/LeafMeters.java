@@ -20,10 +20,19 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Measures the demand in each leaf of one region: its avatars, weighted by their actions, and the requests for reservations. */
+/** Measures the demand in each leaf of one region: its avatars, weighted by their actions and subscribers, and the requests for reservations. */
 final class LeafMeters {
     /** This many actions a second cost as much as one more avatar. */
     private static final float ACTIONS_PER_AVATAR_LOAD = 3;
+
+    /** An avatar's load includes its updates to this many gateways. */
+    private static final int INCLUDED_SUBSCRIBER_COUNT = 16;
+
+    /** Gathering, encrypting and sending its updates to this many more costs as much as one more avatar. */
+    private static final float SUBSCRIBERS_PER_AVATAR_LOAD = 80;
+
+    /** Bounds the nodes that one crowd takes, since each of them adds a message a tick to every gateway. */
+    private static final int MAX_WEIGHTED_SUBSCRIBER_COUNT = 100;
 
     /** The samples for which a new leaf keeps its source's demand, while its avatars ask for reservations. */
     private static final int ARRIVAL_SAMPLE_COUNT = 4;
@@ -160,7 +169,7 @@ final class LeafMeters {
                     meter.addPoint(
                             anchor.x(),
                             anchor.y(),
-                            1 + Math.max(0, avatar.getActionRate() - 1) / ACTIONS_PER_AVATAR_LOAD);
+                            computeWeight(avatar.getActionRate(), state.countSubscribers(anchor.x(), anchor.y())));
                 }
             }
         }
@@ -175,6 +184,13 @@ final class LeafMeters {
             addApproachingAvatars(flow);
         }
         meters.forEach(this::finishSample);
+    }
+
+    private static float computeWeight(float actionRate, int subscriberCount) {
+        return 1
+                + Math.max(0, actionRate - 1) / ACTIONS_PER_AVATAR_LOAD
+                + Math.clamp(subscriberCount - INCLUDED_SUBSCRIBER_COUNT, 0, MAX_WEIGHTED_SUBSCRIBER_COUNT)
+                        / SUBSCRIBERS_PER_AVATAR_LOAD;
     }
 
     /** The region's own avatars enter a dormant leaf without a reservation, so it must return before they reach it. */

@@ -193,6 +193,11 @@ public final class RegionState implements ShardState {
         return hints;
     }
 
+    /** Returns the gateways that receive the position from this leader. It is no replicated state. */
+    int countSubscribers(int x, int y) {
+        return stream.countSubscribers(x, y);
+    }
+
     Territory getTerritory() {
         return territory;
     }
