@@ -14,6 +14,7 @@ export class LabelLayer {
   constructor(
     private readonly stage: Stage,
     container: HTMLElement,
+    private readonly isSpeaking: (avatarId: number) => boolean,
   ) {
     container.replaceChildren(...this.labels);
   }
@@ -44,6 +45,7 @@ export class LabelLayer {
     const speech = this.speeches.get(entity);
     if (entity.stale) return ["warning", "stale"];
     if (speech && nowMs < speech.endMs) return ["speech", speech.text];
+    if (this.isSpeaking(entity.id)) return ["speech", `#${entity.id} is talking`];
     if (entity === ownAvatar) return ["", "you"];
     if (entity.groupId !== 0 && entity.groupId === ownAvatar.groupId) return ["healthy", `#${entity.id}`];
     if (entity.id === targetId) return ["warning", entity.itemId === 0 ? `#${entity.id}` : `item ${entity.itemId}`];

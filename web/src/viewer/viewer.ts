@@ -6,6 +6,7 @@ import { AreaNotices } from "./area-notices.js";
 import { ChatPanel } from "./chat-panel.js";
 import { CrowdLayer } from "./crowd-layer.js";
 import { EntityLayer } from "./entity-layer.js";
+import { GroupVoice } from "./group-voice.js";
 import { bindKeyboardFocus } from "./keyboard-focus.js";
 import { LabelLayer } from "./label-layer.js";
 import { findCrowdPosition, type MapSource } from "./map-source.js";
@@ -34,6 +35,7 @@ export class Viewer {
   private readonly areaNotices = new AreaNotices();
   private readonly player: Player;
   private readonly panel: SocialPanel;
+  private readonly voice: GroupVoice;
   private overlayVisible = false;
   private regions: MapRegion[] = [];
 
@@ -47,7 +49,8 @@ export class Viewer {
     this.crowdLayer = new CrowdLayer(stage);
     this.regionLayer = new RegionLayer(stage);
     this.areaLayer = new AreaLayer(stage);
-    this.labelLayer = new LabelLayer(stage, getElement("labels"));
+    this.voice = new GroupVoice(client);
+    this.labelLayer = new LabelLayer(stage, getElement("labels"), (avatarId) => this.voice.isSpeaking(avatarId));
     this.player = new Player(client, () => this.stage.yaw);
     this.panel = new SocialPanel(client, this.player);
     new ChatPanel(client, this.player);
@@ -92,6 +95,7 @@ export class Viewer {
       (button) => (button.ariaPressed = String((this.overlayVisible = !this.overlayVisible))),
     );
     bindButton("cheer", "KeyE", () => this.player.performAction({ type: "Emote", emoteId: CHEER_EMOTE_ID }));
+    bindButton("talk", "KeyV", () => this.voice.toggleMicrophone());
     bindButton("teleport", "KeyT", () => this.teleportToCrowd());
     bindKeyboardFocus(getElement("chat-text"));
     let pressX = 0;

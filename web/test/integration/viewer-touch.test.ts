@@ -147,7 +147,7 @@ test("a player on a phone plays by touch, and is told what goes wrong", async (c
 
   await context.test("a teleport needs no map server, and names the member that stays", async () => {
     await page.route("**/api/map", (route) => route.abort());
-    await tapButton("Teleport to crowd");
+    await tapButton("Teleport");
     await waitForLog("#3 stayed behind");
     await page.unroute("**/api/map");
     const destination = { x: 500_000, y: 500_000, z: 0 };

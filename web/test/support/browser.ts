@@ -3,8 +3,11 @@ import { delimiter, join } from "node:path";
 import { type Browser, chromium, type Page } from "playwright-core";
 import { HANG_TIMEOUT_MS } from "./wait.js";
 
-export function launchBrowser(): Promise<Browser> {
-  return chromium.launch({ executablePath: findChromium(), args: ["--enable-unsafe-swiftshader", "--disable-quic"] });
+export function launchBrowser(...options: string[]): Promise<Browser> {
+  return chromium.launch({
+    executablePath: findChromium(),
+    args: ["--enable-unsafe-swiftshader", "--disable-quic", ...options],
+  });
 }
 
 /** Starts a browser with Chromium's throttling of hidden pages, which Playwright disables by default. */
