@@ -1,8 +1,10 @@
 import dev.throng.gateway.stream.StreamPublisher;
+import dev.throng.protocol.access.AccessArea;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.*;
 import dev.throng.protocol.node.*;
-import dev.throng.rules.GameRules;
+import dev.throng.protocol.settings.*;
+
 import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.region.RegionState;
@@ -11,7 +13,8 @@ import java.lang.management.ManagementFactory;
 import java.util.*;
 import java.util.stream.*;
 
-/** Applies the ticks of five regions of 4,800 dancers in turn, and prints the thread's CPU time per avatar and replica. */
+/** Applies the ticks of five regions of 4,800 dancers in turn, and prints the thread's CPU time per avatar and replica.
+ * The optional argument is a number of access areas: a floor around the dancers, then walls every 20 m. */
 public final class ApplyBenchmark {
     private static final int REGION_COUNT = 5;
     private static final int AVATAR_COUNT = 4_800;
@@ -24,7 +27,8 @@ public final class ApplyBenchmark {
         List<Long> avatarIds = LongStream.rangeClosed(1, AVATAR_COUNT).map(index -> 5 * index).boxed().collect(Collectors.toList());
         List<RegionState> regions = new ArrayList<>();
         for (int index = 0; index < REGION_COUNT; index++) {
-            var region = new RegionState(new InitialLayout(cluster), new Outbox(65 + 64 * index, cluster), streams, GameRules.NONE);
+            var region = new RegionState(new InitialLayout(cluster), new Outbox(65 + 64 * index, cluster), streams);
+            region.setSettings(createSettings(arguments.length == 0 ? 0 : Integer.parseInt(arguments[0])));
             for (long avatarId : avatarIds) {
                 Avatar avatar = Avatar.create(avatarId, new byte[0]);
                 avatar.spawn(new Position(100_000, 100_000, 0));
@@ -50,7 +54,7 @@ public final class ApplyBenchmark {
                         records.clear();
                     }
                 }
-                var entry = new Entry(Entry.FORMAT_VERSION, 0, 1, 50, 0, List.of(), List.of(), List.of(), batches);
+                var entry = new Entry(0, 1, 50, 0, List.of(), List.of(), List.of(), batches);
                 cpuTimeNs -= ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
                 regions.forEach(region -> region.finishEntry(entry));
                 cpuTimeNs += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
@@ -58,5 +62,16 @@ public final class ApplyBenchmark {
             System.out.print(cpuTimeNs / TICKS_PER_ROUND / REGION_COUNT / AVATAR_COUNT + " ");
         }
         System.out.println("ns");
+    }
+
+    private static VersionedSettings createSettings(int areaCount) {
+        List<AccessArea> areas = IntStream.range(0, areaCount).mapToObj(index -> {
+            int x = 85_000 + index % 16 * 2_000;
+            int y = 85_000 + index / 16 * 2_000;
+            return index == 0
+                    ? new AccessArea("floor", x, y, x + 30_000, y + 30_000, false, List.of(), List.of(), List.of(), 0, 0)
+                    : new AccessArea("wall", x, y, x + 500, y + 20, true, List.of(), List.of(), List.of(), 0, 0);
+        }).toList();
+        return VersionedSettings.INITIAL.createSuccessor(1, Settings.DEFAULT.withAccessAreas(areas));
     }
 }
