@@ -11,6 +11,8 @@ export interface NodeDescriptor {
   nodeId: number;
   bootNonce: number | string;
   failureDomain: string;
+  /** Empty without zones. */
+  zone: string;
   /** Empty for a node without a gateway. */
   clientAddress: string;
   adminAddress: string;
@@ -91,6 +93,16 @@ export interface ClusterReport {
   /** The dedicated gateways. Each has `capacity` 0 and no shards. */
   gateways: NodeStatus[];
   unreachableGateways: NodeDescriptor[];
+  /** Which further losses the cluster would survive. It is null before the server has joined. */
+  redundancy: {
+    healthy: boolean;
+    zoneCount: number;
+    layoutProblems: string[];
+    twoNodes: { problems: string[] };
+    zone: { problems: string[] };
+  } | null;
+  /** What the answering server has seen since its start, oldest first. */
+  events: { timeMs: number; kind: "fault" | "recovery" | "operation"; summary: string; reason: string }[];
 }
 
 /** `occupied` has the square of the world's densest crowd if this region has it, and is empty otherwise. */
@@ -172,6 +184,11 @@ export class AdminApi {
   sendCommand(avatarId: number, requestId: string, command: AvatarCommand): Promise<AvatarDescription> {
     const url = new URL(`api/avatars/${avatarId}/commands`, this.baseUrl);
     return sendRequest(url, "admin", this.adminToken, "POST", JSON.stringify({ requestId, ...command }));
+  }
+
+  setDraining(serverId: number, draining: boolean): Promise<unknown> {
+    const url = new URL(`api/servers/${serverId}/${draining ? "drain" : "undrain"}`, this.baseUrl);
+    return sendRequest(url, "admin", this.adminToken, "POST");
   }
 
   fetchSettings(): Promise<Settings> {

@@ -1,7 +1,6 @@
 import type { ClusterReport, NodeDescriptor, NodeStatus, Rectangle, WorldStatus } from "../common/cluster-api.js";
 import { formatCount } from "../common/dom.js";
 import { listShards, type Shard } from "../common/regions.js";
-import { HealthTracker } from "./health-tracker.js";
 
 export const MAX_SAMPLE_COUNT = 300;
 export const MAX_EVENT_COUNT = 2_000;
@@ -20,6 +19,7 @@ export interface NodeRow {
   load: number;
   sessionCount: number;
   acceptsPlayers: boolean;
+  draining: boolean;
   /** The oldest version among the shards that a running node leads. */
   settingsVersion: number | undefined;
   tickMs: number;
@@ -57,10 +57,13 @@ export class ClusterModel {
   readonly samples: Sample[] = [];
   /** Newest first. */
   events: TimelineEvent[] = [];
+  /** The further losses that the cluster would not survive. */
+  redundancyProblems: string[] = [];
   /** The latest status of each node, kept while it is unreachable so that its return repeats no event. */
   private readonly statuses = new Map<number, WorldStatus>();
   private readonly reportTimesByShardId = new Map<number, number>();
-  private readonly health = new HealthTracker();
+  /** The events that nodes report about themselves. */
+  private nodeEvents: TimelineEvent[] = [];
   private previousTimeMs = 0;
 
   update(report: ClusterReport): void {
@@ -82,10 +85,12 @@ export class ClusterModel {
     });
     if (this.samples.length > MAX_SAMPLE_COUNT) this.samples.shift();
 
-    const healthEvents = this.health.listChanges(report, this.shards);
-    this.events = [...healthEvents, ...worlds.flatMap((status) => this.listNewEvents(status, timeMs)), ...this.events]
-      .sort((left, right) => right.timeMs - left.timeMs)
-      .slice(0, MAX_EVENT_COUNT);
+    this.nodeEvents = selectNewest([
+      ...worlds.flatMap((status) => this.listNewEvents(status, timeMs)),
+      ...this.nodeEvents,
+    ]);
+    this.events = selectNewest([...this.nodeEvents, ...report.events]);
+    this.redundancyProblems = listRedundancyProblems(report);
     worlds.forEach((status) => this.statuses.set(status.node.nodeId, status));
     this.previousTimeMs = timeMs;
   }
@@ -183,12 +188,23 @@ export class ClusterModel {
       load,
       sessionCount,
       acceptsPlayers: node.clientAddress !== "" && !status.draining,
+      draining: status.draining,
       settingsVersion: status.counters.settingsVersion,
       tickMs,
       skewMs: Math.max(0, status.maxNeighbourSkewMicros) / 1000,
       shards,
     };
   }
+}
+
+function selectNewest(events: TimelineEvent[]): TimelineEvent[] {
+  return events.toSorted((left, right) => right.timeMs - left.timeMs).slice(0, MAX_EVENT_COUNT);
+}
+
+function listRedundancyProblems({ redundancy }: ClusterReport): string[] {
+  if (!redundancy || redundancy.healthy) return [];
+  const { layoutProblems, twoNodes, zone, zoneCount } = redundancy;
+  return [...new Set([...layoutProblems, ...twoNodes.problems, ...(zoneCount > 1 ? zone.problems : [])])];
 }
 
 function createUnreachableRow(node: NodeDescriptor): NodeRow {
@@ -199,6 +215,7 @@ function createUnreachableRow(node: NodeDescriptor): NodeRow {
     load: 0,
     sessionCount: 0,
     acceptsPlayers: false,
+    draining: false,
     settingsVersion: undefined,
     tickMs: 0,
     skewMs: 0,

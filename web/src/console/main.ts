@@ -1,10 +1,10 @@
 import "./console.css";
-import { AdminApi, type NodeDescriptor, UnauthorizedError } from "../common/cluster-api.js";
+import { AdminApi, getRoleName, type NodeDescriptor, UnauthorizedError } from "../common/cluster-api.js";
 import { createElement, formatCount, getElement, getErrorMessage, updateChildren } from "../common/dom.js";
 import { FragmentToken } from "../common/fragment-token.js";
 import { type Shard, union } from "../common/regions.js";
 import { AvatarDialog } from "./avatar-dialog.js";
-import { ClusterModel } from "./cluster-model.js";
+import { ClusterModel, type NodeRow } from "./cluster-model.js";
 import { WORLD_BOUNDS } from "./map-viewport.js";
 import { renderMetricTiles } from "./metric-tiles.js";
 import { createReplicaDots, NodePanel } from "./node-panel.js";
@@ -24,7 +24,7 @@ const map = new RegionMap(getElement("map"), {
   onFollowChange: (following) => (followButton.ariaPressed = String(following)),
 });
 const timeline = new TimelinePanel((bounds) => map.showBounds(bounds));
-const nodePanel = new NodePanel(({ shards }) => showBusiestShard(shards));
+const nodePanel = new NodePanel(({ shards }) => showBusiestShard(shards), toggleDrain);
 const settingsDialog = new SettingsDialog(createApi);
 let selectedShardId: number | undefined;
 let otherNodes: NodeDescriptor[] = [];
@@ -63,6 +63,11 @@ function createDetails(shard: Shard): HTMLElement[] {
 function renderOutage(): void {
   const outages = model.listOutages();
   Object.assign(getElement("outage"), { hidden: outages.length === 0, textContent: outages.join(". ") });
+  const problems = model.redundancyProblems;
+  Object.assign(getElement("redundancy"), {
+    hidden: problems.length === 0,
+    textContent: `Redundancy: ${problems.join("; ")}`,
+  });
 }
 
 function showConnection(className: string, text: string): void {
@@ -105,6 +110,14 @@ async function pollCluster(): Promise<void> {
     offerOtherNodes(adminToken);
   }
   setTimeout(pollCluster, POLL_INTERVAL_MS);
+}
+
+async function toggleDrain({ node, draining }: NodeRow): Promise<void> {
+  // The rows are sorted again with each report, so the question names the one that was hit.
+  if (!confirm(`${draining ? "Undrain" : "Drain"} ${getRoleName(node)} ${node.nodeId}?`)) return;
+  await createApi()
+    .setDraining(node.nodeId, !draining)
+    .catch((error: unknown) => alert(getErrorMessage(error)));
 }
 
 async function openViewer(): Promise<void> {

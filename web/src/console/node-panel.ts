@@ -17,15 +17,17 @@ export class NodePanel {
   private readonly order = getElement<HTMLSelectElement>("node-order");
   private rows: NodeRow[] = [];
 
-  constructor(onSelect: (row: NodeRow) => void) {
+  constructor(onSelect: (row: NodeRow) => void, onToggleDrain: (row: NodeRow) => void) {
     this.filter.addEventListener("input", () => this.renderTable());
     this.order.addEventListener("change", () => this.renderTable());
-    // Each poll replaces the rows, which would cancel a click between its press and release.
-    getElement("nodes").addEventListener("pointerdown", (event) => {
-      const nodeId = Number((event.target as HTMLElement).closest<HTMLElement>("[data-node-id]")?.dataset.nodeId);
+    const onPress = ({ target, button }: MouseEvent) => {
+      const nodeId = Number((target as HTMLElement).closest<HTMLElement>("[data-node-id]")?.dataset.nodeId);
       const row = this.rows.find((candidate) => candidate.node.nodeId === nodeId);
-      if (row) onSelect(row);
-    });
+      if (row && button === 0) (target instanceof HTMLButtonElement ? onToggleDrain : onSelect)(row);
+    };
+    // Each poll replaces the rows, which would cancel a click between its press and release.
+    getElement("nodes").addEventListener("pointerdown", onPress);
+    getElement("nodes").addEventListener("click", (event) => event.detail === 0 && onPress(event));
   }
 
   update(rows: NodeRow[]): void {
@@ -43,10 +45,15 @@ export class NodePanel {
       .filter(({ node, state }) =>
         /^\d+$/.test(query)
           ? node.nodeId === Number(query)
-          : `${getRoleName(node)} ${state} ${node.failureDomain}`.toLowerCase().includes(query),
+          : `${getRoleName(node)} ${state} ${node.failureDomain} ${node.zone}`.toLowerCase().includes(query),
       )
       .sort((left, right) => getSortKey(right) - getSortKey(left));
+    const focusedId = document.activeElement?.closest<HTMLElement>("#node-rows tr")?.dataset.nodeId;
     updateChildren(getElement("node-rows"), matches.slice(0, MAX_ROW_COUNT).map(createTableRow));
+    if (focusedId)
+      document
+        .querySelector<HTMLElement>(`#node-rows [data-node-id="${focusedId}"] button`)
+        ?.focus({ preventScroll: true });
     getElement("node-count").textContent = `${Math.min(matches.length, MAX_ROW_COUNT)} of ${this.rows.length}`;
   }
 }
@@ -90,9 +97,10 @@ function createTableRow(row: NodeRow): HTMLElement {
     row.tickMs.toFixed(1),
     row.skewMs.toFixed(1),
   ];
-  const cells = getRoleName(row.node) === "node" ? nodeCells : gatewayCells;
+  const drainButton = row.state === "down" ? "" : createElement("button", "", row.draining ? "Undrain" : "Drain");
+  const cells = [...(getRoleName(row.node) === "node" ? nodeCells : gatewayCells), drainButton];
   const element = createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell)));
   element.dataset.nodeId = String(row.node.nodeId);
-  element.title = `failure domain ${row.node.failureDomain}, capacity ${row.node.capacity}`;
+  element.title = `${row.node.zone && `zone ${row.node.zone}, `}failure domain ${row.node.failureDomain}, capacity ${row.node.capacity}`;
   return element;
 }

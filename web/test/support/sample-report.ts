@@ -6,6 +6,7 @@ export function createWorldStatus(nodeId: number, overrides: Partial<WorldStatus
       nodeId,
       bootNonce: 1,
       failureDomain: `rack-${nodeId % 40}`,
+      zone: "",
       clientAddress: "ws://gateway",
       adminAddress: "",
       capacity: 2_000,
@@ -56,5 +57,7 @@ export function createReport(generatedAtMs: number, ...worlds: WorldStatus[]): C
     unavailableShards: [],
     gateways: [],
     unreachableGateways: [],
+    redundancy: null,
+    events: [],
   };
 }

@@ -6,6 +6,7 @@ import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeState;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.protocol.telemetry.StageRecorder;
+import dev.throng.server.admin.HealthHistory;
 import dev.throng.server.admin.NodeControl;
 import dev.throng.server.admin.ProcessIdentity;
 import dev.throng.server.net.ComponentLoop;
@@ -40,6 +41,7 @@ abstract class Components implements NodeRegistry.Member {
     final ComponentLoop directoryLoop;
     final Directory directory;
     private final @Nullable RunningGateway gateway;
+    private final HealthHistory healthHistory = new HealthHistory();
 
     Components(
             ServerContext context, ComponentLoop directoryLoop, Directory directory, @Nullable RunningGateway gateway) {
@@ -108,7 +110,13 @@ abstract class Components implements NodeRegistry.Member {
                 directory.listGateways().stream()
                         .filter(other -> !other.draining() || directory.isGatewayLive(other.getGatewayId()))
                         .map(Advertisement.Gateway::getGatewayId)
-                        .toList()));
+                        .toList(),
+                healthHistory.listEvents()));
+    }
+
+    /** Call it on the directory thread. */
+    void recordHealthChanges() {
+        healthHistory.recordChanges(directory, getAvailability().listUnavailableShards(), System.currentTimeMillis());
     }
 
     void setClockSkew(long offsetMs, double driftPpm) {

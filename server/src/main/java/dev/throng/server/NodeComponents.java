@@ -104,6 +104,11 @@ final class NodeComponents extends Components {
     }
 
     @Override
+    void recordHealthChanges() {
+        world.runInBackground(super::recordHealthChanges);
+    }
+
+    @Override
     <T> T callDirectoryThread(Supplier<T> task) {
         var result = new CompletableFuture<T>();
         directoryLoop.execute(() -> world.runInBackground(() -> result.complete(task.get())));

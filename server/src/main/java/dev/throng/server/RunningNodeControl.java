@@ -112,7 +112,7 @@ record RunningNodeControl(
     @Override
     public GossipView getGossipView() {
         Components running = components.get();
-        return running == null ? new GossipView(List.of(), List.of(), List.of()) : running.getGossipView();
+        return running == null ? new GossipView(List.of(), List.of(), List.of(), List.of()) : running.getGossipView();
     }
 
     @Override

@@ -43,6 +43,7 @@ import org.slf4j.LoggerFactory;
 /** Assembles a node or a dedicated gateway: the sockets, the registry, the admin API and the components of its {@link ServerRole}. */
 final class Server {
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+    private static final Duration HEALTH_RECORD_INTERVAL = Duration.ofSeconds(1);
     private static final Duration ADDRESS_REFRESH_INTERVAL = Duration.ofMillis(500);
     private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(50);
     /** Sockets beyond the gateway's limit, for handshakes in progress and for refusing with a reason. */
@@ -218,6 +219,7 @@ final class Server {
             var _ = webSocketServer.bind(sockets, getBindAddress(options.clientPort));
         }
         running.directoryLoop.scheduleRepeating(running::copyGossipedAddresses, ADDRESS_REFRESH_INTERVAL);
+        running.directoryLoop.scheduleRepeating(running::recordHealthChanges, HEALTH_RECORD_INTERVAL);
         running.directoryLoop.scheduleRepeating(
                 () -> guard.checkOwnAddress(descriptor.adminAddress()), ADDRESS_REFRESH_INTERVAL);
         coordination.registry().setMember(running);

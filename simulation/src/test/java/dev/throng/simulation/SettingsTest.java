@@ -1,9 +1,9 @@
 package dev.throng.simulation;
 
-import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.access.AccessArea;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.throng.protocol.access.AccessArea;
+import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.protocol.settings.Settings;
@@ -121,22 +121,42 @@ class SettingsTest {
     }
 
     /** The area constrains nothing, so the checker's model of movement still holds. */
-@Test
-void changeInEverySecondKeepsEveryPromiseAndDeadlineUnderFaults() {
-long[] version = {0};
-SeedResult result = Simulation.runSpec(SpecGenerator.generateSpec(1, List.of(Workload.RECOVERY)), running -> running.getNodes().stream()
-.flatMap(node -> node.findProcess().stream()).findFirst().map(SimulatedProcess::getWorld).ifPresent(world -> {
-VersionedSettings current = world.getDirectory().getSettings();
-version[0] = Math.max(version[0], current.version());
-var area = new AccessArea("version " + current.version(), 0, 0, Limits.WORLD_SIZE, Limits.WORLD_SIZE, false, List.of(), List.of(), List.of(), 0, Limits.WORLD_HEIGHT);
-world.getSettingsClient().proposeSettings(current.createSuccessor(1, current.values().withAccessAreas(List.of(area))), new CompletableFuture<>());
-}));
+    @Test
+    void changeInEverySecondKeepsEveryPromiseAndDeadlineUnderFaults() {
+        long[] version = {0};
+        SeedResult result = Simulation.runSpec(
+                SpecGenerator.generateSpec(1, List.of(Workload.RECOVERY)),
+                running -> running.getNodes().stream()
+                        .flatMap(node -> node.findProcess().stream())
+                        .findFirst()
+                        .map(SimulatedProcess::getWorld)
+                        .ifPresent(world -> {
+                            VersionedSettings current = world.getDirectory().getSettings();
+                            version[0] = Math.max(version[0], current.version());
+                            var area = new AccessArea(
+                                    "version " + current.version(),
+                                    0,
+                                    0,
+                                    Limits.WORLD_SIZE,
+                                    Limits.WORLD_SIZE,
+                                    false,
+                                    List.of(),
+                                    List.of(),
+                                    List.of(),
+                                    0,
+                                    Limits.WORLD_HEIGHT);
+                            world.getSettingsClient()
+                                    .proposeSettings(
+                                            current.createSuccessor(
+                                                    1, current.values().withAccessAreas(List.of(area))),
+                                            new CompletableFuture<>());
+                        }));
 
-assertThat(result.failures()).isEmpty();
-assertThat(version[0]).isGreaterThan(20);
-}
+        assertThat(result.failures()).isEmpty();
+        assertThat(version[0]).isGreaterThan(20);
+    }
 
-private static VersionedSettings createSuccessor(VersionedSettings base, int lifetimeSeconds) {
+    private static VersionedSettings createSuccessor(VersionedSettings base, int lifetimeSeconds) {
         return base.createSuccessor(lifetimeSeconds, Settings.DEFAULT.withGroundObjectLifetimeSeconds(lifetimeSeconds));
     }
 

@@ -6,6 +6,7 @@ import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.server.Json;
 import dev.throng.server.security.Credentials;
 import java.io.IOException;
@@ -51,6 +52,9 @@ public final class AdminApi {
         routes.put("GET /api/peer/map", _ -> clusterStatus.get().map());
         routes.put("POST /api/drain", _ -> run(() -> node.setDraining(true)));
         routes.put("POST /api/undrain", _ -> run(() -> node.setDraining(false)));
+        routes.put("POST /api/servers/ID/drain", (AdminServer.IdRoute) (serverId, _) -> forwardDrain(serverId, true));
+        routes.put(
+                "POST /api/servers/ID/undrain", (AdminServer.IdRoute) (serverId, _) -> forwardDrain(serverId, false));
         routes.put("POST /api/decommission", _ -> run(() -> node.setDecommissioning(true)));
         routes.put("POST /api/recommission", _ -> run(() -> node.setDecommissioning(false)));
         routes.put("POST /api/items", accept(AdminMessages.ItemGrant.class, this::grantItem));
@@ -72,6 +76,28 @@ public final class AdminApi {
             metrics = new Metrics(node);
         }
         return metrics;
+    }
+
+    /** The console can reach only the server that served it. */
+    private Response forwardDrain(long serverId, boolean draining) throws IOException {
+        String address = node.listKnownNodes().stream()
+                .filter(server -> server.nodeId() == serverId)
+                .map(NodeDescriptor::adminAddress)
+                .findFirst()
+                .orElseThrow(
+                        () -> new ApiException(ApiException.NOT_FOUND, "serverId=%d is unknown".formatted(serverId)));
+        try {
+            // The address can be outdated, or that of the original from which this world was restored.
+            NodeStatus status = clusterStatus.getClient().fetchStatus(address);
+            if (status.clusterId() != node.findClusterId()
+                    || status.world().node().nodeId() != serverId) {
+                throw new IOException("another server has its address " + address);
+            }
+            clusterStatus.getClient().setDraining(address, draining);
+        } catch (IOException e) {
+            throw new ApiException(ApiException.UNAVAILABLE, "serverId=%d: %s".formatted(serverId, e.getMessage()));
+        }
+        return Response.ofJson(Map.of("ok", true));
     }
 
     private void grantItem(AdminMessages.ItemGrant grant) {

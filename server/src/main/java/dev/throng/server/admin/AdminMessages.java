@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdminMessages {
     private AdminMessages() {}
 
-    /** The answer of {@code GET /api/cluster}. The last two lists hold the dedicated gateways. {@code redundancy} is null before the server has joined. */
+    /** The answer of {@code GET /api/cluster}. {@code gateways} are the dedicated ones. {@code redundancy} is null before the server has joined. */
     public record ClusterStatus(
             long generatedAtMs,
             List<NodeStatus> nodes,
@@ -22,7 +22,8 @@ public final class AdminMessages {
             List<Integer> removedNodeIds,
             List<NodeStatus> gateways,
             List<NodeDescriptor> unreachableGateways,
-            @Nullable Redundancy redundancy) {}
+            @Nullable Redundancy redundancy,
+            List<HealthHistory.Event> events) {}
 
     /** The answer of {@code GET /api/map}: what a player may know of the cluster. */
     public record WorldMap(List<String> gatewayAddresses, List<MapRegion> regions) {}

@@ -78,7 +78,8 @@ final class ClusterStatusCache {
                         view.removedNodeIds(),
                         statuses.stream().filter(status -> !status.hasWorld()).toList(),
                         unreachable.stream().filter(other -> !other.hasWorld()).toList(),
-                        node.findRedundancy())),
+                        node.findRedundancy(),
+                        view.events())),
                 Response.ofJson(WorldMaps.create(statuses)));
         expiryNs = System.nanoTime() + Math.max(MIN_LIFETIME_NS, known.size() * LIFETIME_PER_NODE_NS);
         return responses;

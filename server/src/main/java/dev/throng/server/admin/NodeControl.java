@@ -19,7 +19,10 @@ public interface NodeControl {
      * @param gatewayIds the gateways, except those that stopped while draining or have been absent for minutes
      */
     record GossipView(
-            List<UnavailableShard> unavailableShards, List<Integer> removedNodeIds, List<Integer> gatewayIds) {}
+            List<UnavailableShard> unavailableShards,
+            List<Integer> removedNodeIds,
+            List<Integer> gatewayIds,
+            List<HealthHistory.Event> events) {}
 
     NodeStatus getStatus();
 

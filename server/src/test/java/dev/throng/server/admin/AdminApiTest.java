@@ -76,7 +76,7 @@ class AdminApiTest {
         volatile List<NodeDescriptor> gateways = List.of(NODE);
         volatile boolean draining;
         volatile GrantResult grantResult = GrantResult.GRANTED;
-        volatile GossipView view = new GossipView(List.of(), List.of(), List.of());
+        volatile GossipView view = new GossipView(List.of(), List.of(), List.of(), List.of());
         volatile boolean serving = true;
         volatile Redundancy redundancy = new Redundancy(true, 3, List.of(), SURVIVABLE_LOSS, SURVIVABLE_LOSS);
         volatile long clusterId = 42;
@@ -339,7 +339,7 @@ class AdminApiTest {
     @Test
     void unavailableShardIsReportedWithoutRemovingNodeFromLoadBalancer() throws Exception {
         var shard = new UnavailableShard(129, false, List.of(), 160, 2, List.of(2, 3, 4, 5, 6));
-        control.view = new NodeControl.GossipView(List.of(shard), List.of(), List.of());
+        control.view = new NodeControl.GossipView(List.of(shard), List.of(), List.of(), List.of());
 
         assertThat(send("GET /ready", "", "").statusCode()).isEqualTo(200);
         assertThat(send("GET /health/cluster", "", "").statusCode()).isEqualTo(503);

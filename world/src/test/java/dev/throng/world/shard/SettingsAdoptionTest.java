@@ -28,7 +28,10 @@ class SettingsAdoptionTest {
     private static final int REGION_ID = ShardIds.of(1, ShardIds.INITIAL_REGION_SLOT);
 
     private final NodeContext context = new NodeContext(
-            new NodeEnvironment(1, () -> 0, new SplittableRandom(1), (_, _, _) -> {}), NODE, CLUSTER, WorldTiming.DEFAULT);
+            new NodeEnvironment(1, () -> 0, new SplittableRandom(1), (_, _, _) -> {}),
+            NODE,
+            CLUSTER,
+            WorldTiming.DEFAULT);
     private final List<Entry> proposals = new ArrayList<>();
 
     @Test
@@ -56,14 +59,18 @@ class SettingsAdoptionTest {
 
     private Leadership createLeadership() {
         var replica = (Replica) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Replica.class}, (_, method, arguments) -> switch (method.getName()) {
+                getClass().getClassLoader(),
+                new Class<?>[] {Replica.class},
+                (_, method, arguments) -> switch (method.getName()) {
                     case "propose" -> proposals.add(Entry.decode((byte[]) arguments[0]));
                     case "getShardId" -> REGION_ID;
                     case "getPrecedingOutageNs" -> 0L;
                     default -> List.of();
                 });
         var outbox = new Outbox(REGION_ID, CLUSTER);
-        var state = new RegionState(new InitialLayout(CLUSTER), outbox, new UnretainedStreams((_, _) -> (_, _, _) -> {}));
-        return new Leadership(context, replica, 1, 0, outbox, state, new RegionLeader(context, new NodeLoad(context), state, 0), 0);
+        var state =
+                new RegionState(new InitialLayout(CLUSTER), outbox, new UnretainedStreams((_, _) -> (_, _, _) -> {}));
+        return new Leadership(
+                context, replica, 1, 0, outbox, state, new RegionLeader(context, new NodeLoad(context), state, 0), 0);
     }
 }
