@@ -169,36 +169,38 @@ public final class Avatar extends Entity {
         setLong(GROUP_ID, newRoster.groupId());
     }
 
+    /** Returns the changes of the last {@link MembershipChange#RETAINED_VERSION_COUNT} versions. */
     public List<MembershipChange> getMembershipChanges() {
-        return membershipChanges;
+        long minVersion = version() - MembershipChange.RETAINED_VERSION_COUNT;
+        return hasOldMembershipChange()
+                ? membershipChanges.stream()
+                        .filter(change -> change.version() >= minVersion)
+                        .toList()
+                : membershipChanges;
     }
 
     /** Call it before {@code nextRoster} is set. */
     void recordMembershipChanges(Roster nextRoster) {
         if (isOnline()) {
             markChanged();
-            List<MembershipChange> changes = new ArrayList<>(membershipChanges);
+            List<MembershipChange> changes = new ArrayList<>(getMembershipChanges());
             changes.addAll(MembershipChange.listChanges(roster, nextRoster, version()));
             membershipChanges = List.copyOf(changes);
         }
     }
 
-    public void removeOldMembershipChanges() {
-        long minVersion = version() - MembershipChange.RETAINED_VERSION_COUNT;
-        if (!membershipChanges.isEmpty() && membershipChanges.getFirst().version() < minVersion) {
-            membershipChanges = membershipChanges.stream()
-                    .filter(change -> change.version() >= minVersion)
-                    .toList();
-        }
+    boolean hasOldMembershipChange() {
+        return !membershipChanges.isEmpty()
+                && membershipChanges.getFirst().version() < version() - MembershipChange.RETAINED_VERSION_COUNT;
+    }
+
+    void removeOldMembershipChanges() {
+        membershipChanges = getMembershipChanges();
     }
 
     boolean hasTimers() {
 
-        return chatDebtMs > 0
-                || pendingTeleport != null
-                || !trades.isEmpty()
-                || isLoggingOut()
-                || !membershipChanges.isEmpty();
+        return chatDebtMs > 0 || pendingTeleport != null || !trades.isEmpty() || isLoggingOut();
     }
 
     /** Returns whether a logout waits for results. No later input applies then. */
@@ -372,7 +374,7 @@ public final class Avatar extends Entity {
 
     /** Call it in the home shard, for an avatar that has returned from {@code regionId}. */
     public SessionEnd takeSessionEnd(int regionId) {
-        var end = new SessionEnd(regionId, roster, membershipChanges);
+        var end = new SessionEnd(regionId, roster, getMembershipChanges());
         membershipChanges = List.of();
         return end;
     }

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A movable view of a table's rows. It starts before the first row, and is invalid once the table gains or loses an entity. */
 public final class EntityCursor extends EntityRow {
+    /** In versions of the avatar. */
+    private static final int MEMBERSHIP_CHECK_INTERVAL = 128;
+
     EntityCursor(EntityTable table, int[] cells) {
         super(cells);
         this.table = table;
@@ -49,6 +52,14 @@ public final class EntityCursor extends EntityRow {
         }
         setFlags(NO_TIMERS_FLAG, true);
         return null;
+    }
+
+    /** Call it on each tick for an avatar's row. It is no timer, since an idle avatar keeps its changes and must cost nothing for them. */
+    public void removeOldMembershipChanges() {
+        if (version() % MEMBERSHIP_CHECK_INTERVAL == MEMBERSHIP_CHECK_INTERVAL - 1
+                && ((Avatar) peekEntity()).hasOldMembershipChange()) {
+            ((Avatar) getEntity()).removeOldMembershipChanges();
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.throng.world.home;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,7 +14,7 @@ import java.util.function.LongPredicate;
 final class ActiveGroups {
     private final Groups groups;
     private final GroupVerdicts verdicts;
-    private final Map<Long, Integer> absentCountsByGroupId = new TreeMap<>();
+    private final Map<Long, Integer> absentCountsByGroupId = new HashMap<>();
     private final Map<Long, List<Long>> unadmittedIdsByGroupId = new TreeMap<>();
     private int absentCount;
 
@@ -34,13 +35,18 @@ final class ActiveGroups {
         return groups.hasOnlineMember(groupId) || verdicts.isAdmitted(groupId);
     }
 
+    /** Equals {@link #isActive} between entries, and decodes no row. */
+    boolean containsGroup(long groupId) {
+        return absentCountsByGroupId.containsKey(groupId);
+    }
+
     /** Returns a view that has only the groups with unadmitted members. */
     Map<Long, List<Long>> getUnadmittedIdsByGroupId() {
         return Collections.unmodifiableMap(unadmittedIdsByGroupId);
     }
 
     List<Long> listGroupIds() {
-        return List.copyOf(absentCountsByGroupId.keySet());
+        return absentCountsByGroupId.keySet().stream().sorted().toList();
     }
 
     /** Call it after each change to the group or its verdict. */

@@ -39,6 +39,27 @@ final class Bucket {
             LONG.set(bytes, getSlotOffset(index), key);
             INT.set(bytes, getSlotOffset(index++) + Long.BYTES, endOffset);
         }
+
+        /** Adds the values of {@code source} from {@code startIndex} to before {@code endIndex}. */
+        void addValues(Bucket source, int startIndex, int endIndex) {
+            int startOffset = source.getOffset(startIndex);
+            int length = source.getOffset(endIndex) - startOffset;
+            System.arraycopy(source.bytes, startOffset, bytes, encodingsOffset + endOffset, length);
+            System.arraycopy(
+                    source.bytes,
+                    getSlotOffset(startIndex),
+                    bytes,
+                    getSlotOffset(index),
+                    (endIndex - startIndex) * SLOT_BYTES);
+            int shift = endOffset - (startOffset - source.getOffset(0));
+            int nextIndex = index + endIndex - startIndex;
+            for (; shift != 0 && index < nextIndex; index++) {
+                int offset = getSlotOffset(index) + Long.BYTES;
+                INT.set(bytes, offset, (int) INT.get(bytes, offset) + shift);
+            }
+            index = nextIndex;
+            endOffset += length;
+        }
     }
 
     Bucket(byte[] bytes) {
@@ -76,18 +97,24 @@ final class Bucket {
 
     /** Returns a copy in which the first {@code length} bytes of {@code encoding} are the value of {@code key}. */
     Bucket withValue(long key, byte[] encoding, int length) {
-        Builder builder = copyValues(otherKey -> otherKey != key, 1, length);
+        int count = size();
+        int index = findIndex(key);
+        Builder builder;
+        if (index == NO_INDEX) {
+            builder = new Builder(count + 1, getOffset(count) - getOffset(0) + length);
+            builder.addValues(this, 0, count);
+        } else {
+            builder = new Builder(count, getOffset(count) - getOffset(0) - getLength(index) + length);
+            builder.addValues(this, 0, index);
+            builder.addValues(this, index + 1, count);
+        }
         builder.addValue(key, encoding, 0, length);
         return new Bucket(builder.bytes);
     }
 
     Bucket filterKeys(LongPredicate retained) {
-        return new Bucket(copyValues(retained, 0, 0).bytes);
-    }
-
-    private Builder copyValues(LongPredicate retained, int spareValueCount, int spareBytes) {
-        int valueCount = spareValueCount;
-        int encodingBytes = spareBytes;
+        int valueCount = 0;
+        int encodingBytes = 0;
         for (int index = 0; index < size(); index++) {
             if (retained.test(getKey(index))) {
                 valueCount++;
@@ -100,7 +127,7 @@ final class Bucket {
                 builder.addValue(getKey(index), bytes, getOffset(index), getLength(index));
             }
         }
-        return builder;
+        return new Bucket(builder.bytes);
     }
 
     private static int getSlotOffset(int index) {

@@ -202,7 +202,7 @@ final class GroupAdmissions {
                     || context.nanoTime() - entry.getValue().startNs >= Reservation.GROUP_LIFETIME_NS) {
                 return true;
             }
-            if (state.getActiveGroups().isActive(groupId)) {
+            if (state.getActiveGroups().containsGroup(groupId)) {
                 return false;
             }
             // A new decision has the same key, and replaces the reservation itself.

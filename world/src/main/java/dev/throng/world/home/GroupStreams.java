@@ -33,7 +33,7 @@ final class GroupStreams {
             long expiredSequence,
             long expiredRosterVersion) {}
 
-    private final HashedTable<Group> groups = HashedTable.of(Group.class, group -> group.roster.groupId());
+    private final HashedTable<Group> groups = HashedTable.createCaching(Group.class, group -> group.roster.groupId());
     private final RetainedChats chats = new RetainedChats(this::recordExpiry);
     private LongConsumer changeListener = _ -> {};
 

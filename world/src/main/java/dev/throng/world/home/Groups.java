@@ -29,7 +29,7 @@ final class Groups {
 
     private final MessageSender sender;
     private final GroupStreams streams;
-    private final HashedTable<Party> parties = HashedTable.of(Party.class, Party::groupId);
+    private final HashedTable<Party> parties = HashedTable.createCaching(Party.class, Party::groupId);
 
     /** The groups whose members get the roster once, after the entry's messages. It is empty between entries. */
     private final Set<Long> unpublishedGroupIds = new TreeSet<>();
@@ -192,7 +192,7 @@ final class Groups {
     private static ClaimOutcome evaluateClaim(Roster roster, Party known, GroupMessage.Claim claim) {
         Party party = known.isNewerThan(claim.identity()) ? known : known.withToken(claim.identity());
         List<Long> knownIds = known.listMemberIds();
-        List<Long> listedIds = party.listMemberIds();
+        List<Long> listedIds = party.members().equals(known.members()) ? knownIds : party.listMemberIds();
         List<Long> memberIds = listedIds.equals(knownIds)
                 ? roster.memberIds()
                 : listedIds.stream()
@@ -219,22 +219,15 @@ final class Groups {
         Party party = outcome.party;
         boolean changed = !memberIds.equals(formerIds);
         // An avatar that has left is removed from the list alone.
-        boolean removes =
-                !memberIds.containsAll(formerIds) || !party.listMemberIds().containsAll(known.listMemberIds());
+        boolean removes = lacksAny(memberIds, formerIds) || lacksAny(party.listMemberIds(), known.listMemberIds());
 
         changed |= removes;
-        party = party.withPendingIds(memberIds.stream()
-                        .filter(id ->
-                                !formerIds.contains(id) || known.pendingIds().contains(id))
-                        .toList())
-                .withUnadmittedIds(memberIds.stream()
-                        .filter(id ->
-                                !formerIds.contains(id) || known.unadmittedIds().contains(id))
-                        .toList())
-                .withMinInvitationVersion(
-                        removes
-                                ? RosterVersions.getNextVersion(group.roster())
-                                : Math.max(1, known.minInvitationVersion()));
+        if (changed) {
+            party = party.withPendingIds(listAddedOrMarkedIds(memberIds, formerIds, known.pendingIds()))
+                    .withUnadmittedIds(listAddedOrMarkedIds(memberIds, formerIds, known.unadmittedIds()));
+        }
+        party = party.withMinInvitationVersion(
+                removes ? RosterVersions.getNextVersion(group.roster()) : Math.max(1, known.minInvitationVersion()));
         parties.put(party);
         Set<Long> recipientIds = new TreeSet<>();
         if (changed) {
@@ -253,7 +246,7 @@ final class Groups {
             recipientIds.add(claim.avatarId());
         }
         sendRoster(List.copyOf(recipientIds), group.roster());
-        for (long pendingId : listPendingIds(claim.groupId())) {
+        for (long pendingId : changed ? listPendingIds(claim.groupId()) : List.<Long>of()) {
             if (!formerIds.contains(pendingId)) {
                 sendQuery(pendingId, group.roster());
             }
@@ -359,7 +352,8 @@ final class Groups {
 
     private boolean isPublicationDue(long avatarId, Roster roster) {
         return unpublishedGroupIds.contains(roster.groupId())
-                && filterRoster(roster, 0).memberIds().contains(avatarId);
+                && roster.memberIds().contains(avatarId)
+                && !listPendingIds(roster.groupId()).contains(avatarId);
     }
 
     private void sendCurrentRoster(long avatarId, Roster roster) {
@@ -387,6 +381,16 @@ final class Groups {
 
     private static boolean isParty(long groupId) {
         return groupId <= Ids.MAX_STUDIO_ID;
+    }
+
+    private static boolean lacksAny(List<Long> ids, List<Long> requiredIds) {
+        return !ids.equals(requiredIds) && !ids.containsAll(requiredIds);
+    }
+
+    private static List<Long> listAddedOrMarkedIds(List<Long> memberIds, List<Long> formerIds, List<Long> markedIds) {
+        return memberIds.stream()
+                .filter(id -> !formerIds.contains(id) || markedIds.contains(id))
+                .toList();
     }
 
     private static List<Long> listOfflineIds(Group group) {

@@ -30,6 +30,10 @@ public final class HashedTable<V> {
         }
     }
 
+    /** The value of {@code key} for as long as its bucket has {@code bucketBytes}. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record CachedValue<V>(long key, byte[] bucketBytes, V value) {}
+
     private static final int MEAN_BUCKET_SIZE = 48;
 
     private final Class<V> valueType;
@@ -43,6 +47,8 @@ public final class HashedTable<V> {
     private long byteCount;
     private long hash;
     private LongConsumer changeListener = _ -> {};
+    private boolean cachesValue;
+    private @Nullable CachedValue<V> cached;
 
     public HashedTable(
             Class<V> valueType,
@@ -63,6 +69,13 @@ public final class HashedTable<V> {
         return new HashedTable<>(recordType, BlobStore.HEAP, keyExtractor, codec::write, codec::read);
     }
 
+    /** Creates a table that shares the value of its latest lookup or update, so {@code recordType} must be deeply immutable. */
+    static <V> HashedTable<V> createCaching(Class<V> recordType, ToLongFunction<V> keyExtractor) {
+        HashedTable<V> table = of(recordType, keyExtractor);
+        table.cachesValue = true;
+        return table;
+    }
+
     public Class<V> getValueType() {
         return valueType;
     }
@@ -80,7 +93,15 @@ public final class HashedTable<V> {
     @Nullable
     public V get(long key) {
         Bucket bucket = findBucket(key);
-        return decodeValue(bucket, bucket.findIndex(key));
+        CachedValue<V> latest = cached;
+        if (latest != null && latest.key == key && latest.bucketBytes == bucket.getBytes()) {
+            return latest.value;
+        }
+        V value = decodeValue(bucket, bucket.findIndex(key));
+        if (cachesValue && value != null) {
+            cached = new CachedValue<>(key, bucket.getBytes(), value);
+        }
+        return value;
     }
 
     /** Sets the listener for each key that is put or removed singly. */
@@ -91,7 +112,11 @@ public final class HashedTable<V> {
     public void put(V value) {
         encoding.clear();
         encoder.accept(encoding, value);
-        setEncoding(keyExtractor.applyAsLong(value), encoding.array(), encoding.size());
+        long key = keyExtractor.applyAsLong(value);
+        setEncoding(key, encoding.array(), encoding.size());
+        if (cachesValue) {
+            cached = new CachedValue<>(key, findBucket(key).getBytes(), value);
+        }
     }
 
     @Nullable

@@ -57,21 +57,32 @@ record Party(
         return members.stream().map(Member::avatarId).toList();
     }
 
+    /** Returns whether {@code avatarIds} equals {@link #listMemberIds}. */
+    private boolean hasMemberIds(List<Long> avatarIds) {
+        boolean equal = avatarIds.size() == members.size();
+        for (int index = 0; equal && index < members.size(); index++) {
+            equal = avatarIds.get(index) == members.get(index).avatarId;
+        }
+        return equal;
+    }
+
     /** Returns the epoch of the member's latest message, or 0. */
     long findOwnershipEpoch(long avatarId) {
-        return members.stream()
-                .filter(member -> member.avatarId == avatarId)
-                .mapToLong(Member::ownershipEpoch)
-                .findFirst()
-                .orElse(0);
+        for (Member member : members) {
+            if (member.avatarId == avatarId) {
+                return member.ownershipEpoch;
+            }
+        }
+        return 0;
     }
 
     Party withToken(Identity token) {
-        List<Long> memberIds =
-                token.party().memberIds().stream().distinct().sorted().toList();
-        List<Member> listed = memberIds.equals(listMemberIds())
+        List<Long> memberIds = token.party().memberIds();
+        List<Member> listed = hasMemberIds(memberIds)
                 ? members
                 : memberIds.stream()
+                        .distinct()
+                        .sorted()
                         .map(id -> new Member(id, findOwnershipEpoch(id)))
                         .toList();
         return new Party(

@@ -331,8 +331,8 @@ public final class RegionState implements ShardState {
             interactions.getTrades().advanceTime(timed, elapsedMs);
             teleports.advanceTime(timed, elapsedMs);
             AccessControl.advanceTime(timed, elapsedMs);
-            timed.removeOldMembershipChanges();
         }
+        row.removeOldMembershipChanges();
         boolean timedOut = Movements.advanceTime(row, elapsedMs);
         if (timed != null && timed.isLoggingOut() && (timedOut || !timed.hasPendingActions())) {
             // Ending the session completes the logout, which is its last result.

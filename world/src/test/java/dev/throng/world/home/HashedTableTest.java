@@ -21,7 +21,7 @@ class HashedTableTest {
     record Row(long key, List<Long> values) {}
 
     private final Random random = new Random(1);
-    private final HashedTable<Row> table = HashedTable.of(Row.class, Row::key);
+    private final HashedTable<Row> table = HashedTable.createCaching(Row.class, Row::key);
 
     @Test
     void behavesAsMapAndLaterChangesDoNotAffectSnapshot() {

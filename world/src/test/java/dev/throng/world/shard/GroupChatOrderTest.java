@@ -156,6 +156,19 @@ class GroupChatOrderTest {
         assertThat(world.getAvatar(MEMBER_ID).getMembershipChanges()).isEmpty();
     }
 
+    @Test
+    void oldMembershipChangesLeaveTheStoredAvatar() {
+        createGroup();
+        long endVersion = world.getState(MEMBER_ID).version() + 2 * MembershipChange.RETAINED_VERSION_COUNT;
+
+        while (world.getState(MEMBER_ID).version() < endVersion) {
+            world.advanceShard(REGION_B, 50);
+            world.runAction(MEMBER_ID, new Action.Emote(1));
+        }
+
+        assertThat(world.getAvatar(MEMBER_ID)).extracting("membershipChanges").isEqualTo(List.of());
+    }
+
     private void createGroup() {
         world.logIn(SPEAKER_ID, REGION_A);
         world.logIn(MEMBER_ID, REGION_B);
