@@ -523,8 +523,8 @@ final class Session implements ViewOwner {
 
     /** Returns whether an expired session gets a reset, whose resume restores it. One whose client is present but sends no input ends. */
     private boolean mayResume() {
-        return state == State.RESET_REQUIRED
-                || relay.hasInputsInFlight()
+        return state != State.STREAMING
+                || relay.getLastSequence() > relay.getAcknowledgedSequence()
                 || channel.getIdleNs() >= ABSENT_CLIENT_SILENCE_NS;
     }
 

@@ -13,6 +13,7 @@ import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.Service;
+import dev.throng.protocol.node.ShardIds;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.simulation.cluster.ClusterProfile;
 import dev.throng.simulation.cluster.SimulatedCluster;
@@ -170,6 +171,34 @@ class SessionKnownIssuesTest {
         runForMs(10_000);
 
         assertPlaying(player);
+    }
+
+    /** The home shard answers each repetition of the search that preceded the reset, so some answers reach the resume. */
+    @Test
+    void lateReportThatAvatarIsOfflineDoesNotEndResume() {
+        startCluster(ClusterProfile.createDataCentre(5, 100).withGatewayCount(1));
+        SendingPlayer player = startPlayer();
+        List<Runnable> heals = isolateServer(cluster.getGateways().getFirst());
+        runForMs(80_000);
+        List<Runnable> redeliveries = new ArrayList<>();
+        cluster.getPeerNetwork().observeDeliveries(Service.GATEWAY_REQUEST, (message, redelivery) -> {
+            if (redeliveries.isEmpty()
+                    && GatewayRequest.CODEC.decode(message) instanceof GatewayRequest.Attach attach
+                    && ShardIds.isHome(attach.shardId())) {
+                assertThat(attach.minRestoredSequence()).isEqualTo(GatewayRequest.Attach.NO_RESTORATION);
+                redeliveries.add(redelivery);
+            }
+        });
+
+        heals.forEach(Runnable::run);
+        for (int step = 0; step < 5_000 && player.resetCount == 0; step++) {
+            runForMs(2);
+            redeliveries.forEach(Runnable::run);
+        }
+        runForMs(5_000);
+
+        assertThat(redeliveries).hasSize(1);
+        assertRestoredOnce(player);
     }
 
     @Test
