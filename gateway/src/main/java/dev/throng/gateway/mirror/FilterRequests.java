@@ -75,7 +75,9 @@ final class FilterRequests {
     }
 
     void demandEntity(long entityId, long runningNs) {
-        if (demandTimesNsById.put(entityId, runningNs) == demandTimesNsById.missingValue()) {
+        long previousNs = demandTimesNsById.get(entityId);
+        demandTimesNsById.put(entityId, Math.max(previousNs, runningNs));
+        if (previousNs == demandTimesNsById.missingValue()) {
             changed = true;
             hasAdditions = true;
         }

@@ -1,5 +1,6 @@
 package dev.throng.gateway.mirror;
 
+import java.util.ArrayList;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.stream.CrowdCounts;
@@ -36,6 +37,12 @@ final class MirrorWriter {
 
     /** A leader retains the departures of at least this long, even if it has just installed a snapshot. */
     private static final long MIN_DEPARTURE_RETENTION_NS = TimeUnit.SECONDS.toNanos(6);
+
+    /** The demand for an entity that has left a region, which passes to the handoff's target. */
+    record ForwardedDemand(long entityId, int regionId, long runningNs) {}
+
+    /** The caller of {@link #applyUpdate} drains it. */
+    final List<ForwardedDemand> forwardedDemands = new ArrayList<>();
 
     private final EntityTable table;
     private final LogoutTable logouts;
@@ -346,6 +353,9 @@ final class MirrorWriter {
             region.handlesBySlot[state.slot()] = handle;
         } else {
             leftTimesNs[handle] = runningClock.nanoTime() - ageNs;
+            if (status != EntityStatus.GONE && region.demandTimesNsById.containsKey(state.id())) {
+                forwardedDemands.add(new ForwardedDemand(state.id(), state.targetShardId(), region.demandTimesNsById.get(state.id())));
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.throng.gateway.stream;
 
+import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Ids;
 import java.util.Arrays;
@@ -19,7 +20,7 @@ final class CellTracker {
     private final SlotTable slots;
     private final IntHashSet changedSquares = new IntHashSet();
 
-    /** The squares of the latest frame's departures. They count for one more frame, until the target counts their arrival. */
+    /** The squares of the latest frame's departures. They count for one more frame, until the target counts their arrival. A teleport counts only from its arrival. */
     private final IntArrayList departureSquares = new IntArrayList();
 
     private int[] cellsBySlot = new int[0];
@@ -42,14 +43,18 @@ final class CellTracker {
     byte[] applyFrame(RegionFrame frame, FrameEncoder encoder) {
         movedSlots.clear();
         changedSquares.clear();
+        removeDepartures();
         updateSlots(encoder.changedSlots);
         // A state can change the role.
         movedSlots.or(encoder.stateSlots);
-        removeDepartures();
         for (int index = 0; index < frame.departureCount; index++) {
             int slot = frame.getDepartureSlot(index);
-            departureSquares.addInt(squaresBySlot[slot]);
-            squaresBySlot[slot] = NO_SQUARE;
+            if (frame.readRecord(slot).readEvents(EntityEvent.Teleported.class).isEmpty()) {
+                departureSquares.addInt(squaresBySlot[slot]);
+                squaresBySlot[slot] = NO_SQUARE;
+            } else {
+                setSquare(slot, NO_SQUARE);
+            }
         }
         // An empty region has no next frame.
         if (frame.departureCount == slots.usedSlots.cardinality()) {

@@ -154,11 +154,11 @@ public final class RegionFrame {
         return getInt(getDepartureOffset(index) + Long.BYTES);
     }
 
-    /** Decodes the version of a slot whose record has a state. */
-    EntityState readState(int slot) {
+    /** Decodes the version of a slot that has a record. */
+    VersionRecord readRecord(int slot) {
         var record = new VersionRecord();
         record.read(this, slot, getWord(findWordIndex(slot)));
-        return Objects.requireNonNull(record.state);
+        return record;
     }
 
     int getRecordOffset(int word) {

@@ -1,5 +1,6 @@
 package dev.throng.gateway.stream;
 
+import java.util.Comparator;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.RegionStreams;
@@ -36,6 +37,9 @@ final class RegionStream implements RegionStreams.Stream {
 
     private static final int MAX_REPLY_FRAME_BYTES = 512 << 10;
 
+    /** The I/O thread sends the first updates of a tick while the others are being cut. */
+    private static final int UPDATES_PER_FLUSH = 8;
+
     private static final byte[] NO_BYTES = {};
 
     private final int regionId;
@@ -70,7 +74,13 @@ final class RegionStream implements RegionStreams.Stream {
         log.appendFrame(frame, publisher.runningClock.nanoTime());
         if (tracker != null) {
             byte[] crowdCounts = tracker.applyFrame(frame, publisher.encoder);
-            subscribersByNodeId.values().forEach(subscriber -> sendTick(subscriber, frame, crowdCounts));
+            int sentCount = 0;
+            for (Subscriber subscriber : subscribersByNodeId.values()) {
+                sendTick(subscriber, frame, crowdCounts);
+                if (sentCount++ % UPDATES_PER_FLUSH == 0 || sentCount == subscribersByNodeId.size()) {
+                    publisher.flushReplies();
+                }
+            }
         }
         for (int index = 0; index < frame.departureCount; index++) {
             slots.releaseSlot(frame.getDepartureSlot(index));
@@ -148,6 +158,7 @@ final class RegionStream implements RegionStreams.Stream {
     void expireState(long runningNs) {
         long leaseNs = TimeUnit.MILLISECONDS.toNanos(StreamRequest.LEASE_MS);
         subscribersByNodeId.values().removeIf(subscriber -> runningNs - subscriber.renewedNs > leaseNs);
+        sortSubscribers();
         subscriberCountsByBlock.clear();
         subscribersByNodeId
                 .values()
@@ -155,6 +166,15 @@ final class RegionStream implements RegionStreams.Stream {
         if (entities.isEmpty()) {
             log.expireFrames(runningNs);
         }
+    }
+
+    /** The gateways that cover the most slots have the most viewers here, so their updates leave first. */
+    private void sortSubscribers() {
+        List<Subscriber> sorted = subscribersByNodeId.values().stream()
+                .sorted(Comparator.comparingInt(subscriber -> -subscriber.coveredSlots.cardinality()))
+                .toList();
+        subscribersByNodeId.clear();
+        sorted.forEach(subscriber -> subscribersByNodeId.put(subscriber.nodeId, subscriber));
     }
 
     private void removeSubscribers() {

@@ -85,6 +85,10 @@ public final class StreamPublisher implements RegionStreams {
         environment.transport().send(gatewayId, Service.MIRROR, replyWriter.toByteArray());
     }
 
+    void flushReplies() {
+        environment.transport().flush();
+    }
+
     void removeStream(int regionId, RegionStream stream) {
         streams.remove(regionId, stream);
     }

@@ -1,5 +1,6 @@
 package dev.throng.gateway.stream;
 
+import java.util.Objects;
 import dev.throng.protocol.codec.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -115,7 +116,7 @@ final class Subscriber {
         while (!pendingDepartures.isEmpty() && writer.size() < MAX_STATE_BYTES_PER_UPDATE) {
             Departure departure = pendingDepartures.remove();
             StateEntries.writeEntry(
-                    writer, frameNumber - departure.frame.frameNumber, departure.frame.readState(departure.slot));
+                    writer, frameNumber - departure.frame.frameNumber, Objects.requireNonNull(departure.frame.readRecord(departure.slot).state));
         }
         for (int slot = -1;
                 writer.size() < MAX_STATE_BYTES_PER_UPDATE && (slot = pendingSlots.nextSetBit(slot + 1)) >= 0; ) {

@@ -305,6 +305,7 @@ final class Interests {
     private boolean mayBeOnline(long entityId) {
         return onlineMemberIds == null
                 || onlineMemberIds.contains(entityId)
+                || pinnedIds.contains(entityId)
                 || findTradeStartMs(entityId) != Long.MAX_VALUE;
     }
 

@@ -124,6 +124,23 @@ class CellSubscriptionTest {
         assertCurrent(client, pinned);
     }
 
+    /** A home shard learns of a handoff late, so it can name a region that the avatar has left. */
+    @Test
+    void findsPinnedAvatarThroughTheDeparturesOfItsFormerRegion() {
+        createWorld(1);
+        FakeEntity pinned = world.addEntity(2, BORDER_X - 1_000, Y + MIDDLE_DISTANCE);
+        CheckedClient client = connectAndSettle(world.addEntity(1, BORDER_X - 1_000, Y));
+        pinned.x += 2_000;
+        world.runFor(300);
+        pinned.setLocatedRegionId(west.regionId);
+        client.view.setOnlineMembers(List.of(1L));
+
+        client.view.setPinned(pinned.id(), true);
+        world.runFor(400);
+
+        assertCurrent(client, pinned);
+    }
+
     @Test
     void continuesAvatarThatLeftTheCellsWhileItsObserverWasUnwritable() {
         createWorld(1);

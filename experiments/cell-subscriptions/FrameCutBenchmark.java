@@ -26,11 +26,12 @@ public final class FrameCutBenchmark {
     private static final int Y = 1_000_000;
     private static final int TOWN_SIDE = 40_000;
     private static final int SECTION_BITS = 12;
-    private static final List<EntityEvent> EMOTE = List.of(new EntityEvent.Emoted(1));
+    static final List<EntityEvent> EMOTE = List.of(new EntityEvent.Emoted(1));
 
-    private static final class Avatar implements PublishedEntity {
+    static final class Avatar implements PublishedEntity {
         long id;
         long version;
+        int cacheIndex;
         int x;
         int y;
         int dx;
@@ -38,7 +39,7 @@ public final class FrameCutBenchmark {
         List<EntityEvent> events = List.of();
 
         public long id() { return id; }
-        public int getCacheIndex() { return (int) id; }
+        public int getCacheIndex() { return cacheIndex; }
         public long version() { return version; }
         public long ownershipEpoch() { return 1; }
         public int ownerNodeId() { return 1; }
@@ -66,6 +67,7 @@ public final class FrameCutBenchmark {
         for (int index = 0; index < FIELD_COUNT + TOWN_COUNT; index++) {
             var avatar = new Avatar();
             avatar.id = index + 1;
+            avatar.cacheIndex = index;
             boolean fan = random.nextInt(FIELD_COUNT + TOWN_COUNT) < FIELD_COUNT;
             avatar.x = fan ? FIELD_X + random.nextInt(4_500) : TOWN_X + random.nextInt(TOWN_SIDE);
             avatar.y = Y + random.nextInt(fan ? 4_500 : TOWN_SIDE);
