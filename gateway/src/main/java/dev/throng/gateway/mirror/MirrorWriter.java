@@ -1,6 +1,5 @@
 package dev.throng.gateway.mirror;
 
-import java.util.ArrayList;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.stream.CrowdCounts;
@@ -14,6 +13,7 @@ import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
 import dev.throng.protocol.node.ShardIds;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -354,7 +354,8 @@ final class MirrorWriter {
         } else {
             leftTimesNs[handle] = runningClock.nanoTime() - ageNs;
             if (status != EntityStatus.GONE && region.demandTimesNsById.containsKey(state.id())) {
-                forwardedDemands.add(new ForwardedDemand(state.id(), state.targetShardId(), region.demandTimesNsById.get(state.id())));
+                forwardedDemands.add(new ForwardedDemand(
+                        state.id(), state.targetShardId(), region.demandTimesNsById.get(state.id())));
             }
         }
     }

@@ -69,7 +69,8 @@ final class Subscriptions {
         // A leader that was paused and deposed still answers the requests that waited for it.
         if (subscription != null && directory.findLeaderNodeId(reply.regionId()) == senderNodeId) {
             subscription.onReply(reply);
-            mirror.writer.forwardedDemands.forEach(demand -> demandEntity(demand.entityId(), demand.regionId(), demand.runningNs()));
+            mirror.writer.forwardedDemands.forEach(
+                    demand -> demandEntity(demand.entityId(), demand.regionId(), demand.runningNs()));
             mirror.writer.forwardedDemands.clear();
         }
     }

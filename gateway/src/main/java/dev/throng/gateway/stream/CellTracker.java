@@ -1,7 +1,7 @@
 package dev.throng.gateway.stream;
 
-import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import java.util.Arrays;
 import java.util.BitSet;

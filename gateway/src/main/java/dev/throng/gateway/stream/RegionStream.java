@@ -1,12 +1,12 @@
 package dev.throng.gateway.stream;
 
-import java.util.Comparator;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.PublishedEntity;
 import dev.throng.protocol.node.RegionStreams;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.ListIterator;

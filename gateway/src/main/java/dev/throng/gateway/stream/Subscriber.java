@@ -1,10 +1,10 @@
 package dev.throng.gateway.stream;
 
-import java.util.Objects;
 import dev.throng.protocol.codec.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -116,7 +116,9 @@ final class Subscriber {
         while (!pendingDepartures.isEmpty() && writer.size() < MAX_STATE_BYTES_PER_UPDATE) {
             Departure departure = pendingDepartures.remove();
             StateEntries.writeEntry(
-                    writer, frameNumber - departure.frame.frameNumber, Objects.requireNonNull(departure.frame.readRecord(departure.slot).state));
+                    writer,
+                    frameNumber - departure.frame.frameNumber,
+                    Objects.requireNonNull(departure.frame.readRecord(departure.slot).state));
         }
         for (int slot = -1;
                 writer.size() < MAX_STATE_BYTES_PER_UPDATE && (slot = pendingSlots.nextSetBit(slot + 1)) >= 0; ) {

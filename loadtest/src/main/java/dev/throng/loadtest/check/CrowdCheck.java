@@ -89,17 +89,24 @@ final class CrowdCheck implements Check {
         var counts = new int[outsideIndex + 1];
         int centerX = snapshot.getX(observer);
         int centerY = snapshot.getY(observer);
+        var grid = new Rectangle(
+                cells.minX(),
+                cells.minY(),
+                cells.minX() + cells.columnCount() * cells.cellSize(),
+                cells.minY() + outsideIndex / cells.columnCount() * cells.cellSize());
+        // A summary can be older than the observer's teleport, so the grid is counted wherever the observer stood.
+        snapshot.forEachInside(grid, (x, y) -> {
+            if (grid.contains(x, y)) {
+                int index = (y - grid.minY()) / cells.cellSize() * cells.columnCount()
+                        + (x - grid.minX()) / cells.cellSize();
+                counts[index]++;
+                requiredCounts[index] += Position.isWithin(x - centerX, y - centerY, RADIUS) ? 1 : 0;
+            }
+        });
         snapshot.forEachInside(
-                new Rectangle(centerX, centerY, centerX + 1, centerY + 1).expand(getReach(cells)), (x, y) -> {
-                    int column = Math.floorDiv(x - cells.minX(), cells.cellSize());
-                    int index = Math.floorDiv(y - cells.minY(), cells.cellSize()) * cells.columnCount() + column;
-                    if (column >= 0 && column < cells.columnCount() && index >= 0 && index < outsideIndex) {
-                        counts[index]++;
-                    } else {
-                        index = outsideIndex;
-                    }
-                    requiredCounts[index] += Position.isWithin(x - centerX, y - centerY, RADIUS) ? 1 : 0;
-                });
+                Rectangle.ofPoint(centerX, centerY).expand(RADIUS),
+                (x, y) -> requiredCounts[outsideIndex] +=
+                        !grid.contains(x, y) && Position.isWithin(x - centerX, y - centerY, RADIUS) ? 1 : 0);
         Arrays.setAll(minCounts, index -> Math.min(minCounts[index], requiredCounts[index]));
         Arrays.setAll(maxCounts, index -> Math.max(maxCounts[index], counts[index]));
     }
