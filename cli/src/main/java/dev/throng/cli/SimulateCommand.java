@@ -152,8 +152,7 @@ final class SimulateCommand implements Callable<Integer> {
     }
 
     private SimulationSpec generateSpec(long seed) {
-        SimulationSpec spec = SpecGenerator.generateSpec(seed, workloads, gatewayCount);
-        spec = zoneCount == null ? spec : spec.withZoneCount(zoneCount);
+        SimulationSpec spec = SpecGenerator.generateSpec(seed, workloads, gatewayCount, zoneCount);
         spec = transport == null ? spec : spec.withTransport(transport);
         return faultFree ? spec.withoutFaults() : spec;
     }

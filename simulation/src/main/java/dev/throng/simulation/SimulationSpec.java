@@ -1,5 +1,6 @@
 package dev.throng.simulation;
 
+import dev.throng.loadtest.scenario.Fault;
 import dev.throng.client.ClientTransport;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.simulation.cluster.ClusterProfile;
@@ -81,14 +82,19 @@ public record SimulationSpec(
     }
 
     public SimulationSpec withoutFaults() {
-        var faultFree = new Scenario(
+        return new SimulationSpec(
+                        scenario, cluster, RandomFaults.Profile.NONE, timingChecked, churnPopulationIndex, clientLinks)
+                .withScenarioFaults(List.of());
+    }
+
+    SimulationSpec withScenarioFaults(List<Fault> scenarioFaults) {
+        var changed = new Scenario(
                 scenario.name(),
                 scenario.seed(),
                 scenario.durationSeconds(),
                 scenario.warmupSeconds(),
                 scenario.populations(),
-                List.of());
-        return new SimulationSpec(
-                faultFree, cluster, RandomFaults.Profile.NONE, timingChecked, churnPopulationIndex, clientLinks);
+                scenarioFaults);
+        return new SimulationSpec(changed, cluster, faults, timingChecked, churnPopulationIndex, clientLinks);
     }
 }

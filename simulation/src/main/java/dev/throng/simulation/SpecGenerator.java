@@ -52,6 +52,7 @@ public final class SpecGenerator {
     /** These shorten the least merge window from 70 s to between 7 s and 1 s, except in one seed in six. */
     private static final List<Integer> DEMAND_TIME_SPEEDUPS = List.of(1, 10, 20, 35, 70, 70);
 
+    private static final int MIN_ZONE_COUNT = 3;
     private static final List<Integer> ZONE_COUNTS = List.of(0, 0, 0, 3, 3, 4);
     private static final List<Double> LOSS_RATES = List.of(0.0, 0.01, 0.03, 0.1, 0.25);
     private static final List<Integer> MAX_JITTERS_MS = List.of(0, 2, 20, 120);
@@ -66,20 +67,36 @@ public final class SpecGenerator {
 
     /** Returns the run of {@code seed}. Its workload is one of {@code workloads}, in rotation. */
     public static SimulationSpec generateSpec(long seed, List<Workload> workloads) {
-        return generateSpec(seed, workloads, null);
+        return generateSpec(seed, workloads, null, null);
     }
 
-    /** As {@link #generateSpec(long, List)}, but with {@code gatewayCount} dedicated gateways unless it is null. */
-    public static SimulationSpec generateSpec(long seed, List<Workload> workloads, @Nullable Integer gatewayCount) {
+    /** As {@link #generateSpec(long, List)}, but with {@code gatewayCount} dedicated gateways and {@code zoneCount} zones unless they are null. */
+    public static SimulationSpec generateSpec(long seed, List<Workload> workloads, @Nullable Integer gatewayCount, @Nullable Integer zoneCount) {
         Workload workload = workloads.get(Math.floorMod(seed, workloads.size()));
         var generator = new SpecGenerator(seed);
         SimulationSpec spec =
                 workload == Workload.RECOVERY ? generator.drawTimedSpec(gatewayCount) : generator.drawSpec(workload);
-        return spec.withGatewayCount(
+        spec = spec.withGatewayCount(
                         gatewayCount != null ? gatewayCount : generator.drawGatewayCount(spec.timingChecked()))
                 .withClientLinks(generator.drawClientLinks(spec.timingChecked()))
-                .withWorldTiming(generator.drawHomeSplits(spec))
-                .withZoneCount(generator.drawElement(ZONE_COUNTS));
+                .withWorldTiming(generator.drawHomeSplits(spec));
+        return applyZones(spec, zoneCount != null ? zoneCount : generator.drawElement(ZONE_COUNTS));
+    }
+
+    /** With three or more zones, the last timed fault kills a zone or cuts it off, unless that would leave no gateway. */
+    private static SimulationSpec applyZones(SimulationSpec spec, int zoneCount) {
+        List<Fault> faults = new ArrayList<>(spec.scenario().faults());
+        if (zoneCount >= MIN_ZONE_COUNT && !faults.isEmpty() && spec.cluster().gatewayCount() != 1) {
+            Fault last = faults.removeLast();
+            Fault.Kind kind =
+                    switch (last.action()) {
+                        case KILL, WIPE, ROLLBACK, RESTART -> Fault.Kind.KILL;
+                        case POWER_CUT, PAUSE, PARTITION_ONE_WAY -> last.action();
+                        case PARTITION, CLOCK_SKEW, DRAIN, CUT_LINK, SLOW_CPU, SLOW_NETWORK -> Fault.Kind.PARTITION;
+                    };
+            faults.add(new Fault(last.atSeconds(), kind, Fault.Target.ZONE, 1, last.durationSeconds()));
+        }
+        return spec.withScenarioFaults(faults).withZoneCount(zoneCount);
     }
 
     /** Home shards split at the size of a few avatars, in the first seconds or spread over the whole run. */

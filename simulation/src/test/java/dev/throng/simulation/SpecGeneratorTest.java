@@ -13,7 +13,7 @@ class SpecGeneratorTest {
     @ValueSource(ints = {1, 2, 3})
     void recoveryFaultsSpareOneGateway(int gatewayCount) {
         List<Fault> faults = LongStream.range(300, 340)
-                .mapToObj(seed -> SpecGenerator.generateSpec(seed, List.of(Workload.RECOVERY), gatewayCount))
+                .mapToObj(seed -> SpecGenerator.generateSpec(seed, List.of(Workload.RECOVERY), gatewayCount, 0))
                 .flatMap(spec -> spec.scenario().faults().stream())
                 .toList();
 
