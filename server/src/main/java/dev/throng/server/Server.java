@@ -1,5 +1,6 @@
 package dev.throng.server;
 
+import dev.throng.server.security.TokenKeyLoader;
 import dev.throng.gateway.token.JwtTokens;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
@@ -58,6 +59,7 @@ final class Server {
     private final SkewedClock clock = new SkewedClock();
     private final PeerAddresses addresses = new PeerAddresses();
     private final NetworkCounters counters = new NetworkCounters();
+    private final TokenKeyLoader tokenKeys;
     private final JwtTokens tokens;
     private final PeerNetwork network;
     private final Coordination coordination;
@@ -82,7 +84,8 @@ final class Server {
         };
         this.options = options;
         credentials = options.getCredentials();
-        tokens = new JwtTokens(credentials.readTokenKey(), clock);
+        tokenKeys = new TokenKeyLoader(credentials, options.tokenJwksUrl);
+        tokens = new JwtTokens(tokenKeys, clock);
         descriptor = options.createDescriptor();
         bindAddress = options.resolveBindAddress();
         TlsContexts tls = options.isTlsEnabled() ? TlsContexts.create(credentials) : null;
@@ -147,6 +150,7 @@ final class Server {
         closed = true;
         components = null;
         coordination.registry().close();
+        tokenKeys.close();
         Objects.requireNonNull(adminServer).close();
         Objects.requireNonNull(webSocketServer).close();
         loops.forEach(ComponentLoop::close);

@@ -142,6 +142,13 @@ abstract class ServerOptions {
     Path credentialsDirectory;
 
     @Option(
+            names = "--token-jwks-url",
+            paramLabel = "URL",
+            description = "A JWKS whose RS256 and ES256 keys verify login tokens too.")
+    @Nullable
+    URI tokenJwksUrl;
+
+    @Option(
             names = "--tls",
             arity = "0..1",
             fallbackValue = "true",
@@ -213,6 +220,10 @@ abstract class ServerOptions {
                     "--client-url=%s must start with wss://, or with ws:// without TLS".formatted(clientUrl));
         }
         var _ = getUdpAddress();
+        if (tokenJwksUrl != null && !isProtected(tokenJwksUrl)) {
+            throw new UsageException(
+                    "--token-jwks-url=%s must start with https://, or with http:// on loopback".formatted(tokenJwksUrl));
+        }
     }
 
     DatagramServer.PublicAddress getUdpAddress() {
@@ -301,6 +312,11 @@ abstract class ServerOptions {
         String address = NetUtil.toSocketAddressString(host, port);
         var _ = Ensemble.parseAddress("--host", address);
         return address;
+    }
+
+    private static boolean isProtected(URI url) {
+        return url.getHost() != null
+                && ("https".equals(url.getScheme()) || ("http".equals(url.getScheme()) && isLoopback(url.getHost())));
     }
 
     /** A name other than localhost does not count, since what it resolves to can change. */

@@ -89,6 +89,7 @@ class NodeOptionsTest {
         "--node-capacity=x, --node-capacity",
         "--founders=4, --founders",
         "--unknown, --unknown",
+        "--token-jwks-url=http://keys.invalid/, must start with https://",
         "--ensemble=127.0.0.1:1, --ensemble",
         "--data-directory=unused, --credentials is required"
     })

@@ -1,5 +1,7 @@
 package dev.throng.gateway.token;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -24,16 +26,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Issues and verifies login tokens as JWTs signed with HS256. Any thread may call it. */
+/** Issues login tokens as JWTs signed with HS256, and verifies those of any {@link TokenKeys}. Any thread may call it. */
 @SuppressWarnings("JavaUtilDate") // The JWT library's API uses Date.
 public final class JwtTokens implements TokenVerifier {
-    public static final int MIN_SECRET_BYTES = 32;
 
     private static final String AUDIENCE = "throng";
     private static final String PERFORMER_CLAIM = "performer";
     private static final String ROLES_CLAIM = "roles";
     private static final String PARTY_CLAIM = "party";
     private static final String MEMBERS_CLAIM = "members";
+    private static final String AVATAR_CLAIM = "avatarId";
+    private static final String UNKNOWN_KEY_MESSAGE = "token's signature has an alg and kid for which the gateway has no key";
     private static final JWSHeader HEADER = new JWSHeader(JWSAlgorithm.HS256);
 
     /** How far the issuer's clock may be ahead of this one. */
@@ -42,19 +45,17 @@ public final class JwtTokens implements TokenVerifier {
     /** {@code json} keeps the fractions of seconds, which {@code claims} drops. */
     private record VerifiedPayload(JWTClaimsSet claims, Map<String, Object> json) {}
 
-    private final JWSSigner signer;
-    private final JWSVerifier verifier;
+    private final TokenKeys.Source keys;
     private final InstantSource wallClock;
 
     public JwtTokens(byte[] secret, InstantSource wallClock) {
-        Limits.requireRange("secretBytes", secret.length, MIN_SECRET_BYTES, Integer.MAX_VALUE);
+        var fixedKeys = new TokenKeys(secret, List.of());
+        this(() -> fixedKeys, wallClock);
+    }
+
+    public JwtTokens(TokenKeys.Source keys, InstantSource wallClock) {
+        this.keys = keys;
         this.wallClock = wallClock;
-        try {
-            signer = new MACSigner(secret.clone());
-            verifier = new MACVerifier(secret.clone());
-        } catch (JOSEException e) {
-            throw new IllegalArgumentException("secret is not a valid HS256 key", e);
-        }
     }
 
     /** Signs a token that is issued now, whatever the times in {@code identity} are. */
@@ -77,7 +78,7 @@ public final class JwtTokens implements TokenVerifier {
         }
         var token = new SignedJWT(HEADER, claims.build());
         try {
-            token.sign(signer);
+            token.sign(keys.getKeys().getSigner());
         } catch (JOSEException e) {
             throw new IllegalStateException("HS256 signing failed", e);
         }
@@ -108,7 +109,7 @@ public final class JwtTokens implements TokenVerifier {
         try {
             boolean performer = Boolean.TRUE.equals(claims.getBooleanClaim(PERFORMER_CLAIM));
             return new Identity(
-                    Long.parseLong(claims.getSubject()),
+                    Long.parseLong(Objects.toString(claims.getClaim(AVATAR_CLAIM), claims.getSubject())),
                     performer,
                     readParty(claims),
                     readIssuedAtMs(payload.json, now, expiry),
@@ -119,18 +120,49 @@ public final class JwtTokens implements TokenVerifier {
         }
     }
 
+    /** An issuer may sign with a new key as soon as it has published it, so an unknown key is looked for before a refusal. */
+    @Override
+    public CompletableFuture<Identity> verifyTokenAsync(String token, Executor executor) {
+        var result = new CompletableFuture<Identity>();
+        executor.execute(() -> completeVerification(token, executor, result, false));
+        return result;
+    }
+
+    private void completeVerification(
+            String token, Executor executor, CompletableFuture<Identity> result, boolean refreshed) {
+        try {
+            result.complete(verifyToken(token));
+        } catch (InvalidTokenException e) {
+            if (refreshed || !UNKNOWN_KEY_MESSAGE.equals(e.getMessage())) {
+                result.completeExceptionally(e);
+            } else {
+                var _ = keys.requestRefresh()
+                        .thenRunAsync(() -> completeVerification(token, executor, result, true), executor);
+            }
+        }
+    }
+
     private VerifiedPayload verifySignature(String token) throws InvalidTokenException {
         try {
             SignedJWT parsed = SignedJWT.parse(token);
-            if (!JWSAlgorithm.HS256.equals(parsed.getHeader().getAlgorithm()) || !parsed.verify(verifier)) {
-                throw new InvalidTokenException("token has no valid HS256 signature");
-            }
+            requireValidSignature(parsed);
             Map<String, Object> json = parsed.getPayload().toJSONObject();
             return new VerifiedPayload(JWTClaimsSet.parse(json), json);
         } catch (ParseException | JOSEException | RuntimeException e) {
             // The header is parsed before it is authenticated, so an unchecked exception must not stop the node.
             throw new InvalidTokenException("token is not a signed JWT");
         }
+    }
+
+    private void requireValidSignature(SignedJWT token) throws JOSEException, InvalidTokenException {
+        List<JWSVerifier> verifiers = keys.getKeys().listVerifiers(token.getHeader());
+        for (JWSVerifier verifier : verifiers) {
+            if (token.verify(verifier)) {
+                return;
+            }
+        }
+        throw new InvalidTokenException(
+                verifiers.isEmpty() ? UNKNOWN_KEY_MESSAGE : "token has no valid signature");
     }
 
     /** An {@code iat} in the future would outrank every correct token until that time. */

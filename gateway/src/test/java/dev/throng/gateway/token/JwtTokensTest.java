@@ -64,6 +64,9 @@ class JwtTokensTest {
                 .isEqualTo(7);
         assertRefused(sign("'sub':'7','aud':'shop','exp':2000"), "aud=throng");
         assertRefused(sign("'aud':'throng','exp':2000"), "invalid claim");
+        assertThat(tokens.verifyToken(sign("'sub':'user|a1','avatarId':9,'aud':'throng','exp':2000")).avatarId())
+                .isEqualTo(9);
+        assertRefused(sign("'sub':'7','avatarId':1.5,'aud':'throng','exp':2000"), "invalid claim");
         assertRefused(sign("'sub':'0','aud':'throng','exp':2000"), "avatarId=0");
         assertRefused(sign("'sub':'7','aud':'throng','exp':2000,'party':3,'members':[8]"), "does not list avatarId=7");
         assertRefused(sign("'sub':'7','aud':'throng','exp':2000,'party':3,'members':[7,7]"), "distinct");

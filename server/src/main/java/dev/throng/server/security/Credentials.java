@@ -1,5 +1,7 @@
 package dev.throng.server.security;
 
+import java.text.ParseException;
+import dev.throng.gateway.token.TokenKeys;
 import dev.throng.server.DurableFiles;
 import dev.throng.server.TextFiles;
 import dev.throng.server.UsageException;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code node.pem}: the key and certificate chain for peers, ZooKeeper and the admin API.
  *   <li>{@code gateway.pem}, optional: the key and chain that clients see instead.
  *   <li>{@code token.key}: the Base64 secret that signs login tokens.
+ *   <li>{@code token-keys.json}, optional: a JWKS of further keys that verify login tokens.
  *   <li>{@code admin.token}: the bearer token of the admin API.
  * </ul>
  */
@@ -36,6 +39,7 @@ public record Credentials(Path directory) {
     private static final String NODE_FILE = "node.pem";
     private static final String GATEWAY_FILE = "gateway.pem";
     private static final String TOKEN_KEY_FILE = "token.key";
+    private static final String FURTHER_TOKEN_KEYS_FILE = "token-keys.json";
     private static final String ADMIN_TOKEN_FILE = "admin.token";
     private static final int SECRET_BYTES = 32;
 
@@ -67,6 +71,15 @@ public record Credentials(Path directory) {
         }
         UsageException.requireRange("--credentials: byte count of " + TOKEN_KEY_FILE, key.length, SECRET_BYTES, 1024);
         return key;
+    }
+
+    List<TokenKeys.Key> readFurtherTokenKeys() {
+        Path file = directory.resolve(FURTHER_TOKEN_KEYS_FILE);
+        try {
+            return Files.notExists(file) ? List.of() : TokenKeys.parsePrivateSet(readSecret(FURTHER_TOKEN_KEYS_FILE));
+        } catch (ParseException e) {
+            throw new UsageException("--credentials: %s is invalid: %s".formatted(file, e.getMessage()));
+        }
     }
 
     public String readAdminToken() {
