@@ -1,6 +1,5 @@
 package dev.throng.server;
 
-import dev.throng.server.security.TokenKeyLoader;
 import dev.throng.gateway.token.JwtTokens;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
@@ -23,6 +22,7 @@ import dev.throng.server.registry.Coordination;
 import dev.throng.server.registry.NodeRegistry;
 import dev.throng.server.security.Credentials;
 import dev.throng.server.security.TlsContexts;
+import dev.throng.server.security.TokenKeyLoader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;

@@ -221,8 +221,8 @@ abstract class ServerOptions {
         }
         var _ = getUdpAddress();
         if (tokenJwksUrl != null && !isProtected(tokenJwksUrl)) {
-            throw new UsageException(
-                    "--token-jwks-url=%s must start with https://, or with http:// on loopback".formatted(tokenJwksUrl));
+            throw new UsageException("--token-jwks-url=%s must start with https://, or with http:// on loopback"
+                    .formatted(tokenJwksUrl));
         }
     }
 

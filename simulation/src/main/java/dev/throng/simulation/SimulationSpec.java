@@ -1,7 +1,7 @@
 package dev.throng.simulation;
 
-import dev.throng.loadtest.scenario.Fault;
 import dev.throng.client.ClientTransport;
+import dev.throng.loadtest.scenario.Fault;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.simulation.cluster.ClusterProfile;
 import dev.throng.simulation.fault.RandomFaults;

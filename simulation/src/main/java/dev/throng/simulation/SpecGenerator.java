@@ -71,7 +71,8 @@ public final class SpecGenerator {
     }
 
     /** As {@link #generateSpec(long, List)}, but with {@code gatewayCount} dedicated gateways and {@code zoneCount} zones unless they are null. */
-    public static SimulationSpec generateSpec(long seed, List<Workload> workloads, @Nullable Integer gatewayCount, @Nullable Integer zoneCount) {
+    public static SimulationSpec generateSpec(
+            long seed, List<Workload> workloads, @Nullable Integer gatewayCount, @Nullable Integer zoneCount) {
         Workload workload = workloads.get(Math.floorMod(seed, workloads.size()));
         var generator = new SpecGenerator(seed);
         SimulationSpec spec =
@@ -88,12 +89,11 @@ public final class SpecGenerator {
         List<Fault> faults = new ArrayList<>(spec.scenario().faults());
         if (zoneCount >= MIN_ZONE_COUNT && !faults.isEmpty() && spec.cluster().gatewayCount() != 1) {
             Fault last = faults.removeLast();
-            Fault.Kind kind =
-                    switch (last.action()) {
-                        case KILL, WIPE, ROLLBACK, RESTART -> Fault.Kind.KILL;
-                        case POWER_CUT, PAUSE, PARTITION_ONE_WAY -> last.action();
-                        case PARTITION, CLOCK_SKEW, DRAIN, CUT_LINK, SLOW_CPU, SLOW_NETWORK -> Fault.Kind.PARTITION;
-                    };
+            Fault.Kind kind = switch (last.action()) {
+                case KILL, WIPE, ROLLBACK, RESTART -> Fault.Kind.KILL;
+                case POWER_CUT, PAUSE, PARTITION_ONE_WAY -> last.action();
+                case PARTITION, CLOCK_SKEW, DRAIN, CUT_LINK, SLOW_CPU, SLOW_NETWORK -> Fault.Kind.PARTITION;
+            };
             faults.add(new Fault(last.atSeconds(), kind, Fault.Target.ZONE, 1, last.durationSeconds()));
         }
         return spec.withScenarioFaults(faults).withZoneCount(zoneCount);

@@ -1,14 +1,9 @@
 package dev.throng.gateway.token;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
-import com.nimbusds.jose.JWSSigner;
 import com.nimbusds.jose.JWSVerifier;
-import com.nimbusds.jose.crypto.MACSigner;
-import com.nimbusds.jose.crypto.MACVerifier;
 import com.nimbusds.jwt.JWTClaimNames;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
@@ -25,6 +20,8 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Issues login tokens as JWTs signed with HS256, and verifies those of any {@link TokenKeys}. Any thread may call it. */
 @SuppressWarnings("JavaUtilDate") // The JWT library's API uses Date.
@@ -36,7 +33,8 @@ public final class JwtTokens implements TokenVerifier {
     private static final String PARTY_CLAIM = "party";
     private static final String MEMBERS_CLAIM = "members";
     private static final String AVATAR_CLAIM = "avatarId";
-    private static final String UNKNOWN_KEY_MESSAGE = "token's signature has an alg and kid for which the gateway has no key";
+    private static final String UNKNOWN_KEY_MESSAGE =
+            "token's signature has an alg and kid for which the gateway has no key";
     private static final JWSHeader HEADER = new JWSHeader(JWSAlgorithm.HS256);
 
     /** How far the issuer's clock may be ahead of this one. */
@@ -161,8 +159,7 @@ public final class JwtTokens implements TokenVerifier {
                 return;
             }
         }
-        throw new InvalidTokenException(
-                verifiers.isEmpty() ? UNKNOWN_KEY_MESSAGE : "token has no valid signature");
+        throw new InvalidTokenException(verifiers.isEmpty() ? UNKNOWN_KEY_MESSAGE : "token has no valid signature");
     }
 
     /** An {@code iat} in the future would outrank every correct token until that time. */

@@ -113,11 +113,13 @@ public final class TokenKeys {
         Key key;
         try {
             key = switch (source) {
-                case OctetSequenceKey secret when secret.size() >= MIN_SECRET_BYTES * Byte.SIZE ->
+                case OctetSequenceKey secret
+                when secret.size() >= MIN_SECRET_BYTES * Byte.SIZE ->
                     new Key(keyId, JWSAlgorithm.HS256, new MACVerifier(secret));
-                case RSAKey rsa when rsa.size() >= MIN_RSA_BITS ->
-                    new Key(keyId, JWSAlgorithm.RS256, new RSASSAVerifier(rsa));
-                case ECKey curve when curve.getCurve().equals(Curve.P_256) ->
+                case RSAKey rsa
+                when rsa.size() >= MIN_RSA_BITS -> new Key(keyId, JWSAlgorithm.RS256, new RSASSAVerifier(rsa));
+                case ECKey curve
+                when curve.getCurve().equals(Curve.P_256) ->
                     new Key(keyId, JWSAlgorithm.ES256, new ECDSAVerifier(curve));
                 default -> null;
             };
@@ -126,7 +128,8 @@ public final class TokenKeys {
         }
         return key != null
                         && (source.getKeyUse() == null || source.getKeyUse().equals(KeyUse.SIGNATURE))
-                        && (source.getAlgorithm() == null || source.getAlgorithm().equals(key.algorithm))
+                        && (source.getAlgorithm() == null
+                                || source.getAlgorithm().equals(key.algorithm))
                 ? key
                 : null;
     }

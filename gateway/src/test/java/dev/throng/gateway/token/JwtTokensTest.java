@@ -64,7 +64,8 @@ class JwtTokensTest {
                 .isEqualTo(7);
         assertRefused(sign("'sub':'7','aud':'shop','exp':2000"), "aud=throng");
         assertRefused(sign("'aud':'throng','exp':2000"), "invalid claim");
-        assertThat(tokens.verifyToken(sign("'sub':'user|a1','avatarId':9,'aud':'throng','exp':2000")).avatarId())
+        assertThat(tokens.verifyToken(sign("'sub':'user|a1','avatarId':9,'aud':'throng','exp':2000"))
+                        .avatarId())
                 .isEqualTo(9);
         assertRefused(sign("'sub':'7','avatarId':1.5,'aud':'throng','exp':2000"), "invalid claim");
         assertRefused(sign("'sub':'0','aud':'throng','exp':2000"), "avatarId=0");

@@ -1,6 +1,5 @@
 package dev.throng.server.security;
 
-import java.text.ParseException;
 import dev.throng.gateway.token.TokenKeys;
 import dev.throng.server.DurableFiles;
 import dev.throng.server.TextFiles;
@@ -13,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.text.ParseException;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;

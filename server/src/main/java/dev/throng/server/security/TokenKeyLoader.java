@@ -120,7 +120,9 @@ public final class TokenKeyLoader implements TokenKeys.Source, AutoCloseable {
 
     private void fetchKeys(URI url) {
         if (http == null) {
-            http = HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();
+            http = HttpClient.newBuilder()
+                    .followRedirects(HttpClient.Redirect.NORMAL)
+                    .build();
         }
         CompletableFuture<HttpResponse<String>> pending = http.sendAsync(
                 HttpRequest.newBuilder(url).build(),

@@ -1,6 +1,5 @@
 package dev.throng.server.security;
 
-import com.nimbusds.jose.jwk.ECKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -10,6 +9,7 @@ import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.factories.DefaultJWSSignerFactory;
 import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.KeyUse;
@@ -121,7 +121,9 @@ class TokenKeyLoaderTest {
         assertThat(isAccepted(key, JWSAlgorithm.PS256)).isFalse();
         assertThat(isAccepted(secret, JWSAlgorithm.HS256)).isFalse();
         assertThat(isAccepted(encryptionKey, JWSAlgorithm.ES256)).isFalse();
-        JWK publicKeyAsSecret = new OctetSequenceKey.Builder(key.toPublicKey().getEncoded()).keyID("key").build();
+        JWK publicKeyAsSecret = new OctetSequenceKey.Builder(key.toPublicKey().getEncoded())
+                .keyID("key")
+                .build();
         assertThat(isAccepted(publicKeyAsSecret, JWSAlgorithm.HS256)).isFalse();
         assertThat(requestCount).hasValue(1);
     }
@@ -129,7 +131,8 @@ class TokenKeyLoaderTest {
     @Test
     void replacesSecretWithOverlapAndWithoutRestart() throws IOException, JOSEException {
         JWK oldSecret = new OctetSequenceKey.Builder(credentials.readTokenKey()).build();
-        OctetSequenceKey newSecret = new OctetSequenceKeyGenerator(256).keyID("new").generate();
+        OctetSequenceKey newSecret =
+                new OctetSequenceKeyGenerator(256).keyID("new").generate();
         Path setFile = credentials.directory().resolve("token-keys.json");
         startLoader(NEVER);
 
@@ -138,7 +141,8 @@ class TokenKeyLoaderTest {
         assertThat(isAccepted(oldSecret, JWSAlgorithm.HS256)).isTrue();
 
         Files.writeString(
-                credentials.directory().resolve("token.key"), Base64.getEncoder().encodeToString(newSecret.toByteArray()));
+                credentials.directory().resolve("token.key"),
+                Base64.getEncoder().encodeToString(newSecret.toByteArray()));
         await().until(() -> !isAccepted(oldSecret, JWSAlgorithm.HS256));
         assertThat(isAccepted(newSecret, JWSAlgorithm.HS256)).isTrue();
     }
