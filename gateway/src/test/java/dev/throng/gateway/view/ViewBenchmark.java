@@ -12,18 +12,25 @@ import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Rectangle;
 import dev.throng.protocol.node.WorldNotice;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Measures one gateway thread that mirrors a whole field, without sockets. The field has 0.67 avatars per square metre, all changing on
- * every tick, and the viewers are chosen at random. {@code docs/views.md} has the command and its arguments.
+ * every tick, and the viewers stand in groups at random positions. {@code docs/views.md} has the command and its arguments.
  */
 public final class ViewBenchmark {
     private static final int SQUARE_CENTIMETRES_PER_AVATAR = 15_000;
+    private static final int GROUP_SPREAD_CENTIMETRES = 400;
+
+    /** The scenarios' distribution: a size, and its share of the groups. */
+    private static final int[][] GROUP_SIZE_WEIGHTS = {{1, 200}, {2, 300}, {5, 400}, {12, 150}, {25, 40}, {50, 15}};
+
     private static final int LOGINS_PER_TICK = 1_000;
     private static final int ROUND_TICKS = 60;
     private static final int ROUND_COUNT = 5;
@@ -122,7 +129,9 @@ public final class ViewBenchmark {
     /** The crowd arrives after the viewers, so neighbours have distant handles, as in a gateway that has been running. */
     private void fillField(int viewCount) {
         var field = new Rectangle(0, 0, fieldSize, fieldSize);
-        world.addCrowd(viewCount, field).forEach(avatar -> clients.add(new Client(avatar)));
+        while (clients.size() < viewCount) {
+            addGroup(Math.min(drawGroupSize(), viewCount - clients.size()));
+        }
         world.runFor(1_000);
         openViews(GATEWAY_NODE_ID);
         for (int count = viewCount; count < avatarCount; count += LOGINS_PER_TICK) {
@@ -131,6 +140,31 @@ public final class ViewBenchmark {
             decodeFrames(world.network.nanoTime());
         }
         resetTotals(world.getNode(GATEWAY_NODE_ID));
+    }
+
+    private int drawGroupSize() {
+        int remainingWeight = world.random.nextInt(
+                Arrays.stream(GROUP_SIZE_WEIGHTS).mapToInt(entry -> entry[1]).sum());
+        int index = 0;
+        while ((remainingWeight -= GROUP_SIZE_WEIGHTS[index][1]) >= 0) {
+            index++;
+        }
+        return GROUP_SIZE_WEIGHTS[index][0];
+    }
+
+    private void addGroup(int size) {
+        int minX = world.random.nextInt(fieldSize - GROUP_SPREAD_CENTIMETRES);
+        int minY = world.random.nextInt(fieldSize - GROUP_SPREAD_CENTIMETRES);
+        List<FakeEntity> members = world.addCrowd(
+                size, new Rectangle(minX, minY, minX + GROUP_SPREAD_CENTIMETRES, minY + GROUP_SPREAD_CENTIMETRES));
+        var roster = new Roster(
+                members.getFirst().id(), 1, members.stream().map(FakeEntity::id).toList());
+        for (FakeEntity member : members) {
+            if (size > 1) {
+                member.addEvent(new EntityEvent.GroupChanged(roster));
+            }
+            clients.add(new Client(member));
+        }
     }
 
     private void resumeViews(int nodeId) {
