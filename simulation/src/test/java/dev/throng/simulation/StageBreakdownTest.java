@@ -1,5 +1,7 @@
 package dev.throng.simulation;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -61,6 +63,18 @@ class StageBreakdownTest {
         assertThat(getFigures(report.stages().windows().get(1), Stage.COMMIT).p99Ms())
                 .isLessThan(10);
         assertThat(report.formatSummary()).containsPattern("fsync [ .0-9]+ server 4: 4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 12})
+    void commitOfSeveralRegionsTakesOneSlowFsync(int latencyMs) {
+        long latencyNs = TimeUnit.MILLISECONDS.toNanos(latencyMs);
+        Report report = runScenario(
+                SPEC, cluster -> cluster.getNodes().forEach(node -> node.getStorage().setLatency(latencyNs, latencyNs + 1)));
+
+        StageReport.Figures commit = getFigures(report.stages().windows().getLast(), Stage.COMMIT);
+        assertThat(report.finalRegions()).isGreaterThan(1);
+        assertThat(commit.p50Ms()).isBetween((double) latencyMs, latencyMs + 4.5);
     }
 
     @Test

@@ -28,6 +28,17 @@ public final class WriteAheadLog {
     /** How long the duration of a completed write stands for the disk's latency. */
     private static final long SYNC_SAMPLE_LIFETIME_NS = TimeUnit.SECONDS.toNanos(2);
 
+    /**
+     * A tick's entries reach a node within about this time, its own first. After a slow fsync, the first write of a burst waits for the
+     * rest, which would otherwise wait for two fsyncs. See journal/node-threads.md.
+     */
+    private static final long GATHER_NS = TimeUnit.MICROSECONDS.toNanos(2_500);
+
+    private static final long MIN_GATHERING_SYNC_NS = TimeUnit.MILLISECONDS.toNanos(4);
+
+    /** A write that follows the previous one sooner continues its burst. */
+    private static final long MIN_BURST_GAP_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private record Segment(long number, long firstLsn) {}
 
     private record Barrier(long lsn, Runnable onDurable) {}
@@ -43,6 +54,7 @@ public final class WriteAheadLog {
     private List<WalRecord> pendingRecords = new ArrayList<>();
     private ByteWriter scratch = new ByteWriter(SCRATCH_BYTES);
     private long pendingBytes;
+    private long writeDueNs;
     private long nextLsn;
     private long durableLsn;
     private boolean writing;
@@ -87,9 +99,14 @@ public final class WriteAheadLog {
                 nowNs - lastSyncEndNs < SYNC_SAMPLE_LIFETIME_NS ? lastSyncDurationNs : 0);
     }
 
-    /** Starts to write the pending records, unless a write is in progress. */
+    /** Returns the clock time at which {@link #flushRecords} has work without a further event, or {@link Long#MAX_VALUE}. */
+    public long getWriteDueNs() {
+        return writing || pendingRecords.isEmpty() ? Long.MAX_VALUE : writeDueNs;
+    }
+
+    /** Starts to write the pending records, unless a write is in progress or they wait for others. */
     public void flushRecords() {
-        if (writing || pendingRecords.isEmpty()) {
+        if (writing || pendingRecords.isEmpty() || clock.nanoTime() < writeDueNs) {
             return;
         }
         if (segmentOffset == 0) {
@@ -135,6 +152,13 @@ public final class WriteAheadLog {
 
     /** Queues {@code record} and returns its LSN. */
     long appendRecord(WalRecord record) {
+        if (pendingRecords.isEmpty()) {
+            long nowNs = clock.nanoTime();
+            boolean gathering = !writing
+                    && nowNs - lastSyncEndNs >= MIN_BURST_GAP_NS
+                    && getSyncLatencyNs(nowNs) >= MIN_GATHERING_SYNC_NS;
+            writeDueNs = gathering ? nowNs + GATHER_NS : nowNs;
+        }
         pendingRecords.add(record);
         pendingBytes += record instanceof WalRecord.Entry entry ? entry.entry().getSizeBytes() : 0;
         return nextLsn++;

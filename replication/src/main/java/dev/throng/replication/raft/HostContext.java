@@ -197,6 +197,11 @@ final class HostContext {
         checkpointing = false;
     }
 
+    /** Returns the clock time of the next write or completion that no event announces. */
+    long getStorageDueNs() {
+        return Math.min(wal.getWriteDueNs(), storage.getNextCompletionNs());
+    }
+
     boolean isDiskSlow() {
         return wal.getSyncLatencyNs(clockNs) >= timeouts.getSlowSyncNs();
     }

@@ -121,7 +121,7 @@ public final class RaftHost implements ShardHost {
                 context.wal.flushRecords();
                 return Math.min(
                         context.toClockTime(context.getNowNs() + Timing.HEARTBEAT_INTERVAL_NS),
-                        context.storage.getNextCompletionNs());
+                        context.getStorageDueNs());
             }
             onInitialShardsStored.run();
             onInitialShardsStored = null;
@@ -143,7 +143,7 @@ public final class RaftHost implements ShardHost {
         }
         boolean workPending = !pendingDefinitions.isEmpty() || (backgroundWorkAllowed && !backgroundQueue.isEmpty());
         long deadlineNs = workPending ? context.getNowNs() : Math.min(nextHeartbeatNs, context.replicaPollNs);
-        return Math.min(context.toClockTime(deadlineNs), context.storage.getNextCompletionNs());
+        return Math.min(context.toClockTime(deadlineNs), context.getStorageDueNs());
     }
 
     @Override

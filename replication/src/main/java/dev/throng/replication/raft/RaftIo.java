@@ -64,7 +64,7 @@ final class RaftIo implements Component {
         context.wal.flushRecords();
         context.outbox.flushBatches(heartbeat);
         worldNeeded = received != null || context.lock.hasDeferredActions() || isAnyPollUrgent();
-        dueNs = Math.min(getHeartbeatDueNs(), context.storage.getNextCompletionNs());
+        dueNs = Math.min(getHeartbeatDueNs(), context.getStorageDueNs());
     }
 
     private boolean tryHandleMessage(Inbox.Received received) {
