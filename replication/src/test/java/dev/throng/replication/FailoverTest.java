@@ -136,6 +136,23 @@ class FailoverTest {
     }
 
     @Test
+    void returningNodeGetsNoLeadershipWhileAnotherShardCatchesUp() {
+        var cluster = new SimulatedCluster(1, 5);
+        int idleShardId = cluster.createShard(1, false);
+        cluster.createShard(3, true);
+        cluster.runFor(500);
+        cluster.setIsolated(2, true);
+        cluster.runFor(5_000);
+        cluster.getLeaderMachine(idleShardId).replica.setPreferredLeader(2);
+
+        cluster.setIsolated(2, false);
+        long transferMs = cluster.waitUntil(
+                "node 2 leads", 2_000, () -> cluster.findLeader(idleShardId) == cluster.getNode(2));
+
+        assertThat(transferMs).isGreaterThan(1_000);
+    }
+
+    @Test
     void movesLeadershipOffDrainingNode() {
         long maxMs = measureFailover("drain", true, (cluster, leader) -> {
             leader.draining = true;

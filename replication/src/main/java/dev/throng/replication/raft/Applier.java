@@ -62,6 +62,10 @@ final class Applier {
         return pendingCount > 0 && pendingCount < MAX_ENTRIES_PER_POLL && pendingSnapshot == null && announcedTerm == 0;
     }
 
+    boolean isFarBehind() {
+        return countPendingEntries() > 2 * MAX_ENTRIES_PER_POLL;
+    }
+
     boolean isApplicationDue() {
         return context.getNowNs() - caughtUpNs >= Timing.FOLLOWER_APPLY_INTERVAL_NS;
     }
@@ -79,6 +83,9 @@ final class Applier {
         long lastIndex = Math.min(applicableIndex.getAsLong(), appliedIndex + MAX_ENTRIES_PER_POLL);
         while (appliedIndex < lastIndex) {
             applyNextEntry(leaderTerm);
+            if (leaderTerm == 0 && context.isCatchUpSliceOver()) {
+                return;
+            }
         }
     }
 

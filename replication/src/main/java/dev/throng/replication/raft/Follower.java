@@ -50,6 +50,9 @@ final class Follower {
             }
         }
         store.raiseCommitIndex(Math.min(index, append.commitIndex()));
+        if (replica.applier.isFarBehind()) {
+            replica.context.recordCatchUp();
+        }
         // An append replaces a heartbeat, so a follower whose disk is behind must answer it like one.
         boolean diskBehind = durableIndex < matchIndex;
         if (!raiseMatchIndex(index) || append.entries().isEmpty() || diskBehind) {
@@ -106,7 +109,7 @@ final class Follower {
                 replica.nonce,
                 replica.isCounted(),
                 durableIndex,
-                replica.context.isDiskSlow());
+                replica.context.isSlow());
     }
 
     private void sendRejection(int stream, long retryIndex) {

@@ -20,7 +20,7 @@ final class FollowerStream {
     private long nonce = Message.NO_NONCE;
     private boolean counted;
     private @Nullable String failureDomain;
-    private boolean diskSlow;
+    private boolean slow;
     private long installProgressBytes = -1;
     private long sentIndex;
     /** The index after which the current stream began. */
@@ -58,8 +58,8 @@ final class FollowerStream {
         return failureDomain;
     }
 
-    boolean isDiskSlow() {
-        return diskSlow;
+    boolean isSlow() {
+        return slow;
     }
 
     long getCountedIndex() {
@@ -96,7 +96,7 @@ final class FollowerStream {
     void onAccepted(Message.Accepted accepted, String senderDomain) {
         recordResponse(accepted.nonce(), senderDomain);
         counted = accepted.counted();
-        diskSlow = accepted.diskSlow();
+        slow = accepted.slow();
         storage.recordDurableIndex(accepted.durableIndex());
         long durableIndex = storage.getDurableIndex();
         sentIndex = Math.max(sentIndex, durableIndex);

@@ -50,6 +50,7 @@ final class HostContext {
     /** The clock time until which the I/O thread acts for the world thread. */
     private volatile long progressExpiryNs = Long.MIN_VALUE;
 
+    private long catchUpEndNs;
     private long recentStallNs;
     private long wakeUpNs = Long.MAX_VALUE;
     private long nextSnapshotPartNs;
@@ -200,6 +201,21 @@ final class HostContext {
     /** Returns the clock time of the next write or completion that no event announces. */
     long getStorageDueNs() {
         return Math.min(wal.getWriteDueNs(), storage.getNextCompletionNs());
+    }
+
+    /** Reports that some replica has far more to apply than a follower postpones, as after the node's return. */
+    void recordCatchUp() {
+        catchUpEndNs = nowNs + Timing.CATCH_UP_SETTLING_NS;
+    }
+
+    /** Returns whether a shard's players would wait for this node if it took the leadership now. */
+    boolean isSlow() {
+        return isDiskSlow() || nowNs < catchUpEndNs;
+    }
+
+    /** Returns whether the world thread's current call has had its time for followers' entries. */
+    boolean isCatchUpSliceOver() {
+        return clock.nanoTime() - advancedClockNs >= Timing.CATCH_UP_SLICE_NS;
     }
 
     boolean isDiskSlow() {

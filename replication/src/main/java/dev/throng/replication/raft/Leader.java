@@ -138,9 +138,9 @@ final class Leader {
         return (stream == null ? storage : stream.storage).getStallNs();
     }
 
-    boolean isDiskSlow(int nodeId) {
+    boolean isSlow(int nodeId) {
         FollowerStream stream = findStream(nodeId);
-        return stream == null ? context.isDiskSlow() : stream.isDiskSlow();
+        return stream == null ? context.isSlow() : stream.isSlow();
     }
 
     long getApplicableIndex() {

@@ -70,7 +70,7 @@ final class LeadershipTransfer {
         int preferredNodeId = leader.getPreferredNodeId();
         if (preferredNodeId != 0
                 && isEligible(membership, preferredNodeId)
-                && (!leader.isDiskSlow(preferredNodeId) || context.isDiskSlow())) {
+                && (!leader.isSlow(preferredNodeId) || context.isSlow())) {
             return preferredNodeId;
         }
         boolean replaced =
@@ -83,9 +83,9 @@ final class LeadershipTransfer {
         List<Integer> nodeIds = Election.rankSuccessors(membership, replica.getShardId(), context.nodeId).stream()
                 .filter(nodeId -> isEligible(membership, nodeId))
                 .toList();
-        // The shard has no leader until the target has fsynced its vote.
+        // The shard has no leader until the target has fsynced its vote and applied the log.
         List<Integer> fastNodeIds =
-                nodeIds.stream().filter(nodeId -> !leader.isDiskSlow(nodeId)).toList();
+                nodeIds.stream().filter(nodeId -> !leader.isSlow(nodeId)).toList();
         List<Integer> targetIds = fastNodeIds.isEmpty() ? nodeIds : fastNodeIds;
         return targetIds.isEmpty() ? 0 : targetIds.get(attemptCount % targetIds.size());
     }

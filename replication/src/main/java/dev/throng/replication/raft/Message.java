@@ -41,9 +41,9 @@ sealed interface Message {
             List<LogEntry> entries)
             implements Message {}
 
-    /** The follower's log matches the leader's, and is fsynced, up to {@code durableIndex}. */
+    /** The follower's log matches the leader's, and is fsynced, up to {@code durableIndex}. See {@link HostContext#isSlow}. */
     @Tag(3)
-    record Accepted(int shardId, long term, long nonce, boolean counted, long durableIndex, boolean diskSlow)
+    record Accepted(int shardId, long term, long nonce, boolean counted, long durableIndex, boolean slow)
             implements Message {}
 
     /** The follower needs the entries after {@code retryIndex}, or has a greater term, or has no replica. */

@@ -31,6 +31,12 @@ final class Timing {
      */
     static final long FOLLOWER_APPLY_INTERVAL_NS = MILLISECONDS.toNanos(110);
 
+    /** After this much of a poll, each follower that is behind applies only one entry, so that a tick or a commit waits for little. */
+    static final long CATCH_UP_SLICE_NS = MILLISECONDS.toNanos(2);
+
+    /** A node is given no leadership for this long after one of its replicas was far behind. */
+    static final long CATCH_UP_SETTLING_NS = SECONDS.toNanos(1);
+
     static final long RANK_DELAY_NS = MILLISECONDS.toNanos(20);
 
     /** The longest time by which a slow disk's latency adds to the rank delay. */
