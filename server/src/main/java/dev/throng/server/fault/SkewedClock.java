@@ -1,5 +1,6 @@
 package dev.throng.server.fault;
 
+import java.lang.management.ThreadMXBean;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
 import java.lang.management.ManagementFactory;
@@ -13,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 public final class SkewedClock implements Clock, InstantSource {
     private static final double MAX_DRIFT_PPM = 500_000;
     private static final long MAX_OFFSET_MS = TimeUnit.DAYS.toMillis(365);
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** At system time {@code systemNs} the clock read {@code clockNs}. */
     private record Skew(long systemNs, long clockNs, double drift, long offsetMs) {
@@ -31,7 +33,7 @@ public final class SkewedClock implements Clock, InstantSource {
 
     @Override
     public long getThreadCpuTimeNs() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     @Override
