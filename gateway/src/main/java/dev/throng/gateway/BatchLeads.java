@@ -15,15 +15,18 @@ import java.util.concurrent.TimeUnit;
 final class BatchLeads {
     private static final int WINDOW_SAMPLE_COUNT = 256;
     private static final int SAMPLES_PER_UPDATE = 16;
-    private static final int USUAL_PERCENTILE = 97;
+    private static final int USUAL_PERCENTILE = 94;
 
     /** Covers the way from the node's I/O thread to its world thread, and the error of the tick's time. */
-    private static final long MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long MARGIN_NS = TimeUnit.MICROSECONDS.toNanos(500);
 
     private static final long MAX_LEAD_NS = Limits.TICK_NS / 2;
 
+    /** A batch whose delay is out of range arrives at any phase, and then a second one shortens the longest wait. */
+    private static final long MAX_USUAL_LEAD_NS = Limits.TICK_NS / 5;
+
     /** A second batch doubles the packets, so it must shorten the wait by this much. */
-    private static final long MIN_SECOND_BATCH_GAIN_NS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long MIN_SECOND_BATCH_GAIN_NS = TimeUnit.MILLISECONDS.toNanos(3);
 
     private final long[] delaysNs = new long[WINDOW_SAMPLE_COUNT];
     private long sampleCount;
@@ -38,9 +41,11 @@ final class BatchLeads {
      */
     void recordBatch(long latenessNs, long jitterNs) {
         if (jitterNs != Transport.NO_JITTER) {
-            delaysNs[(int) (sampleCount++ % WINDOW_SAMPLE_COUNT)] = previousLatenessNs + jitterNs;
+            long delayNs = previousLatenessNs + jitterNs;
+            delaysNs[(int) (sampleCount++ % WINDOW_SAMPLE_COUNT)] = delayNs;
             previousLatenessNs = 0;
-            if (sampleCount % SAMPLES_PER_UPDATE == 0 && sampleCount >= WINDOW_SAMPLE_COUNT / 4) {
+            boolean exceeded = delayNs > safeLeadNs && safeLeadNs < MAX_LEAD_NS;
+            if ((exceeded || sampleCount % SAMPLES_PER_UPDATE == 0) && sampleCount >= WINDOW_SAMPLE_COUNT / 4) {
                 updateLeads();
             }
         }
@@ -59,7 +64,7 @@ final class BatchLeads {
         Arrays.sort(sortedNs);
         // The longest delay is left out, so that a single stall changes nothing.
         safeLeadNs = Math.min(sortedNs[sortedNs.length - 2] + MARGIN_NS, MAX_LEAD_NS);
-        usualLeadNs = sortedNs[sortedNs.length * USUAL_PERCENTILE / 100 - 1] + MARGIN_NS;
+        usualLeadNs = Math.min(sortedNs[sortedNs.length * USUAL_PERCENTILE / 100 - 1] + MARGIN_NS, MAX_USUAL_LEAD_NS);
         if (safeLeadNs - usualLeadNs < MIN_SECOND_BATCH_GAIN_NS) {
             usualLeadNs = safeLeadNs;
         }

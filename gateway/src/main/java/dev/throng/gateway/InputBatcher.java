@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class InputBatcher implements DutyCycle {
     /** Regions whose times differ by less than this share one wake-up. */
-    private static final long COALESCING_NS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long COALESCING_NS = TimeUnit.MICROSECONDS.toNanos(500);
 
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int NO_REGION_ID = 0;

@@ -19,27 +19,27 @@ class BatchLeadsTest {
         for (int index = 0; index < 300; index++) {
             leads.recordBatch(0, Transport.NO_JITTER);
         }
-        assertThat(listLeadsMs()).containsExactly(18L, 3L);
+        assertThat(listLeadsMs()).containsExactly(18.0, 3.0);
     }
 
     @Test
     void sendsOneBatchOverSteadyLinkDespiteOneStall() {
         recordJitter(index -> index == 200 ? 30 : index % 3);
-        assertThat(listLeadsMs()).containsExactly(3L);
+        assertThat(listLeadsMs()).containsExactly(2.5);
     }
 
     @Test
     void addsSecondBatchWhileRareDelaysAreMuchLongerThanUsualOnes() {
         recordJitter(index -> index % 64 == 0 ? 14 : 2);
-        assertThat(listLeadsMs()).containsExactly(15L, 3L);
+        assertThat(listLeadsMs()).containsExactly(14.5, 2.5);
         recordJitter(_ -> 2);
-        assertThat(listLeadsMs()).containsExactly(3L);
+        assertThat(listLeadsMs()).containsExactly(2.5);
     }
 
     @Test
-    void sendsOneBatchOverOverloadedLink() {
+    void limitsBothLeadsOnOverloadedLink() {
         recordJitter(index -> index % 32);
-        assertThat(listLeadsMs()).containsExactly(25L);
+        assertThat(listLeadsMs()).containsExactly(25.0, 10.0);
     }
 
     @Test
@@ -47,7 +47,7 @@ class BatchLeadsTest {
         for (int index = 0; index < 256; index++) {
             leads.recordBatch(4 * MS, 2 * MS);
         }
-        assertThat(listLeadsMs()).containsExactly(7L);
+        assertThat(listLeadsMs()).containsExactly(6.5);
     }
 
     private void recordJitter(IntUnaryOperator jitterMsByIndex) {
@@ -56,10 +56,10 @@ class BatchLeadsTest {
         }
     }
 
-    private List<Long> listLeadsMs() {
-        List<Long> leadsMs = new ArrayList<>();
+    private List<Double> listLeadsMs() {
+        List<Double> leadsMs = new ArrayList<>();
         for (long dueNs = leads.findNextDueNs(0, 0); dueNs <= Limits.TICK_NS; dueNs = leads.findNextDueNs(0, dueNs)) {
-            leadsMs.add((Limits.TICK_NS - dueNs) / MS);
+            leadsMs.add((Limits.TICK_NS - dueNs) / (double) MS);
         }
         return leadsMs;
     }

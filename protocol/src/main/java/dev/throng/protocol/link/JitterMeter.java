@@ -1,10 +1,11 @@
 package dev.throng.protocol.link;
 
+import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.Transport;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Measures by how much one link's messages exceed its least one-way delay. The receiver subtracts each packet's send time from its
+ * Measures by how much one link's {@link Service#GATEWAY_REQUEST} messages exceed its least one-way delay. The receiver subtracts each packet's send time from its
  * own clock, takes off the least such difference of the last 1 to 2 s, which removes the clocks' offset, and reports the rest in the
  * headers of the opposite direction.
  */
@@ -25,7 +26,8 @@ final class JitterMeter {
 
     void onPacket(Packet packet, long clockNs) {
         outboundJitterUs = Math.max(outboundJitterUs, packet.jitterUs());
-        if (packet.service() == null) {
+        // Other messages arrive at other phases of the tick, when the receiver's network is busier.
+        if (packet.service() != Service.GATEWAY_REQUEST) {
             return;
         }
         int differenceUs = toWireTimeUs(clockNs) - packet.sendTimeUs();

@@ -19,7 +19,7 @@ public interface Transport {
     default void flush() {}
 
     /**
-     * Returns the most by which a message to the world of {@code nodeId} has exceeded that link's least one-way delay, among those on which
+     * Returns the most by which a {@link Service#GATEWAY_REQUEST} to {@code nodeId} has exceeded that link's least one-way delay, among those on which
      * the node has reported since the previous call, or {@link #NO_JITTER}.
      */
     default long takeJitterNs(int nodeId) {

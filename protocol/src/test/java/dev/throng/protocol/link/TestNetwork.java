@@ -151,7 +151,7 @@ final class TestNetwork implements Topology {
                     .array();
             source.router.send(
                     direction.targetNodeId,
-                    direction.targetNodeId > nodeCount ? Service.MIRROR : Service.WORLD,
+                    direction.targetNodeId > nodeCount ? Service.MIRROR : Service.GATEWAY_REQUEST,
                     message);
             source.dueNs = 0;
         }
