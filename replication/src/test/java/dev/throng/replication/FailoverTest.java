@@ -146,8 +146,8 @@ class FailoverTest {
         cluster.getLeaderMachine(idleShardId).replica.setPreferredLeader(2);
 
         cluster.setIsolated(2, false);
-        long transferMs = cluster.waitUntil(
-                "node 2 leads", 2_000, () -> cluster.findLeader(idleShardId) == cluster.getNode(2));
+        long transferMs =
+                cluster.waitUntil("node 2 leads", 2_000, () -> cluster.findLeader(idleShardId) == cluster.getNode(2));
 
         assertThat(transferMs).isGreaterThan(1_000);
     }

@@ -1,7 +1,5 @@
 package dev.throng.simulation;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -21,6 +19,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StageBreakdownTest {
     private static final SimulationSpec SPEC = SimulationSpec.ofScenario(ScenarioReader.parse("""
@@ -70,7 +70,8 @@ class StageBreakdownTest {
     void commitOfSeveralRegionsTakesOneSlowFsync(int latencyMs) {
         long latencyNs = TimeUnit.MILLISECONDS.toNanos(latencyMs);
         Report report = runScenario(
-                SPEC, cluster -> cluster.getNodes().forEach(node -> node.getStorage().setLatency(latencyNs, latencyNs + 1)));
+                SPEC,
+                cluster -> cluster.getNodes().forEach(node -> node.getStorage().setLatency(latencyNs, latencyNs + 1)));
 
         StageReport.Figures commit = getFigures(report.stages().windows().getLast(), Stage.COMMIT);
         assertThat(report.finalRegions()).isGreaterThan(1);

@@ -104,12 +104,7 @@ final class Follower {
 
     private Message createAcceptance() {
         return new Message.Accepted(
-                store.getShardId(),
-                term,
-                replica.nonce,
-                replica.isCounted(),
-                durableIndex,
-                replica.context.isSlow());
+                store.getShardId(), term, replica.nonce, replica.isCounted(), durableIndex, replica.context.isSlow());
     }
 
     private void sendRejection(int stream, long retryIndex) {

@@ -1,9 +1,9 @@
 package dev.throng.server.fault;
 
-import java.lang.management.ThreadMXBean;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;

@@ -9,8 +9,12 @@ import dev.throng.world.entity.EntityCursor;
 import dev.throng.world.entity.EntityTable;
 import dev.throng.world.entity.Movements;
 import dev.throng.world.shard.Entry;
+import dev.throng.world.shard.PackedInputs;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -47,6 +51,7 @@ final class InputBacklog {
     private long entryNumber;
     private long committedEntryNumber;
     private boolean batchReceived;
+    private boolean sessionAdded;
 
     /** {@code entities} is the committed state. */
     InputBacklog(EntityTable entities, FenceListener fenceListener) {
@@ -79,6 +84,10 @@ final class InputBacklog {
     void collectInputs(List<Entry.InputBatch> entryInputs) {
         entryNumber++;
         batchReceived = false;
+        if (sessionAdded) {
+            sessionAdded = false;
+            sessions.sort(Comparator.comparingLong(session -> session.avatarId));
+        }
         EntityCursor row = entities.createCursor();
         sessions.removeIf(session -> {
             boolean retained = selectRecords(session, row);
@@ -89,6 +98,9 @@ final class InputBacklog {
             }
             return !retained;
         });
+        // The order of avatars keeps the entry small. Its start varies, so that no avatar always wins a contested
+        // action.
+        Collections.rotate(selectedSessions, Hashing.hash(entryNumber));
         writer.clear();
         for (int roundCount = 0;
                 !selectedSessions.isEmpty() && (roundCount < MIN_ROUND_COUNT || writer.size() < TARGET_BYTES_PER_ENTRY);
@@ -97,7 +109,7 @@ final class InputBacklog {
         }
         selectedSessions.clear();
         if (writer.size() > 0) {
-            entryInputs.add(new Entry.InputBatch(0, writer.toByteArray()));
+            entryInputs.add(new Entry.InputBatch(PackedInputs.packRecords(writer)));
         }
     }
 
@@ -139,6 +151,7 @@ final class InputBacklog {
             session = new SessionInputs(avatarId, sessionEpoch);
             sessionsByKey.put(key, session);
             sessions.add(session);
+            sessionAdded = true;
         }
         return session;
     }

@@ -31,6 +31,7 @@ import dev.throng.world.shard.ChannelMessage;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.Outbox;
+import dev.throng.world.shard.PackedInputs;
 import dev.throng.world.shard.ShardState;
 import dev.throng.world.shard.StateHash;
 import java.util.List;
@@ -59,7 +60,6 @@ public final class RegionState implements ShardState {
     private final Interactions interactions;
     private final Actions actions;
     private final RegionStreams.Stream stream;
-    private final ByteReader inputReader = new ByteReader(new byte[0]);
 
     /** The reservations of the entities that the current entry releases. */
     private final Long2LongHashMap reservationKeys = new Long2LongHashMap(0);
@@ -288,20 +288,15 @@ public final class RegionState implements ShardState {
     }
 
     private void applyInputs(Entry.InputBatch batch) {
-        ByteReader reader = inputReader;
-        reader.wrap(batch.records(), 0, batch.records().length);
+        var inputs = new PackedInputs(batch.records());
         EntityCursor row = entities.createCursor();
-        while (reader.hasRemaining()) {
-            long avatarId = reader.readVarint();
-            boolean present = Ids.isAvatar(avatarId) && row.moveToEntity(avatarId);
-            long sessionEpoch = reader.readVarint();
-            long sequence = reader.readVarint();
-            Input input = Input.read(reader);
+        while (inputs.hasNextInput()) {
+            Input input = inputs.readInput();
             Action action = input.action();
-            int hint = action == null ? 0 : (int) reader.readVarint();
+            boolean present = Ids.isAvatar(inputs.getAvatarId()) && row.moveToEntity(inputs.getAvatarId());
             boolean applied = present
-                    && sessionEpoch == row.getSessionEpoch()
-                    && sequence == row.lastInputSequence() + 1
+                    && inputs.getSessionEpoch() == row.getSessionEpoch()
+                    && inputs.getSequence() == row.lastInputSequence() + 1
                     && !(row.findAvatarWithTimers() instanceof Avatar avatar && avatar.isLoggingOut())
                     && !(action instanceof Action.Custom
                             && ((Avatar) row.peekEntity())
@@ -309,7 +304,7 @@ public final class RegionState implements ShardState {
                                     .isFull())
                     && Movements.applyInput(row, input, interactions.getAccess());
             if (applied && action != null) {
-                actions.apply((Avatar) row.getEntity(), action, hint);
+                actions.apply((Avatar) row.getEntity(), action, inputs.getHint());
                 // A drop adds an entity, which invalidates the cursor.
                 row = entities.createCursor();
             }

@@ -3,7 +3,6 @@ package dev.throng.world.shard;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.RecordCodec;
-import dev.throng.protocol.node.InputRecords;
 import dev.throng.replication.channel.Channels;
 import java.util.List;
 
@@ -45,8 +44,8 @@ public record Entry(
             List<Command> commands,
             List<InputBatch> inputs) {}
 
-    /** {@link InputRecords} from a gateway; {@code gatewayNodeId} is 0 for inputs that are tried a second time. */
-    public record InputBatch(int gatewayNodeId, byte[] records) {}
+    /** {@code records} holds {@link PackedInputs}. */
+    public record InputBatch(byte[] records) {}
 
     /** Returns whether the entry's custom actions stay pending until a later entry carries their outcomes. */
     public boolean defersRulesCalls() {

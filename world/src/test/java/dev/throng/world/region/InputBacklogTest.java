@@ -15,6 +15,7 @@ import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.EntityTable;
 import dev.throng.world.entity.Movements;
 import dev.throng.world.shard.Entry;
+import dev.throng.world.shard.PackedInputs;
 import dev.throng.world.shard.WorldMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,13 +42,9 @@ class InputBacklogTest {
         Movements.applyInput(neighbour, new Input(0, 0, 0, 0, null), new AccessControl());
         backlog.onCommitted();
 
-        assertThat(collectEntry()).singleElement().satisfies(batch -> {
-            assertThat(batch.gatewayNodeId()).isZero();
-            assertThat(batch.records())
-                    .startsWith(encodeRecords(1, 7))
-                    .endsWith(encodeRecords(2, 7))
-                    .hasSize(2 * encodeRecords(1, 7).length);
-        });
+        List<Entry.InputBatch> batches = collectEntry();
+        assertThat(listSequences(batches, 7)).containsExactly(1L, 2L);
+        assertThat(listSequences(batches, 8)).isEmpty();
         assertThat(collectEntry()).isEmpty();
     }
 
@@ -114,7 +111,9 @@ class InputBacklogTest {
             addInputs(avatarId, 1, 2);
         }
 
-        assertThat(collectEntry().getFirst().records().length).isCloseTo(Replica.MAX_ENTRY_BYTES / 2, within(300));
+        // The limit applies before the records are packed, which saves about 5 of their 200 bytes.
+        assertThat(collectEntry().getFirst().records().length)
+                .isBetween(Replica.MAX_ENTRY_BYTES / 2 / 100 * 97, Replica.MAX_ENTRY_BYTES / 2);
     }
 
     @Test
@@ -172,12 +171,13 @@ class InputBacklogTest {
     private List<Long> commitEntry(long avatarId) {
         List<Entry.InputBatch> batches = collectEntry();
         for (Entry.InputBatch batch : batches) {
-            InputRecords.readRecords(batch.records(), (id, _, sequence, input, _, _) -> {
-                Avatar avatar = entities.findAvatar(id);
-                if (avatar != null && sequence == avatar.lastInputSequence() + 1) {
+            for (var inputs = new PackedInputs(batch.records()); inputs.hasNextInput(); ) {
+                Input input = inputs.readInput();
+                Avatar avatar = entities.findAvatar(inputs.getAvatarId());
+                if (avatar != null && inputs.getSequence() == avatar.lastInputSequence() + 1) {
                     Movements.applyInput(avatar, input, new AccessControl());
                 }
-            });
+            }
         }
         entities.getAll().forEach(avatar -> Movements.advanceTime(avatar, Limits.TICK_MS));
         backlog.onCommitted();
@@ -186,11 +186,14 @@ class InputBacklogTest {
 
     private static List<Long> listSequences(List<Entry.InputBatch> batches, long avatarId) {
         List<Long> sequences = new ArrayList<>();
-        batches.forEach(batch -> InputRecords.readRecords(batch.records(), (id, _, sequence, _, _, _) -> {
-            if (id == avatarId) {
-                sequences.add(sequence);
+        for (Entry.InputBatch batch : batches) {
+            for (var inputs = new PackedInputs(batch.records()); inputs.hasNextInput(); ) {
+                inputs.readInput();
+                if (inputs.getAvatarId() == avatarId) {
+                    sequences.add(inputs.getSequence());
+                }
             }
-        }));
+        }
         return sequences;
     }
 

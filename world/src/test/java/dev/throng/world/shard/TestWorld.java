@@ -242,7 +242,8 @@ final class TestWorld {
     void sendInputToRegion(int regionId, long avatarId, int sessionEpoch, long sequence, Input input, int regionHint) {
         var records = new ByteWriter();
         InputRecords.write(records, avatarId, sessionEpoch, sequence, input, regionHint);
-        commitEntry(regionId, Limits.TICK_MS, List.of(), List.of(new Entry.InputBatch(1, records.toByteArray())));
+        commitEntry(
+                regionId, Limits.TICK_MS, List.of(), List.of(new Entry.InputBatch(PackedInputs.packRecords(records))));
     }
 
     void commitCommand(int shardId, Command command) {
