@@ -1,11 +1,11 @@
 package dev.throng.client.netty;
 
 import io.netty.channel.EventLoop;
-import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * One event loop's timers. Each deadline is rounded up to a whole millisecond of {@link System#nanoTime}, so that the
@@ -14,7 +14,9 @@ import java.util.concurrent.TimeUnit;
 @SuppressWarnings("FutureReturnValueIgnored") // Tasks report their own exceptions.
 final class TimerQueue {
     private final EventLoop eventLoop;
-    private final LongObjectHashMap<List<Runnable>> tasksByDueMs = new LongObjectHashMap<>();
+
+    /** Netty's map does not mix its keys, so consecutive ones would form one long probe sequence. */
+    private final Long2ObjectHashMap<List<Runnable>> tasksByDueMs = new Long2ObjectHashMap<>();
 
     TimerQueue(EventLoop eventLoop) {
         this.eventLoop = eventLoop;

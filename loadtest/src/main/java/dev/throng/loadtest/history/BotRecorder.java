@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class BotRecorder implements ClientListener {
     private static final long NO_TIME = Long.MIN_VALUE;
 
+    /** A poll costs about ten cache misses, and no audit but that of the view needs one every tick. */
+    private static final int UNAUDITED_POLL_INTERVAL = 8;
+
     private final Session session;
     private final HistoryRecorder history;
     private final Relations relations;
@@ -93,20 +96,12 @@ public final class BotRecorder implements ClientListener {
                 arrivals.onTeleportSent(dueUs);
             }
         }
-        if (!session.wasAbsentSince(nowUs)) {
-            if (viewAudited) {
-                activity.countObservations(view.getFirstTierCount(), view.getMarkedCount());
-            }
-            relations.checkDeliveries(nowUs);
+        if (viewAudited && !session.wasAbsentSince(nowUs)) {
+            activity.countObservations(view.getFirstTierCount(), view.getMarkedCount());
         }
-        members.poll(nowUs);
-        groupChats.poll();
-        latency.poll(regionId, nowUs);
-        if (viewAudited) {
-            view.poll(nowUs);
-            viewSampler.poll(nowUs);
+        if (viewAudited || sequence % UNAUDITED_POLL_INTERVAL == 0) {
+            pollAudits(nowUs);
         }
-        voice.poll(nowUs);
     }
 
     /** Returns the next 60-byte frame to pass to {@code sendVoice} at once. */
@@ -343,6 +338,20 @@ public final class BotRecorder implements ClientListener {
         latency.onFrameEnd(frameTimeUs);
         arrivals.onFrameEnd(frameTimeUs);
         frameTimeUs = NO_TIME;
+    }
+
+    private void pollAudits(long nowUs) {
+        if (!session.wasAbsentSince(nowUs)) {
+            relations.checkDeliveries(nowUs);
+        }
+        members.poll(nowUs);
+        groupChats.poll();
+        latency.poll(regionId, nowUs);
+        if (viewAudited) {
+            view.poll(nowUs);
+            viewSampler.poll(nowUs);
+        }
+        voice.poll(nowUs);
     }
 
     private boolean isAudited(EntityView entity) {

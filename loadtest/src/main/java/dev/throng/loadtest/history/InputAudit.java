@@ -28,6 +28,10 @@ final class InputAudit {
 
     private long acknowledgedSequence;
     private long lastDueUs;
+
+    /** That of the first of {@link #pendingInputs}, which saves two cache misses a tick. */
+    private long oldestDueUs = Long.MAX_VALUE;
+
     private int z;
     private int heading;
     private long expectedDx;
@@ -56,8 +60,7 @@ final class InputAudit {
     }
 
     boolean hasNoOverdueInput(long nowUs) {
-        PendingInput oldest = pendingInputs.peek();
-        return !session.wasAbsentSince(nowUs) && (oldest == null || nowUs - oldest.dueUs <= MAX_CURRENT_AGE_US);
+        return !session.wasAbsentSince(nowUs) && oldestDueUs >= nowUs - MAX_CURRENT_AGE_US;
     }
 
     void onLogin(AvatarState state, long nowUs) {
@@ -78,12 +81,14 @@ final class InputAudit {
     }
 
     void onSent(long sequence, Input input, long dueUs) {
-        List<LatencyProbe> probes = session.latencyProbes.isEmpty() ? List.of() : takeProbes(dueUs);
+        List<LatencyProbe> probes = session.probed ? takeProbes(dueUs) : List.of();
         lastDueUs = dueUs;
+        oldestDueUs = Math.min(oldestDueUs, dueUs);
         pendingInputs.add(new PendingInput(sequence, input, dueUs, probes));
     }
 
     private List<LatencyProbe> takeProbes(long dueUs) {
+        session.probed = false;
         var probes = new ArrayList<LatencyProbe>();
         for (LatencyProbe probe; (probe = session.latencyProbes.poll()) != null; ) {
             probe.sendLagUs = Math.max(0, session.history.getTimeUs() - dueUs);
@@ -188,6 +193,7 @@ final class InputAudit {
                 maxDelayUs = Math.max(maxDelayUs, nowUs - pending.dueUs);
             }
         }
+        oldestDueUs = pendingInputs.isEmpty() ? Long.MAX_VALUE : pendingInputs.element().dueUs;
         if (lastInputSequence > acknowledgedSequence) {
             session.reportViolation(
                     Promise.P5,

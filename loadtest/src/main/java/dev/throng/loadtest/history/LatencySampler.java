@@ -112,6 +112,7 @@ final class LatencySampler {
                     new LatencyProbe(subject, nowUs, (int) Math.round(weight), relations.isRelated(subject.avatarId));
             probes.add(probe);
             subject.latencyProbes.add(probe);
+            subject.probed = true;
         }
     }
 

@@ -32,6 +32,10 @@ final class Session {
     final Queue<VoiceAudit.Probe> voiceProbes = new ConcurrentLinkedQueue<>();
 
     final Queue<GroupChatAudit.ConfirmedChat> confirmedChats = new ConcurrentLinkedQueue<>();
+
+    /** Set after each addition to {@link #latencyProbes}, so that an input need not load the queue. */
+    volatile boolean probed;
+
     volatile boolean online;
     volatile Roster roster = Roster.NONE;
     volatile long rosterChangedUs;

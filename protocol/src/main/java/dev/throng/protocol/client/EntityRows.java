@@ -122,6 +122,9 @@ final class EntityRows {
         for (int index = 0; index < size; index += Long.BYTES) {
             checksum += attachments[index] == null ? 0 : 1;
         }
+        for (int index = 0, endIndex = Math.min(size, motions.length); index < endIndex; index += Long.BYTES) {
+            checksum += motions[index];
+        }
         for (int offset = 0, endOffset = size * FIELD_COUNT; offset < endOffset; offset += Long.BYTES) {
             checksum += fields[offset];
         }

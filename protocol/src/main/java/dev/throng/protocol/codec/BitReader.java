@@ -40,9 +40,14 @@ public final class BitReader {
         return reader.position() * Byte.SIZE + bitOffset;
     }
 
-    /** Returns the greatest position at which {@link #getBits} stays within the message. */
+    /**
+     * Returns the greatest position in the message at which {@link #getBits} stays within the array. Bits beyond the message are
+     * arbitrary, and {@link #skipBits} throws if the caller has consumed any.
+     */
     public int getMaxLoadPosition() {
-        return (reader.position() + reader.remaining() - Long.BYTES) * Byte.SIZE;
+        return Math.min(
+                (reader.position() + reader.remaining()) * Byte.SIZE - 1,
+                (reader.array().length - Long.BYTES) * Byte.SIZE);
     }
 
     public void skipBits(int bitCount) {

@@ -82,6 +82,9 @@ public final class ByteReader {
     }
 
     private long peekLongAtEnd() {
+        if (bytes.length - position >= Long.BYTES) {
+            return getLong(bytes, position) & ~(-1L << (limit - position) * Byte.SIZE);
+        }
         long bits = 0;
         for (int index = limit - 1; index >= position; index--) {
             bits = bits << Byte.SIZE | (bytes[index] & 0xFF);
