@@ -32,3 +32,27 @@ The Java client now refuses further inputs when its queue is full, as the TypeSc
 
 An avatar still expires, and its session is [restored](bugs/sending-client-expires.md) afterwards, if its region is on the majority side of a partition that outlasts those 15 minutes. It also does if gossip connects all nodes, but no
 single relay joins the region's leader to any of the client's three gateways.
+
+## Reversible expiry replaced all of this
+
+Restoration had grown a second mechanism: gateways sampled each client's inputs and asked each other whether an expired client had been cut off or absent. That cannot be
+known, and four expected failures remained. Now every `Resume` restores its session, and the evidence, the queries and the renewal above are deleted. Those four tests pass.
+`UnconfirmedRuns` stays, since it serves the directory.
+
+**The movement credit.** A restored session got 4,096 steps, so a client that was absent for 60 s on purpose could move 3.4 times as fast.
+
+| Cap | Result |
+| --- | --- |
+| 60 s, plus the time since the home shard's leader applied the expiry | Built, and wrong. After a partition that replica applies the expiry only when the links heal, so it measured 0.03 to 6 s. Three tests kept 156 to 397 inputs waiting |
+| **4,096 steps at most once in 36,000 versions, and otherwise 60 s** | Chosen. A version takes at least a tick, so the gain is under 8%. A second long outage within 30 minutes leaves a backlog only for an avatar that sprinted through it |
+
+**Without the renewal**, a partition restores all sessions at once. We cut both gateways of 2,500 avatars and one home shard off for 75 s, on eight shared CPUs:
+`./throng run experiments/long-outage/scenario.json --nodes 5 --gateways 2 --node-capacity 2000 --transport udp`.
+
+| Run | Sessions lost | Resumed after the links healed |
+| --- | --- | --- |
+| First (steal 2%) | 11 | p99 8.4 s, maximum 10.5 s; no violation of P1 or P2 |
+| After the fix below, and other changes | 0 | Not within the remaining 45 s. The CPUs were 84 to 97% busy while the servers used under 2 of 8, and the bots lagged by up to 3.5 s |
+
+The 11 were a race that no simulated test had: the answer to the search that preceded a reset reached the resume, which had relayed no input yet and counted as idle.
+The second run is inconclusive. Neither was compared with the renewal, and 7,200 avatars per home shard were not tried.
