@@ -137,7 +137,7 @@ export interface AvatarDescription {
 
 export type AvatarCommand =
   | { type: "setRoles"; roles: string[] }
-  | { type: "mute" | "unmute" | "unban" }
+  | { type: "mute" | "unmute" | "unban" | "removeFromGroup" }
   | { type: "kick" | "ban"; reason: string }
   | { type: "revokeItem"; itemId: number };
 

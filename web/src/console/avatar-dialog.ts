@@ -24,6 +24,7 @@ export class AvatarDialog {
       "avatar-mute": ({ muted }) => ({ type: muted ? "unmute" : "mute" }),
       "avatar-kick": () => ({ type: "kick", reason: readField("avatar-reason") }),
       "avatar-ban": ({ banned }) => (banned ? { type: "unban" } : { type: "ban", reason: readField("avatar-reason") }),
+      "avatar-ungroup": () => ({ type: "removeFromGroup" }),
       "avatar-revoke": () => ({ type: "revokeItem", itemId: Number(readField("avatar-item")) }),
     };
     for (const [id, createCommand] of Object.entries(commands))

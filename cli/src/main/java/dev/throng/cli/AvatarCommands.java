@@ -116,7 +116,10 @@ final class AvatarCommands {
         return request.sendCommand("unban", Map.of());
     }
 
-    @Command(name = "revoke-item", description = "Destroys an item of the avatar's inventory.")
+    @Command(name = "remove-from-group", description = "Takes the avatar out of its group.")
+int removeFromGroup(@Mixin Request request) throws IOException { return request.sendCommand("removeFromGroup", Map.of()); }
+
+@Command(name = "revoke-item", description = "Destroys an item of the avatar's inventory.")
     int revokeItem(
             @Mixin Request request,
             @Option(names = "--item-id", required = true, paramLabel = "ID", description = "The item.") long itemId)

@@ -213,7 +213,7 @@ final class StudioCluster {
         loop.runFor(TimeUnit.MILLISECONDS.toNanos(durationMs));
     }
 
-    private Player waitForLogin(Player player) {
+    Player waitForLogin(Player player) {
         runUntil(() -> player.client.getState() != null || player.closeReason != null);
         return player;
     }

@@ -29,7 +29,7 @@ final class AvatarRoutes {
             "kick", AvatarCommand.Kick.class,
             "ban", AvatarCommand.Ban.class,
             "unban", AvatarCommand.Unban.class,
-            "revokeItem", AvatarCommand.RevokeItem.class));
+            "removeFromGroup", AvatarCommand.RemoveFromGroup.class, "revokeItem", AvatarCommand.RevokeItem.class));
 
     private final NodeControl node;
     private final WaitingRequests waiting;

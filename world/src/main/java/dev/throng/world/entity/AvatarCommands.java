@@ -14,10 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies operators' commands. The avatar itself remembers their outcomes, so a repeated one has no effect wherever it finds the avatar. */
 public final class AvatarCommands {
-    private BiConsumer<AvatarCall, AvatarReport> reportListener = (_, _) -> {};
+    private final Memberships memberships;
+private BiConsumer<AvatarCall, AvatarReport> reportListener = (_, _) -> {};
     private Consumer<Avatar> releaser = _ -> {};
 
-    /** Sets the listener that gets the answer to each call, on every replica. */
+    AvatarCommands(Memberships memberships) { this.memberships = memberships; }
+
+/** Sets the listener that gets the answer to each call, on every replica. */
     public void setReportListener(BiConsumer<AvatarCall, AvatarReport> listener) {
         reportListener = listener;
     }
@@ -69,7 +72,8 @@ public final class AvatarCommands {
                 kickAvatar(avatar, ban.reason());
             }
             case AvatarCommand.Unban _ -> avatar.setPermissions(permissions.withBan(false, ""), avatar.performer());
-            case AvatarCommand.RevokeItem revoke -> {
+            case AvatarCommand.RemoveFromGroup _ -> memberships.removeFromGroup(avatar);
+case AvatarCommand.RevokeItem revoke -> {
                 return avatar.removeItem(revoke.itemId()) ? CommandStatus.OK : CommandStatus.ITEM_NOT_OWNED;
             }
         }

@@ -12,12 +12,13 @@ public final class Interactions {
     private final Trades trades;
     private final Memberships memberships;
     private final AccessControl access = new AccessControl();
-    private final AvatarCommands commands = new AvatarCommands();
+    private final AvatarCommands commands;
 
     public Interactions(MessageSender sender) {
         this.sender = sender;
         this.trades = new Trades(sender);
         this.memberships = new Memberships(sender);
+this.commands = new AvatarCommands(memberships);
     }
 
     public Trades getTrades() {
