@@ -78,5 +78,10 @@ test("an operator closes a field, admits a player and bans it", async (context) 
   assert.deepEqual(avatar, { ...(avatar as object), online: false, banned: false, roles: ["ticket"] });
   await viewer.clickButton("Join the crowd");
   await viewer.page.locator("#status").getByText("ticket").waitFor();
+
+  await cluster.runAdminCommand(["avatar", "set-roles"], ["--avatar-id", "7"]);
+  await viewer.page.getByText("<b>Field</b> is closed to you").waitFor();
+  await cluster.runAdminCommand(["avatar", "kick"], ["--avatar-id", "7"]);
+  await viewer.page.getByText("An operator has removed you.").waitFor();
   assert.deepEqual(errors, []);
 });

@@ -1,5 +1,7 @@
 package dev.throng.cli;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.throng.protocol.game.Ids;
 import dev.throng.server.UsageException;
@@ -50,7 +52,7 @@ final class AvatarCommands {
                 return printJson(admin.sendCommand(address, avatarId, command));
             } catch (IOException e) {
                 throw new IOException(
-                        "%s. To repeat this request, add --request-id %s".formatted(e.getMessage(), requestId), e);
+                        "%s; the request had --request-id %s".formatted(e.getMessage(), requestId), e);
             }
         }
     }
@@ -70,18 +72,9 @@ final class AvatarCommands {
     }
 
     @Command(name = "set-roles", description = "Replaces the roles that commands have set. The token's roles stay.")
-    int setRoles(
-            @Mixin Request request,
-            @Option(
-                            names = "--roles",
-                            required = true,
-                            paramLabel = "ROLE,...",
-                            description = "An empty value removes them.")
-                    String roles)
-            throws IOException {
-        return request.sendCommand(
-                "setRoles", Map.of("roles", roles.isEmpty() ? List.of() : List.of(roles.split(",", -1))));
-    }
+int setRoles(@Mixin Request request, @Option(names = "--roles", split = ",", paramLabel = "ROLE", description = "Default: none.") @Nullable List<String> roles) throws IOException {
+return request.sendCommand("setRoles", Map.of("roles", Objects.requireNonNullElse(roles, List.of())));
+}
 
     @Command(name = "mute", description = "Forbids the avatar's chat.")
     int muteAvatar(@Mixin Request request) throws IOException {
@@ -96,19 +89,17 @@ final class AvatarCommands {
     @Command(name = "kick", description = "Ends the avatar's session. It can log in again.")
     int kickAvatar(
             @Mixin Request request,
-            @Option(names = "--reason", defaultValue = "", paramLabel = "TEXT", description = REASON_DESCRIPTION)
-                    String reason)
+            @Option(names = "--reason", paramLabel = "TEXT", description = REASON_DESCRIPTION) @Nullable String reason)
             throws IOException {
-        return request.sendCommand("kick", Map.of("reason", reason));
+        return request.sendCommand("kick", Map.of("reason", Objects.requireNonNullElse(reason, "")));
     }
 
     @Command(name = "ban", description = "Ends the avatar's session, and refuses its logins.")
     int banAvatar(
             @Mixin Request request,
-            @Option(names = "--reason", defaultValue = "", paramLabel = "TEXT", description = REASON_DESCRIPTION)
-                    String reason)
+            @Option(names = "--reason", paramLabel = "TEXT", description = REASON_DESCRIPTION) @Nullable String reason)
             throws IOException {
-        return request.sendCommand("ban", Map.of("reason", reason));
+        return request.sendCommand("ban", Map.of("reason", Objects.requireNonNullElse(reason, "")));
     }
 
     @Command(name = "unban", description = "Allows its logins again.")
