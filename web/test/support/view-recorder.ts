@@ -23,6 +23,8 @@ export function recordView(client: ThrongClient, watchedIds: number[]): ViewReco
     return sendInput(input);
   };
   client.addListener({
+    // Without this method, a group chat would repeat its speaker's version in `onUpdate`.
+    onGroupChat() {},
     onEnter(entity) {
       versions.set(entity.id, entity.version);
     },

@@ -1,7 +1,5 @@
 package dev.throng.cli;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.throng.protocol.game.Ids;
 import dev.throng.server.UsageException;
@@ -11,7 +9,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,8 +51,7 @@ final class AvatarCommands {
             try (AdminClient admin = createClient()) {
                 return printJson(admin.sendCommand(address, avatarId, command));
             } catch (IOException e) {
-                throw new IOException(
-                        "%s; the request had --request-id %s".formatted(e.getMessage(), requestId), e);
+                throw new IOException("%s; the request had --request-id %s".formatted(e.getMessage(), requestId), e);
             }
         }
     }
@@ -72,9 +71,13 @@ final class AvatarCommands {
     }
 
     @Command(name = "set-roles", description = "Replaces the roles that commands have set. The token's roles stay.")
-int setRoles(@Mixin Request request, @Option(names = "--roles", split = ",", paramLabel = "ROLE", description = "Default: none.") @Nullable List<String> roles) throws IOException {
-return request.sendCommand("setRoles", Map.of("roles", Objects.requireNonNullElse(roles, List.of())));
-}
+    int setRoles(
+            @Mixin Request request,
+            @Option(names = "--roles", split = ",", paramLabel = "ROLE", description = "Default: none.") @Nullable
+                    List<String> roles)
+            throws IOException {
+        return request.sendCommand("setRoles", Map.of("roles", Objects.requireNonNullElse(roles, List.of())));
+    }
 
     @Command(name = "mute", description = "Forbids the avatar's chat.")
     int muteAvatar(@Mixin Request request) throws IOException {
@@ -108,9 +111,11 @@ return request.sendCommand("setRoles", Map.of("roles", Objects.requireNonNullEls
     }
 
     @Command(name = "remove-from-group", description = "Takes the avatar out of its group.")
-int removeFromGroup(@Mixin Request request) throws IOException { return request.sendCommand("removeFromGroup", Map.of()); }
+    int removeFromGroup(@Mixin Request request) throws IOException {
+        return request.sendCommand("removeFromGroup", Map.of());
+    }
 
-@Command(name = "revoke-item", description = "Destroys an item of the avatar's inventory.")
+    @Command(name = "revoke-item", description = "Destroys an item of the avatar's inventory.")
     int revokeItem(
             @Mixin Request request,
             @Option(names = "--item-id", required = true, paramLabel = "ID", description = "The item.") long itemId)

@@ -1,17 +1,15 @@
 package dev.throng.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.throng.protocol.game.Identity;
-import dev.throng.protocol.game.Roster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.throng.client.ClientListener.CloseReason;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
+import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
+import dev.throng.protocol.game.Roster;
 import dev.throng.simulation.StudioCluster.Player;
 import dev.throng.simulation.cluster.SimulatedNode;
 import dev.throng.world.WorldNode;
@@ -24,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A command applies once for each request identifier, wherever its avatar is. */
 class AvatarCommandTest {
@@ -87,32 +87,38 @@ class AvatarCommandTest {
     }
 
     @ParameterizedTest
-@CsvSource({"true, true", "true, false", "false, true", "false, false"})
-void removesMemberFromGroupUntilItIsInvitedAgain(boolean party, boolean online) {
-Roster roster = party ? new Roster(9, 0, List.of(1L, 2L)) : Roster.NONE;
-Player host = studio.waitForLogin(studio.new Player(new Identity(1, false, roster), SPAWN, false));
-Player member = studio.waitForLogin(studio.new Player(new Identity(2, false, roster), SPAWN, false));
-if (!party) {
-host.runAction(new Action.CreateGroup());
-host.runAction(new Action.InviteToGroup(2));
-member.runAction(new Action.JoinGroup(host.getState().roster().groupId()));
-}
-studio.runUntil(() -> host.getState().roster().memberIds().size() == 2);
-var join = new Action.JoinGroup(host.getState().roster().groupId());
-if (!online) { member.runAction(new Action.Logout()); }
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void removesMemberFromGroupUntilItIsInvitedAgain(boolean party, boolean online) {
+        Roster roster = party ? new Roster(9, 0, List.of(1L, 2L)) : Roster.NONE;
+        Player host = studio.waitForLogin(studio.new Player(new Identity(1, false, roster), SPAWN, false));
+        Player member = studio.waitForLogin(studio.new Player(new Identity(2, false, roster), SPAWN, false));
+        if (!party) {
+            host.runAction(new Action.CreateGroup());
+            host.runAction(new Action.InviteToGroup(2));
+            member.runAction(new Action.JoinGroup(host.getState().roster().groupId()));
+        }
+        studio.runUntil(() -> host.getState().roster().memberIds().size() == 2);
+        var join = new Action.JoinGroup(host.getState().roster().groupId());
+        if (!online) {
+            member.runAction(new Action.Logout());
+        }
 
-assertThat(studio.runCommand(2, new AvatarCommand.RemoveFromGroup()).avatars().getFirst().groupId()).isZero();
-studio.runForMs(1_000);
+        assertThat(studio.runCommand(2, new AvatarCommand.RemoveFromGroup())
+                        .avatars()
+                        .getFirst()
+                        .groupId())
+                .isZero();
+        studio.runForMs(1_000);
 
-assertThat(host.getState().roster().memberIds()).containsExactly(1L);
-Player removed = online ? member : studio.logIn(2, SPAWN);
-assertThat(removed.runAction(new Action.Chat(true, "hello"))).isEqualTo(ActionStatus.NOT_IN_GROUP);
-assertThat(removed.runAction(join)).isEqualTo(ActionStatus.NOT_INVITED);
-host.runAction(new Action.InviteToGroup(2));
-assertThat(removed.runAction(join)).isEqualTo(ActionStatus.OK);
-}
+        assertThat(host.getState().roster().memberIds()).containsExactly(1L);
+        Player removed = online ? member : studio.logIn(2, SPAWN);
+        assertThat(removed.runAction(new Action.Chat(true, "hello"))).isEqualTo(ActionStatus.NOT_IN_GROUP);
+        assertThat(removed.runAction(join)).isEqualTo(ActionStatus.NOT_INVITED);
+        host.runAction(new Action.InviteToGroup(2));
+        assertThat(removed.runAction(join)).isEqualTo(ActionStatus.OK);
+    }
 
-@Test
+    @Test
     void banOutlastsValidTokensAndPowerCutAndConservesEscrow() {
         Player griefer = studio.logIn(1, SPAWN);
         Player offerer = studio.logIn(2, SPAWN);

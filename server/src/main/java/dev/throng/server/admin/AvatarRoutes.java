@@ -23,13 +23,22 @@ final class AvatarRoutes {
     private static final int MAX_REQUEST_ID_LENGTH = 128;
 
     private static final Map<String, Class<? extends AvatarCommand>> COMMAND_TYPES = new TreeMap<>(Map.of(
-            "setRoles", AvatarCommand.SetRoles.class,
-            "mute", AvatarCommand.Mute.class,
-            "unmute", AvatarCommand.Unmute.class,
-            "kick", AvatarCommand.Kick.class,
-            "ban", AvatarCommand.Ban.class,
-            "unban", AvatarCommand.Unban.class,
-            "removeFromGroup", AvatarCommand.RemoveFromGroup.class, "revokeItem", AvatarCommand.RevokeItem.class));
+            "setRoles",
+            AvatarCommand.SetRoles.class,
+            "mute",
+            AvatarCommand.Mute.class,
+            "unmute",
+            AvatarCommand.Unmute.class,
+            "kick",
+            AvatarCommand.Kick.class,
+            "ban",
+            AvatarCommand.Ban.class,
+            "unban",
+            AvatarCommand.Unban.class,
+            "removeFromGroup",
+            AvatarCommand.RemoveFromGroup.class,
+            "revokeItem",
+            AvatarCommand.RevokeItem.class));
 
     private final NodeControl node;
     private final WaitingRequests waiting;

@@ -60,10 +60,10 @@ public sealed interface AvatarCommand {
     }
 
     /** Takes the avatar out of its group, if it has one. A login with a party's token joins that party again. */
-@Tag(8)
-record RemoveFromGroup() implements AvatarCommand {}
+    @Tag(8)
+    record RemoveFromGroup() implements AvatarCommand {}
 
-private static void requireReason(String reason) {
+    private static void requireReason(String reason) {
         Limits.requireRange("reason.byteLength", reason.getBytes(StandardCharsets.UTF_8).length, 0, MAX_REASON_BYTES);
     }
 }

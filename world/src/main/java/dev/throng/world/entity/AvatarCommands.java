@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** Applies operators' commands. The avatar itself remembers their outcomes, so a repeated one has no effect wherever it finds the avatar. */
 public final class AvatarCommands {
     private final Memberships memberships;
-private BiConsumer<AvatarCall, AvatarReport> reportListener = (_, _) -> {};
+    private BiConsumer<AvatarCall, AvatarReport> reportListener = (_, _) -> {};
     private Consumer<Avatar> releaser = _ -> {};
 
-    AvatarCommands(Memberships memberships) { this.memberships = memberships; }
+    AvatarCommands(Memberships memberships) {
+        this.memberships = memberships;
+    }
 
-/** Sets the listener that gets the answer to each call, on every replica. */
+    /** Sets the listener that gets the answer to each call, on every replica. */
     public void setReportListener(BiConsumer<AvatarCall, AvatarReport> listener) {
         reportListener = listener;
     }
@@ -73,7 +75,7 @@ private BiConsumer<AvatarCall, AvatarReport> reportListener = (_, _) -> {};
             }
             case AvatarCommand.Unban _ -> avatar.setPermissions(permissions.withBan(false, ""), avatar.performer());
             case AvatarCommand.RemoveFromGroup _ -> memberships.removeFromGroup(avatar);
-case AvatarCommand.RevokeItem revoke -> {
+            case AvatarCommand.RevokeItem revoke -> {
                 return avatar.removeItem(revoke.itemId()) ? CommandStatus.OK : CommandStatus.ITEM_NOT_OWNED;
             }
         }

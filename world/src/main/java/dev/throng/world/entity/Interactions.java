@@ -18,7 +18,7 @@ public final class Interactions {
         this.sender = sender;
         this.trades = new Trades(sender);
         this.memberships = new Memberships(sender);
-this.commands = new AvatarCommands(memberships);
+        this.commands = new AvatarCommands(memberships);
     }
 
     public Trades getTrades() {

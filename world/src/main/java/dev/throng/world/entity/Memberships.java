@@ -79,19 +79,21 @@ public final class Memberships {
         ActionStatus status = requestChange(
                 avatar,
                 new GroupMessage.OrderedLeave(groupId, avatar.id, avatar.lastInputSequence(), avatar.ownershipEpoch));
-        if (status == ActionStatus.PENDING) { endClaim(avatar, groupId); }
-return status;
-}
+        if (status == ActionStatus.PENDING) {
+            endClaim(avatar, groupId);
+        }
+        return status;
+    }
 
-/** Unlike a leave, this awaits no answer. */
-void removeFromGroup(Avatar avatar) {
-long groupId = avatar.groupId();
-if (groupId != 0) {
-endClaim(avatar, groupId);
-removeInvitations(avatar, groupId);
-withdraw(avatar, groupId);
-}
-}
+    /** Unlike a leave, this awaits no answer. */
+    void removeFromGroup(Avatar avatar) {
+        long groupId = avatar.groupId();
+        if (groupId != 0) {
+            endClaim(avatar, groupId);
+            removeInvitations(avatar, groupId);
+            withdraw(avatar, groupId);
+        }
+    }
 
     /** The group's home shard numbers the chat, and answers. No chat follows a leave, even before that has its answer. */
     ActionStatus sendChat(Avatar avatar, String text) {
@@ -228,10 +230,12 @@ withdraw(avatar, groupId);
     }
 
     private static void endClaim(Avatar avatar, long groupId) {
-if (hasOpenClaim(avatar, groupId)) { avatar.claimedParty = new Roster(groupId, ENDED_CLAIM_VERSION, List.of()); }
-}
+        if (hasOpenClaim(avatar, groupId)) {
+            avatar.claimedParty = new Roster(groupId, ENDED_CLAIM_VERSION, List.of());
+        }
+    }
 
-private static boolean hasOpenClaim(Avatar avatar, long partyId) {
+    private static boolean hasOpenClaim(Avatar avatar, long partyId) {
         return avatar.claimedParty.groupId() == partyId && avatar.claimedParty.version() != ENDED_CLAIM_VERSION;
     }
 
