@@ -17,6 +17,8 @@ test("sessions in browsers and on slow links", { concurrency: true }, async (con
   const browser = await launchThrottlingBrowser();
   context.after(() => browser.close());
   const api = (await LocalCluster.start(context)).getApi();
+  // The slow links are filled with chat.
+  await api.changeSettings(JSON.stringify({ chatsPerMinute: 60_000, chatBurst: 10_000 }));
 
   await Promise.all([
     context.test("Chromium reports a logout, a second login and an expiry after a clean close", async (context) => {
