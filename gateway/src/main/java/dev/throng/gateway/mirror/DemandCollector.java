@@ -30,6 +30,15 @@ public final class DemandCollector {
         urgent |= demand.viewerCells.add(CellSet.findCell(position)) && !mirror.isCovered(position);
     }
 
+    /** Like {@link #addViewer}, for a viewer that was at {@code previousPosition} in its previous request. */
+    public void renewViewer(long position, long previousPosition) {
+        if (CellSet.findCell(position) == CellSet.findCell(previousPosition)) {
+            demand.viewerCells.add(CellSet.findCell(position));
+        } else {
+            addViewer(position);
+        }
+    }
+
     /** Asks the region for the entity wherever it stands, for its arrival there, and for its retained departures from there. */
     public void addEntity(long entityId, int regionId) {
         if (demand.entityIdsByRegionId

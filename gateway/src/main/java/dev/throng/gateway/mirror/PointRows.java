@@ -103,7 +103,13 @@ public final class PointRows {
     /** Returns the first block from {@code fromBlock} on that ends in or after {@code cell}, or the number of blocks. */
     private int findBlock(int fromBlock, int cell) {
         int low = fromBlock;
-        for (int high = lastCells.length; low < high; ) {
+        // The next row's range is mostly near, so the search doubles its stride before it halves it.
+        int high = fromBlock;
+        for (int stride = 1; high < lastCells.length && lastCells[high] < cell; stride *= 2) {
+            low = high + 1;
+            high = Math.min(lastCells.length, high + stride);
+        }
+        while (low < high) {
             int middle = (low + high) >>> 1;
             if (lastCells[middle] < cell) {
                 low = middle + 1;

@@ -2,26 +2,35 @@ package dev.throng.gateway.stream;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
-import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntIntConsumer;
 
-/** The number of avatars in each square of the crowd's density grid. The encoding is a list of varint square and varint count. */
+/**
+ * The number of avatars in each square of the crowd's density grid, in blocks of 8 by 8 squares. The encoding is a list of varint square
+ * and varint count. Any thread may query an instance that is no longer changed.
+ */
 public final class CrowdCounts {
     /** The side of a square. The grid's origin is the world's. */
     public static final int SQUARE_SIZE = 5_000;
 
-    private final Int2IntHashMap countsBySquare;
+    private static final int COLUMN_BITS = 16;
+    private static final int BLOCK_SIDE = 8;
+    private static final int OFFSET_MASK = (BLOCK_SIDE - 1) << COLUMN_BITS | (BLOCK_SIDE - 1);
 
-    public CrowdCounts() {
-        countsBySquare = new Int2IntHashMap(0);
-    }
+    /** A block's element after its counts has their sum. */
+    private static final int SUM_INDEX = BLOCK_SIDE * BLOCK_SIDE;
+
+    /** The key is a block's first square. */
+    private final Int2ObjectHashMap<int[]> blocks = new Int2ObjectHashMap<>();
+
+    public CrowdCounts() {}
 
     public CrowdCounts(CrowdCounts other) {
-        countsBySquare = new Int2IntHashMap(other.countsBySquare);
+        other.blocks.forEachInt((firstSquare, block) -> blocks.put(firstSquare, block.clone()));
     }
 
     public static int getSquare(int column, int row) {
-        return (row << 16) + column;
+        return (row << COLUMN_BITS) + column;
     }
 
     /** Returns the square of a {@link PackedPosition}. */
@@ -37,22 +46,39 @@ public final class CrowdCounts {
         }
     }
 
-    /** Returns 0 for a square outside the world. */
-    public int getCount(int square) {
-        return countsBySquare.get(square);
+    /** Returns the counts of a grid with {@code side} rows and columns, row by row. It may extend beyond the world. */
+    public int[] copyGrid(int minColumn, int minRow, int side) {
+        var grid = new int[side * side];
+        for (int top = minRow & -BLOCK_SIDE; top < minRow + side; top += BLOCK_SIDE) {
+            for (int left = minColumn & -BLOCK_SIDE; left < minColumn + side; left += BLOCK_SIDE) {
+                int[] block = blocks.get(getSquare(left, top));
+                int column = Math.max(left, minColumn);
+                int length = Math.min(left + BLOCK_SIDE, minColumn + side) - column;
+                for (int row = Math.max(top, minRow); block != null && row < Math.min(top + BLOCK_SIDE, minRow + side); row++) {
+                    System.arraycopy(block, getIndex(getSquare(column, row)), grid, (row - minRow) * side + column - minColumn, length);
+                }
+            }
+        }
+        return grid;
     }
 
+    public int getCount(int square) {
+        int[] block = blocks.get(square & ~OFFSET_MASK);
+        return block == null ? 0 : block[getIndex(square)];
+    }
+
+    /** The square's count must not become negative. */
     public void addCount(int square, int difference) {
-        int count = getCount(square) + difference;
-        if (count == 0) {
-            countsBySquare.remove(square);
-        } else {
-            countsBySquare.put(square, count);
+        int[] block = blocks.computeIfAbsent(square & ~OFFSET_MASK, _ -> new int[SUM_INDEX + 1]);
+        block[getIndex(square)] += difference;
+        block[SUM_INDEX] += difference;
+        if (block[SUM_INDEX] == 0) {
+            blocks.remove(square & ~OFFSET_MASK);
         }
     }
 
     public void subtractAll(CrowdCounts other) {
-        other.countsBySquare.forEachInt((square, count) -> addCount(square, -count));
+        other.forEachCount((square, count) -> addCount(square, -count));
     }
 
     void writeCount(ByteWriter writer, int square) {
@@ -62,7 +88,21 @@ public final class CrowdCounts {
 
     byte[] encode() {
         var writer = new ByteWriter();
-        countsBySquare.forEachInt((square, _) -> writeCount(writer, square));
+        forEachCount((square, _) -> writeCount(writer, square));
         return writer.toByteArray();
+    }
+
+    private void forEachCount(IntIntConsumer consumer) {
+        blocks.forEachInt((firstSquare, block) -> {
+            for (int index = 0; index < SUM_INDEX; index++) {
+                if (block[index] != 0) {
+                    consumer.accept(firstSquare + getSquare(index % BLOCK_SIDE, index / BLOCK_SIDE), block[index]);
+                }
+            }
+        });
+    }
+
+    private static int getIndex(int square) {
+        return (square >> COLUMN_BITS) % BLOCK_SIDE * BLOCK_SIDE + square % BLOCK_SIDE;
     }
 }

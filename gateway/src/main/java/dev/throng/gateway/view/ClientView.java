@@ -64,6 +64,7 @@ public final class ClientView {
     private int ownHandle = EntityTable.NO_HANDLE;
     private int ownRegionId;
     private long position;
+    private long demandedPosition;
     private long reportedVersion;
     private long mirroredGroupId;
     private long writableNs;
@@ -352,7 +353,8 @@ public final class ClientView {
     }
 
     private void renewDemand() {
-        context.demand.addViewer(position);
+        context.demand.renewViewer(position, demandedPosition);
+        demandedPosition = position;
         if (own.isInWorld() && own.version >= attachedVersion) {
             context.regions.followEntity(own);
         } else {

@@ -34,17 +34,14 @@ final class CrowdSummaries {
         var pairs = new ByteWriter();
         int pairCount = 0;
         int skipCount = 0;
-        for (int row = minRow; row < minRow + COLUMN_COUNT; row++) {
-            for (int column = minColumn; column < minColumn + COLUMN_COUNT; column++) {
-                int count = index.crowd.getCount(CrowdCounts.getSquare(column, row));
-                if (count == 0) {
-                    skipCount++;
-                } else {
-                    pairs.writeVarint(skipCount);
-                    pairs.writeVarint(count);
-                    pairCount++;
-                    skipCount = 0;
-                }
+        for (int count : index.crowd.copyGrid(minColumn, minRow, COLUMN_COUNT)) {
+            if (count == 0) {
+                skipCount++;
+            } else {
+                pairs.writeVarint(skipCount);
+                pairs.writeVarint(count);
+                pairCount++;
+                skipCount = 0;
             }
         }
         var command = new ByteWriter();
