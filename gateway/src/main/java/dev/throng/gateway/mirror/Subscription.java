@@ -2,6 +2,7 @@ package dev.throng.gateway.mirror;
 
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.stream.CellSet;
+import dev.throng.gateway.stream.PartialFrames;
 import dev.throng.gateway.stream.RegionFrame;
 import dev.throng.gateway.stream.StreamFilter;
 import dev.throng.gateway.stream.StreamReply;
@@ -205,8 +206,8 @@ final class Subscription {
     }
 
     private void applyUpdate(long layoutId, StreamReply.Update update, long confirmedMs) {
-        BitSet coveredSlots = BitSet.valueOf(update.coveredSlots());
-        coveredSlots = coveredSlots.equals(region.coveredSlots) ? region.coveredSlots : coveredSlots;
+        BitSet coveredSlots = PartialFrames.applyToggles(
+                update.kind() == StreamReply.Kind.NEXT ? region.coveredSlots : new BitSet(), update.toggledSlots());
         boolean keyframe = update.kind() == StreamReply.Kind.KEYFRAME;
         mirror.writer.applyUpdate(
                 region,
@@ -249,7 +250,8 @@ final class Subscription {
             long timeNs = leaderClock.isMeasured()
                     ? Math.min(nowNs, frame.publishTimeNs() + leaderClock.getUnbiasedOffsetNs())
                     : nowNs;
-            created.add(new RegionFrame(region.regionId, layoutId, timeNs, live, coveredSlots, frame.bytes()));
+            byte[] bytes = coveredSlots == null ? frame.bytes() : PartialFrames.expandPart(frame.bytes(), coveredSlots);
+            created.add(new RegionFrame(region.regionId, layoutId, timeNs, live, coveredSlots, bytes));
         }
         return created;
     }

@@ -54,8 +54,15 @@ public final class CrowdCounts {
                 int[] block = blocks.get(getSquare(left, top));
                 int column = Math.max(left, minColumn);
                 int length = Math.min(left + BLOCK_SIDE, minColumn + side) - column;
-                for (int row = Math.max(top, minRow); block != null && row < Math.min(top + BLOCK_SIDE, minRow + side); row++) {
-                    System.arraycopy(block, getIndex(getSquare(column, row)), grid, (row - minRow) * side + column - minColumn, length);
+                for (int row = Math.max(top, minRow);
+                        block != null && row < Math.min(top + BLOCK_SIDE, minRow + side);
+                        row++) {
+                    System.arraycopy(
+                            block,
+                            getIndex(getSquare(column, row)),
+                            grid,
+                            (row - minRow) * side + column - minColumn,
+                            length);
                 }
             }
         }

@@ -7,7 +7,7 @@ import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the versions of some slots from a frame into a smaller frame. It indexes a frame once for consecutive calls, so each subscriber
+ * Copies the versions of some slots from a frame into one of the {@link PartialFrames}. It indexes a frame once for consecutive calls, so each subscriber
  * costs a copy of its own words and records. One instance serves all regions of a thread.
  */
 final class FrameCutter {
@@ -47,7 +47,10 @@ final class FrameCutter {
             }
         }
         output.clear();
-        RegionFrame.write(output, frame.frameNumber, keptSlots, wordsBySlot, departures, records);
+        long[] masks = keptSlots.toLongArray();
+        PartialFrames.writeHeader(
+                output, frame.frameNumber, RegionFrame.countDepartures(departures), masks, coveredSlots);
+        RegionFrame.writeVersions(output, masks, wordsBySlot, departures, records);
         return output.toByteArray();
     }
 

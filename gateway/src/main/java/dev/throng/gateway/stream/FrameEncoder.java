@@ -31,7 +31,9 @@ final class FrameEncoder {
         for (PublishedEntity entity : changedEntities) {
             encodeEntity(entity, slots);
         }
-        RegionFrame.write(frame, frameNumber, changedSlots, wordsBySlot, departures, records);
+        long[] masks = changedSlots.toLongArray();
+        RegionFrame.writeHeader(frame, frameNumber, RegionFrame.countDepartures(departures), masks);
+        RegionFrame.writeVersions(frame, masks, wordsBySlot, departures, records);
         return frame.toByteArray();
     }
 

@@ -64,7 +64,7 @@ public final class RegionFrame {
         blockCount = getInt(8);
         wordCount = getInt(12);
         departureCount = getInt(16);
-        wordsOffset = HEADER_BYTES + blockCount * BLOCK_BYTES;
+        wordsOffset = getHeaderBytes(blockCount);
     }
 
     static void writeDeparture(ByteWriter departures, long entityId, int slot) {
@@ -72,25 +72,32 @@ public final class RegionFrame {
         departures.writePacked(slot, Integer.BYTES);
     }
 
-    static void write(
-            ByteWriter writer,
-            long frameNumber,
-            BitSet changedSlots,
-            int[] wordsBySlot,
-            ByteWriter departures,
-            ByteWriter records) {
-        long[] masks = changedSlots.toLongArray();
+    static int countDepartures(ByteWriter departures) {
+        return departures.size() / DEPARTURE_BYTES;
+    }
+
+    static int getHeaderBytes(int blockCount) {
+        return HEADER_BYTES + blockCount * BLOCK_BYTES;
+    }
+
+    /** Writes what precedes the words. {@code masks} has the changed slots. */
+    static void writeHeader(ByteWriter writer, long frameNumber, int departureCount, long[] masks) {
         writer.writePacked(frameNumber, Long.BYTES);
         writer.writePacked(masks.length, Integer.BYTES);
-        writer.writePacked(changedSlots.cardinality(), Integer.BYTES);
-        writer.writePacked(departures.size() / DEPARTURE_BYTES, Integer.BYTES);
+        writer.writePacked(countSlots(masks), Integer.BYTES);
+        writer.writePacked(departureCount, Integer.BYTES);
         int precedingCount = 0;
         for (long mask : masks) {
             writer.writePacked(mask, Long.BYTES);
             writer.writePacked(precedingCount, Integer.BYTES);
             precedingCount += Long.bitCount(mask);
         }
-        writer.reserve(precedingCount * Integer.BYTES);
+    }
+
+    /** Writes what follows the header. */
+    static void writeVersions(
+            ByteWriter writer, long[] masks, int[] wordsBySlot, ByteWriter departures, ByteWriter records) {
+        writer.reserve(countSlots(masks) * Integer.BYTES);
         byte[] output = writer.array();
         int offset = writer.size();
         for (int block = 0; block < masks.length; block++) {
@@ -167,6 +174,14 @@ public final class RegionFrame {
     void wrapRecord(ByteReader reader, int word) {
         int offset = getRecordOffset(word);
         reader.wrap(bytes, offset, bytes.length - offset);
+    }
+
+    private static int countSlots(long[] masks) {
+        int count = 0;
+        for (long mask : masks) {
+            count += Long.bitCount(mask);
+        }
+        return count;
     }
 
     private int getDepartureOffset(int index) {

@@ -261,7 +261,7 @@ final class RegionStream implements RegionStreams.Stream {
                 kind,
                 new StreamReply.Timing(publisher.getTickTimeNs(), publishTimeNs, firstLedFrameNumber),
                 frameNumber,
-                subscriber.coveredSlots.toByteArray(),
+                subscriber.takeToggles(),
                 subscriber.getConfirmedVersion(),
                 frames,
                 states,

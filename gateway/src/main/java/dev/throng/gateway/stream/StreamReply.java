@@ -28,10 +28,10 @@ public sealed interface StreamReply {
             implements StreamReply {}
 
     /**
-     * Brings the gateway's copy of {@code coveredSlots} to {@code frameNumber}.
+     * Brings the gateway's copy of the covered slots to {@code frameNumber}.
      *
      * @param sequence grows by 1 with each update of the attempt, so that the gateway notices a loss
-     * @param coveredSlots the {@link java.util.BitSet} of the slots whose versions the frames have
+     * @param toggledSlots how the slots that the {@link PartialFrames} cover differ from those of the attempt's previous update, if any
      * @param filterVersion the gateway now has every entity that matches this filter; or {@link #NO_FILTER_VERSION}, while states remain to be sent
      * @param states the {@link StateEntries} of the newly covered slots, and of the retained departures of the filter's new identifiers
      * @param crowdCounts the {@link CrowdCounts} that have changed, or all of them in an attempt's first update
@@ -42,7 +42,7 @@ public sealed interface StreamReply {
             Kind kind,
             Timing timing,
             long frameNumber,
-            byte[] coveredSlots,
+            byte[] toggledSlots,
             long filterVersion,
             List<TimedFrame> frames,
             byte[] states,

@@ -21,7 +21,7 @@ public sealed interface StreamRequest {
      *
      * @param requestTimeNs the gateway's clock, which the answer echoes
      * @param frameNumber the latest frame of {@code layoutId} that the gateway has applied, or -1
-     * @param coveredSlots the {@link StreamReply.Update#coveredSlots} of the latest update that the gateway has applied
+     * @param coveredSlots the {@link java.util.BitSet} of the slots that the gateway's latest update covers
      * @param filter an encoded {@link StreamFilter}
      */
     @Tag(1)

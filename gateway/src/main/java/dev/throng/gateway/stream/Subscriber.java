@@ -37,6 +37,9 @@ final class Subscriber {
     /** The covered slots that did not match at the latest review. */
     private final BitSet expiringSlots = new BitSet();
 
+    /** The covered slots of the previous update. */
+    private final BitSet announcedSlots = new BitSet();
+
     private final ArrayDeque<Departure> pendingDepartures = new ArrayDeque<>();
     private StreamFilter filter = StreamFilter.NONE;
     private long filterVersion = StreamReply.Update.NO_FILTER_VERSION;
@@ -55,6 +58,15 @@ final class Subscriber {
 
     CellSet getCells() {
         return filter.cells();
+    }
+
+    /** Returns how the covered slots differ from those of the previous call. */
+    byte[] takeToggles() {
+        announcedSlots.xor(coveredSlots);
+        byte[] toggles = PartialFrames.encodeToggles(announcedSlots);
+        announcedSlots.clear();
+        announcedSlots.or(coveredSlots);
+        return toggles;
     }
 
     long takeSequence() {

@@ -29,7 +29,8 @@ class CrowdCountsTest {
             int minRow = random.nextInt(-25, 35);
             int[] grid = decoded.copyGrid(minColumn, minRow, SIDE);
             for (int index = 0; index < grid.length; index++) {
-                assertThat(grid[index]).isEqualTo(expected[minRow + index / SIDE + MARGIN][minColumn + index % SIDE + MARGIN]);
+                assertThat(grid[index])
+                        .isEqualTo(expected[minRow + index / SIDE + MARGIN][minColumn + index % SIDE + MARGIN]);
             }
         }
         decoded.subtractAll(counts);
