@@ -31,14 +31,24 @@ import org.jspecify.annotations.Nullable;
 /** A session's stay on one connection, from {@code Login} or {@code Resume} until {@code Release} or the close. */
 final class Session implements ViewOwner {
     private enum State {
-        /** Awaits the owner's answer to a login; then STREAMING. */
+        /** Awaits the owner's answer to a login. */
         LOGGING_IN,
-        /** Awaits the owner's answer to a resume, and queues inputs; then STREAMING. */
+        /** Awaits the owner's answer to a resume, and queues inputs. */
         RESUMING,
         STREAMING,
         /** Has lost its view, and relays inputs until the client resumes in a new session object. */
         RESET_REQUIRED,
-        CLOSED
+        CLOSED;
+
+        boolean canBecome(State next) {
+            return switch (this) {
+                case LOGGING_IN -> next == RESUMING || next == STREAMING || next == CLOSED;
+                case RESUMING -> next == STREAMING || next == CLOSED;
+                case STREAMING -> next == RESET_REQUIRED || next == CLOSED;
+                case RESET_REQUIRED -> next == CLOSED;
+                case CLOSED -> false;
+            };
+        }
     }
 
     private static final long PENDING_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -166,7 +176,7 @@ final class Session implements ViewOwner {
     }
 
     void resume(ClientMessage.Resume resume) {
-        state = State.RESUMING;
+        transitionTo(State.RESUMING);
         sessionEpoch = resume.sessionEpoch();
         minVersion = resume.version();
         cursor = resume.cursor();
@@ -395,7 +405,7 @@ final class Session implements ViewOwner {
 
     /** Only {@link ClientChannel} calls this. */
     void close() {
-        state = State.CLOSED;
+        transitionTo(State.CLOSED);
         placement.close();
         context.accessAreas().removeSession(this);
         search = null;
@@ -503,7 +513,7 @@ final class Session implements ViewOwner {
     @Override
     public void onResetRequired() {
         if (state == State.STREAMING) {
-            state = State.RESET_REQUIRED;
+            transitionTo(State.RESET_REQUIRED);
             view = null;
             // Without a view, the session would not learn that it has left the group.
             voice.setRoster(Roster.NONE);
@@ -554,7 +564,7 @@ final class Session implements ViewOwner {
     private void startStreaming(WorldNotice.Attached attached) {
         boolean resumed = state == State.RESUMING;
         context.counters().increment(resumed ? Counter.RESUMES : Counter.LOGINS);
-        state = State.STREAMING;
+        transitionTo(State.STREAMING);
         sessionEpoch = attached.sessionEpoch();
         if (cursor.length == 0) {
             unsentAttached = new GatewayMessage.Attached(sessionEpoch, attached.state());
@@ -648,6 +658,14 @@ final class Session implements ViewOwner {
 
     boolean isAttached() {
         return state == State.STREAMING || state == State.RESET_REQUIRED;
+    }
+
+    private void transitionTo(State next) {
+        if (!state.canBecome(next)) {
+            throw new IllegalStateException(
+                    "state=%s of sessionId=%d cannot become %s".formatted(state, sessionId, next));
+        }
+        state = next;
     }
 
     private void requireLoggedIn() {

@@ -94,7 +94,7 @@ public final class DatagramEndpoint {
         receiveCipher = new PacketCipher(receiveKey, context.openSsl);
         sendQueue = new SendQueue(context);
         sendWindow = new SendWindow(context.transmissions);
-        receiveWindow = new ReceiveWindow(new MessageAssembler(maxMessageBytes, owner));
+        receiveWindow = new ReceiveWindow(new MessageAssembler(context, maxMessageBytes, owner));
     }
 
     /** Returns whether a WebSocket message with this tag is for {@link #receiveWebSocketMessage}. */

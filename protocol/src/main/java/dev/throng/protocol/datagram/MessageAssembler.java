@@ -7,13 +7,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits the ordered bytes of the stream into messages. A message within one segment is not copied. */
 final class MessageAssembler implements Prefetchable {
+    private final DatagramContext context;
     private final int maxMessageBytes;
     private final DatagramEndpoint.Owner sink;
     private int prefixByteCount;
     private int messageBytes;
     private @Nullable ByteWriter incompleteMessage;
 
-    MessageAssembler(int maxMessageBytes, DatagramEndpoint.Owner sink) {
+    MessageAssembler(DatagramContext context, int maxMessageBytes, DatagramEndpoint.Owner sink) {
+        this.context = context;
         this.maxMessageBytes = maxMessageBytes;
         this.sink = sink;
     }
@@ -47,12 +49,13 @@ final class MessageAssembler implements Prefetchable {
             completeMessage(bytes, offset, length);
             return length;
         }
-        ByteWriter message = incompleteMessage == null ? new ByteWriter(length) : incompleteMessage;
+        ByteWriter message = incompleteMessage == null ? context.acquireBuffer() : incompleteMessage;
         incompleteMessage = message;
         int copiedBytes = Math.min(availableBytes, length - message.size());
         message.writeRaw(bytes, offset, copiedBytes);
         if (message.size() == length) {
             completeMessage(message.array(), 0, length);
+            context.releaseBuffer(message);
         }
         return copiedBytes;
     }

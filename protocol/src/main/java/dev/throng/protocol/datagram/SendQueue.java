@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 /** The bytes of the message stream that have not been sent. It cuts them into segments. */
 final class SendQueue {
     private static final int MAX_CONSUMED_BYTES = 64 << 10;
-    private static final int MAX_POOLED_BUFFER_BYTES = 4 << 10;
 
     private final DatagramContext context;
 
@@ -32,8 +31,7 @@ final class SendQueue {
     void addMessage(byte[] bytes, int offset, int length) {
         Limits.requireRange("messageBytes", length, 0, DatagramFormat.MAX_MESSAGE_BYTES);
         if (buffer == null) {
-            buffer = context.queueBuffers.acquireObject();
-            buffer.clear();
+            buffer = context.acquireBuffer();
             consumedBytes = 0;
         } else if (consumedBytes > MAX_CONSUMED_BYTES) {
             int sizeBytes = getSizeBytes();
@@ -66,9 +64,7 @@ final class SendQueue {
         segment.setSegment(nextSequence++, buffer.array(), consumedBytes, length);
         consumedBytes += length;
         if (length == sizeBytes) {
-            if (buffer.array().length <= MAX_POOLED_BUFFER_BYTES) {
-                context.queueBuffers.releaseObject(buffer);
-            }
+            context.releaseBuffer(buffer);
             buffer = null;
         }
         return segment;

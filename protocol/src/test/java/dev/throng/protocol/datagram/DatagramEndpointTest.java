@@ -72,7 +72,7 @@ class DatagramEndpointTest {
 
         // One object per tick would take at least 16 bytes.
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8L * TICK_COUNT);
-        assertThat(client.receivedBytes).isEqualTo(2L * TICK_COUNT * 900);
+        assertThat(client.receivedBytes).isEqualTo(2L * TICK_COUNT * 1200);
         assertThat(gateway.receivedBytes).isEqualTo(2L * TICK_COUNT * 8);
     }
 
@@ -89,7 +89,7 @@ class DatagramEndpointTest {
         for (int tick = 0; tick < TICK_COUNT; tick++) {
             nowNs += Limits.TICK_NS;
             sendMessage(client, gateway, 8);
-            sendMessage(gateway, client, 900);
+            sendMessage(gateway, client, tick % 2 == 0 ? 900 : 1500);
         }
     }
 
