@@ -141,7 +141,10 @@ export class LocalCluster {
 
   /** Returns a new dedicated gateway, which the caller starts. */
   addGateway(): LocalServer {
-    const gateway = this.createServer("gateway", () => ({ "session-threads": SESSION_THREAD_COUNT }));
+    const gateway = this.createServer("gateway", () => ({
+      "session-threads": SESSION_THREAD_COUNT,
+      "warm-up-seconds": 4,
+    }));
     this.gateways.push(gateway);
     return gateway;
   }

@@ -60,11 +60,12 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         }
     }
 
-    /** Runs {@code task}, and drops the events that this process logs meanwhile. */
-    static void runWithoutLogging(Runnable task) {
+    /** Runs {@code task}, and drops the events that this process logs meanwhile, except the cause of a halt. */
+    public static void runWithoutLogging(Runnable task) {
         var root = (ch.qos.logback.classic.Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
         Level level = root.getLevel();
-        root.setLevel(Level.OFF);
+        root.getLoggerContext().getLogger(ServerCommand.class).setLevel(level);
+root.setLevel(Level.OFF);
         try {
             task.run();
         } finally {

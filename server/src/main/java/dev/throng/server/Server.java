@@ -110,9 +110,9 @@ final class Server {
         Preloader.growDescriptorTable(options.maxConnectionCount + SPARE_SOCKET_COUNT);
         Preloader.initializeClasses();
         Preloader.verifyToken(tokens);
-        if (!options.warmUpSkipped) {
-            WarmUp.runProvider();
-        }
+        if (options.getWarmUpSeconds() > 0) {
+WarmUp.runAndLog(new WarmUp.Options(Duration.ofSeconds(options.getWarmUpSeconds()), descriptor, sockets.tls(), options.udpEnabled));
+}
     }
 
     /** Returns once the server serves peers and clients. It waits for ZooKeeper only if it does not know its world. */

@@ -45,7 +45,7 @@ class NodeOptionsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"tls", "fault-injection", "skip-warm-up", "udp", "embedded-gateway"})
+    @ValueSource(strings = {"tls", "fault-injection", "udp", "embedded-gateway"})
     void takesBooleanFromFirstSourceInAnyOrderOfArguments(String name) throws IOException {
         String option = "--" + name;
         String variable = "THRONG_" + name.toUpperCase(Locale.ROOT).replace('-', '_');

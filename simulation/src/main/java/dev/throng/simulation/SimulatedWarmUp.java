@@ -2,15 +2,15 @@ package dev.throng.simulation;
 
 import dev.throng.client.ClientTransport;
 import dev.throng.loadtest.scenario.ScenarioSource;
-import dev.throng.server.WarmUp;
+import dev.throng.loadtest.run.BotWarmUp;
 import dev.throng.world.cluster.ReplicaPlacement;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 
-/** Simulates a few seconds in which a small crowd logs in, splits a region, fails over, teleports and leaves. */
-public final class SimulatedWarmUp implements WarmUp {
+/** Simulates a few seconds in which a small crowd logs in, splits a region, fails over, teleports and leaves. It warms up the bots. */
+public final class SimulatedWarmUp implements BotWarmUp {
     private static final int NODE_CAPACITY = 50;
 
     @Override

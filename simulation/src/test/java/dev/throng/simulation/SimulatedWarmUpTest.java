@@ -2,7 +2,7 @@ package dev.throng.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.throng.server.WarmUp;
+import dev.throng.loadtest.run.BotWarmUp;
 import java.util.List;
 import java.util.ServiceLoader;
 import org.junit.jupiter.api.Test;
@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class SimulatedWarmUpTest {
     @Test
     void isTheOnlyProvider() {
-        assertThat(ServiceLoader.load(WarmUp.class)).singleElement().isInstanceOf(SimulatedWarmUp.class);
+        assertThat(ServiceLoader.load(BotWarmUp.class)).singleElement().isInstanceOf(SimulatedWarmUp.class);
     }
 
     @Test

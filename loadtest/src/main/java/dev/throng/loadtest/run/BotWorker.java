@@ -12,7 +12,6 @@ import dev.throng.loadtest.history.RunPlan;
 import dev.throng.protocol.game.Identity;
 import dev.throng.server.Preloader;
 import dev.throng.server.UsageException;
-import dev.throng.server.WarmUp;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -109,7 +108,7 @@ public final class BotWorker {
         // This read also notices the parent's exit during the warm-up.
         var startLine = CompletableFuture.supplyAsync(() -> readLine(input));
         if (warmUpLine.equals(SIMULATED_WARM_UP_LINE)) {
-            WarmUp.runProvider();
+            BotWarmUp.runProvider();
         } else {
             // The real run's plan selects the same sampling, and so the same branches.
             new ShardPlayer(MAPPER.readValue(warmUpLine, Assignment.class))

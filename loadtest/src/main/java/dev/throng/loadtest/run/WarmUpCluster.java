@@ -51,7 +51,7 @@ final class WarmUpCluster implements AutoCloseable {
                         0,
                         false,
                         null),
-                List.of("--skip-warm-up"));
+                List.of("--warm-up-seconds=0"));
         return new WarmUpCluster(
                 directory,
                 cluster,
