@@ -27,7 +27,7 @@ test("login passes over a silent address, and repeats its sessionId with its age
     agesMs,
     gateways.sockets.flatMap((socket) => socket.loginTimesMs).map((timeMs) => timeMs - startMs),
   );
-  assert.ok(agesMs[0]! >= 400 && agesMs[1]! > agesMs[0]!, `agesMs=${agesMs}`);
+  assert.ok(agesMs[0]! >= 350 && agesMs[1]! > agesMs[0]!, `agesMs=${agesMs}`);
 });
 
 test("login moves only to a gateway that answers a ping, past three that are partitioned", async (context) => {

@@ -7,13 +7,13 @@ const STANDBY_RETRY_MS = 1_000;
 const REPLACEMENT_DELAY_MS = 1_000;
 const DIAL_INTERVAL_MS = 150;
 /**
- * How long an unanswered attempt delays the next before the first session. A busy gateway's handshakes take longer than
- * the dial interval, and each further attempt would slow them. The login still takes under 1 s if two seeds are silent.
+ * How long a single unanswered attempt delays the next before the first session. A busy gateway's handshakes take longer than
+ * the dial interval, and each further attempt would slow them. The login still takes under 1 s if three seeds are silent.
  */
-const LOGIN_DIAL_INTERVAL_MS = 400;
-/** The same once every seed, or three, have an unanswered attempt. It doubles for each of those after the first. */
+const LOGIN_DIAL_INTERVAL_MS = 350;
+/** The same once every seed, or four, have an unanswered attempt. It doubles for each of those after the first. */
 const REPEATED_DIAL_INTERVAL_MS = 700;
-const TOLERATED_FAILURE_COUNT = 2;
+const TOLERATED_FAILURE_COUNT = 3;
 /** How many addresses are tried before the first backoff, and between later ones. */
 const FIRST_ROUND_SIZE = 8;
 const LATER_ROUND_SIZE = 3;
@@ -204,9 +204,10 @@ export class ConnectionPool {
     const attempts = this.connections.filter(({ state }) => state === "connecting");
     if (this.recentAddresses.length > 0 || attempts.length === 0) return 0;
     const addressCount = new Set(attempts.map(({ address }) => address)).size;
-    return addressCount < this.seedAddresses.length && attempts.length <= TOLERATED_FAILURE_COUNT
-      ? LOGIN_DIAL_INTERVAL_MS
-      : REPEATED_DIAL_INTERVAL_MS * 2 ** (attempts.length - 1);
+    if (addressCount >= this.seedAddresses.length || attempts.length > TOLERATED_FAILURE_COUNT) {
+      return REPEATED_DIAL_INTERVAL_MS * 2 ** (attempts.length - 1);
+    }
+    return attempts.length === 1 ? LOGIN_DIAL_INTERVAL_MS : 0;
   }
 
   private findConnection(address: string): Connection | undefined {

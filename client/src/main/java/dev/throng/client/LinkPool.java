@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Opens and closes a client's connections: to any gateway while it needs one, and otherwise to two standbys. */
 final class LinkPool {
     private static final int STANDBY_COUNT = 2;
-    private static final int TOLERATED_FAILURE_COUNT = 2;
+    private static final int TOLERATED_FAILURE_COUNT = 3;
     private static final int MAX_PARALLEL_ATTEMPTS = 4;
     private static final int FIRST_ROUND_SIZE = 8;
 
@@ -29,12 +29,12 @@ final class LinkPool {
 
     private static final long ATTEMPT_STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(150);
     /**
-     * How long an unanswered attempt delays the next before the first session. A busy gateway's handshakes take longer than {@link
-     * #ATTEMPT_STAGGER_NS}, and each further attempt would slow them. The login is still answered within 1 s if two seeds are silent.
+     * How long the only unanswered attempt delays the next before the first session. A busy gateway's handshakes take longer than {@link
+     * #ATTEMPT_STAGGER_NS}, and each further attempt would slow them. The login is still answered within 1 s if three seeds are silent.
      */
-    private static final long LOGIN_STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long LOGIN_STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(350);
 
-    /** The same once every seed, or three, have an unanswered attempt. It doubles for each of those after the first. */
+    /** The same once every seed, or four, have an unanswered attempt. It doubles for each of those after the first. */
     private static final long REPEAT_STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
     private static final long ANSWER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
@@ -304,10 +304,11 @@ final class LinkPool {
         }
         long addressCount =
                 attempts.stream().map(GatewayLink::getAddress).distinct().count();
-        long staggerNs = addressCount < seedAddresses.size() && attempts.size() <= TOLERATED_FAILURE_COUNT
-                ? LOGIN_STAGGER_NS
-                : REPEAT_STAGGER_NS << (attempts.size() - 1);
-        return attempts.getLast().getAwaitedSinceNs() + staggerNs;
+        long sinceNs = attempts.getLast().getAwaitedSinceNs();
+if (addressCount >= seedAddresses.size() || attempts.size() > TOLERATED_FAILURE_COUNT) {
+return sinceNs + (REPEAT_STAGGER_NS << (attempts.size() - 1));
+}
+return attempts.size() == 1 ? sinceNs + LOGIN_STAGGER_NS : Long.MIN_VALUE;
     }
 
     private boolean areAllCandidatesAmong(List<GatewayLink> someLinks) {

@@ -86,7 +86,7 @@ class FailoverTest implements ClientListener {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 650, 1", "1, 2000, 2", "6, 350, 1", "6, 2000, 3"})
+    @CsvSource({"1, 650, 1", "1, 2000, 2", "6, 300, 1", "6, 2000, 4"})
     void loginOpensFewConnectionsWhileHandshakesAreSlow(int seedCount, int handshakeMs, int expectedSocketCount) {
         gateways = new ScriptedGateways(seedCount);
         gateways.standbyDelayMs = 30_000;
@@ -99,9 +99,8 @@ class FailoverTest implements ClientListener {
     }
 
     @Test
-    void loginPassesTwoSilentSeedsWithinOneSecond() {
-        gateways.onConnect = socket -> socket.downlinkBlocked = gateways.sockets.size() <= 2;
-        startLogin("1", "2", "3");
+    void loginPassesThreeSilentSeedsWithinOneSecond() {
+        gateways.onConnect = socket -> socket.downlinkBlocked = gateways.sockets.size() <= 3; startLogin("1", "2", "3", "4");
         gateways.runFor(900);
 
         assertThat(gatewayChangeCount).isOne();
