@@ -93,7 +93,12 @@ class DuplicateNodeIdTest {
                     ClusterManifest.find(directory).orElseThrow().getClientAddress(1));
 
             Process duplicate = startProcess(
-                    cluster, GatewayCommand.class, zooKeeper, "--node-id=" + survivorId, "--session-threads=1", "--warm-up-seconds=0");
+                    cluster,
+                    GatewayCommand.class,
+                    zooKeeper,
+                    "--node-id=" + survivorId,
+                    "--session-threads=1",
+                    "--warm-up-seconds=0");
 
             assertThat(duplicate.onExit().thenApply(Process::exitValue))
                     .succeedsWithin(TestPlayers.TIMEOUT)

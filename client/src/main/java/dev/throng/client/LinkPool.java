@@ -305,10 +305,10 @@ final class LinkPool {
         long addressCount =
                 attempts.stream().map(GatewayLink::getAddress).distinct().count();
         long sinceNs = attempts.getLast().getAwaitedSinceNs();
-if (addressCount >= seedAddresses.size() || attempts.size() > TOLERATED_FAILURE_COUNT) {
-return sinceNs + (REPEAT_STAGGER_NS << (attempts.size() - 1));
-}
-return attempts.size() == 1 ? sinceNs + LOGIN_STAGGER_NS : Long.MIN_VALUE;
+        if (addressCount >= seedAddresses.size() || attempts.size() > TOLERATED_FAILURE_COUNT) {
+            return sinceNs + (REPEAT_STAGGER_NS << (attempts.size() - 1));
+        }
+        return attempts.size() == 1 ? sinceNs + LOGIN_STAGGER_NS : Long.MIN_VALUE;
     }
 
     private boolean areAllCandidatesAmong(List<GatewayLink> someLinks) {

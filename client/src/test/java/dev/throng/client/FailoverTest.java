@@ -100,7 +100,8 @@ class FailoverTest implements ClientListener {
 
     @Test
     void loginPassesThreeSilentSeedsWithinOneSecond() {
-        gateways.onConnect = socket -> socket.downlinkBlocked = gateways.sockets.size() <= 3; startLogin("1", "2", "3", "4");
+        gateways.onConnect = socket -> socket.downlinkBlocked = gateways.sockets.size() <= 3;
+        startLogin("1", "2", "3", "4");
         gateways.runFor(900);
 
         assertThat(gatewayChangeCount).isOne();

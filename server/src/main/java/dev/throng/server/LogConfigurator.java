@@ -65,7 +65,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         var root = (ch.qos.logback.classic.Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
         Level level = root.getLevel();
         root.getLoggerContext().getLogger(ServerCommand.class).setLevel(level);
-root.setLevel(Level.OFF);
+        root.setLevel(Level.OFF);
         try {
             task.run();
         } finally {

@@ -111,8 +111,9 @@ final class Server {
         Preloader.initializeClasses();
         Preloader.verifyToken(tokens);
         if (options.getWarmUpSeconds() > 0) {
-WarmUp.runAndLog(new WarmUp.Options(Duration.ofSeconds(options.getWarmUpSeconds()), descriptor, sockets.tls(), options.udpEnabled));
-}
+            WarmUp.runAndLog(new WarmUp.Options(
+                    Duration.ofSeconds(options.getWarmUpSeconds()), descriptor, sockets.tls(), options.udpEnabled));
+        }
     }
 
     /** Returns once the server serves peers and clients. It waits for ZooKeeper only if it does not know its world. */

@@ -26,8 +26,8 @@ import picocli.CommandLine.Option;
 abstract class ServerOptions {
     private static final int MAX_PORT = 65_535;
     private static final int MAX_NAME_LENGTH = 255;
-private static final int NODE_WARM_UP_SECONDS = 4;
-private static final int GATEWAY_WARM_UP_SECONDS = 20;
+    private static final int NODE_WARM_UP_SECONDS = 4;
+    private static final int GATEWAY_WARM_UP_SECONDS = 20;
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
     @Option(
@@ -169,9 +169,13 @@ private static final int GATEWAY_WARM_UP_SECONDS = 20;
             description = "Enables the /api/faults endpoints. For tests only.")
     boolean faultInjection;
 
-    @Option(names = "--warm-up-seconds", paramLabel = "SECONDS", description = "How long the server first runs a private world, so that its code is compiled. Default: 4 on a node, 20 on a gateway.")
-@Nullable
-Integer warmUpSeconds;
+    @Option(
+            names = "--warm-up-seconds",
+            paramLabel = "SECONDS",
+            description =
+                    "How long the server first runs a private world, so that its code is compiled. Default: 4 on a node, 20 on a gateway.")
+    @Nullable
+    Integer warmUpSeconds;
 
     @Option(
             names = "--session-capacity",
@@ -193,10 +197,11 @@ Integer warmUpSeconds;
 
     abstract boolean hasGateway();
 
-/** A node's replicas are missing until it starts, whereas a gateway that starts later costs only capacity. */
-int getWarmUpSeconds() {
-return Objects.requireNonNullElse(warmUpSeconds, getAvatarCapacity() == 0 ? GATEWAY_WARM_UP_SECONDS : NODE_WARM_UP_SECONDS);
-}
+    /** A node's replicas are missing until it starts, whereas a gateway that starts later costs only capacity. */
+    int getWarmUpSeconds() {
+        return Objects.requireNonNullElse(
+                warmUpSeconds, getAvatarCapacity() == 0 ? GATEWAY_WARM_UP_SECONDS : NODE_WARM_UP_SECONDS);
+    }
 
     GatewayOptions createGatewayOptions() {
         GatewayOptions options = new GatewayOptions(maxConnectionCount, helloTimeoutMs).withPool(pool);
@@ -216,7 +221,7 @@ return Objects.requireNonNullElse(warmUpSeconds, getAvatarCapacity() == 0 ? GATE
         UsageException.requireRange("length of --pool", pool.length(), 1, MAX_NAME_LENGTH);
         UsageException.requireRange("--hello-timeout-ms", helloTimeoutMs, 1, 600_000);
         UsageException.requireRange("--warm-up-seconds", getWarmUpSeconds(), 0, 600);
-UsageException.requireRange("--drain-timeout-seconds", drainTimeoutSeconds, 0, 86_400);
+        UsageException.requireRange("--drain-timeout-seconds", drainTimeoutSeconds, 0, 86_400);
         UsageException.requireRange(
                 "length of --failure-domain", getFailureDomain().length(), 1, MAX_NAME_LENGTH);
         if (zone != null) {

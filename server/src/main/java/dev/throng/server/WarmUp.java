@@ -1,16 +1,14 @@
 package dev.throng.server;
-import dev.throng.client.ClientLoop;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
+
 import dev.throng.client.netty.NettyClientGroup;
 import dev.throng.gateway.token.JwtTokens;
-import dev.throng.protocol.node.ClusterDefinition;
-import dev.throng.protocol.node.NodeDescriptor;
-import dev.throng.server.security.Credentials;
-import dev.throng.server.security.TlsContexts;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.server.registry.NodeRegistry;
+import dev.throng.server.security.Credentials;
+import dev.throng.server.security.TlsContexts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,8 +18,11 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
@@ -38,7 +39,7 @@ final class WarmUp implements AutoCloseable {
     private static final int NODE_COUNT = NodeRegistry.MIN_FAILURE_DOMAIN_COUNT;
     private static final int GATEWAY_COUNT = 3;
     private static final int TOKEN_KEY_BYTES = 32;
-private static final int FIRST_LOGIN_TIMEOUT_SECONDS = 20;
+    private static final int FIRST_LOGIN_TIMEOUT_SECONDS = 20;
 
     /** The crowd exceeds it, so regions split. */
     private static final int NODE_CAPACITY = Limits.MAX_GROUP_SIZE;
@@ -48,31 +49,47 @@ private static final int FIRST_LOGIN_TIMEOUT_SECONDS = 20;
     private @Nullable NettyClientGroup clients;
 
     /**
- * @param duration counts from the first login
- * @param server the real server, whose kind of gateway the world gets
- * @param tls the real server's
- */
-record Options(Duration duration, NodeDescriptor server, @Nullable TlsContexts tls, boolean udpEnabled) {}
+     * @param duration counts from the first login
+     * @param server the real server, whose kind of gateway the world gets
+     * @param tls the real server's
+     */
+    record Options(
+            Duration duration,
+            NodeDescriptor server,
+            @Nullable TlsContexts tls,
+            boolean udpEnabled) {}
 
-/** A failure only leaves the JVM cold, so it is logged and not thrown. */
-static void runAndLog(Options options) {
-long startNs = System.nanoTime();
-var task = new FutureTask<>(() -> playWorld(options));
-LogConfigurator.runWithoutLogging(task);
-if (task.state() == Future.State.SUCCESS) {
- LOG.atInfo()
-  .addKeyValue("sessions", task.resultNow())
-  .addKeyValue("durationMs", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs))
-  .log("Warmed up");
-} else {
- LOG.warn("The warm-up failed, so the first logins and ticks will be slow", task.exceptionNow());
-}
-}
+    /** A failure only leaves the JVM cold, so it is logged and not thrown. */
+    static void runAndLog(Options options) {
+        long startNs = System.nanoTime();
+        var task = new FutureTask<>(() -> playWorld(options));
+        LogConfigurator.runWithoutLogging(task);
+        if (task.state() == Future.State.SUCCESS) {
+            LOG.atInfo()
+                    .addKeyValue("sessions", task.resultNow())
+                    .addKeyValue("durationMs", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs))
+                    .log("Warmed up");
+        } else {
+            LOG.warn("The warm-up failed, so the first logins and ticks will be slow", task.exceptionNow());
+        }
+    }
 
     /** Returns how many sessions ran from their login to their logout. */
     static int playWorld(Options options) throws IOException, InterruptedException, ExecutionException {
+        Thread.UncaughtExceptionHandler processHandler = Thread.getDefaultUncaughtExceptionHandler();
+        Set<Thread> serverThreads = Thread.getAllStackTraces().keySet();
         try (var warmUp = new WarmUp()) {
+            // The process's handler halts it, and closing the world interrupts its threads' work.
+            Thread.setDefaultUncaughtExceptionHandler((thread, cause) -> {
+                if (processHandler != null && serverThreads.contains(thread)) {
+                    processHandler.uncaughtException(thread, cause);
+                } else {
+                    warmUp.failure.completeExceptionally(cause);
+                }
+            });
             return warmUp.play(options);
+        } finally {
+            Thread.setDefaultUncaughtExceptionHandler(processHandler);
         }
     }
 
@@ -91,21 +108,23 @@ if (task.state() == Future.State.SUCCESS) {
         new SecureRandom().nextBytes(tokenKey);
         var tokens = new JwtTokens(tokenKey, InstantSource.system());
         NodeDescriptor server = options.server();
-TlsContexts clientTls = options.tls() != null && server.hasGateway() ? createClientsWithTls() : null;
+        TlsContexts clientTls = options.tls() != null && server.hasGateway() ? createClientsWithTls() : null;
         if (clients == null) {
             clients = new NettyClientGroup(1, null);
         }
         List<String> addresses = startServers(
-                new WarmUpServer.World(options.tls(), clientTls, tokens, options.udpEnabled(), failure::completeExceptionally), server.hasWorld() && server.hasGateway());
-        ClientLoop loop = clients.getLoops().getFirst();
-// The default handler would halt the process.
-loop.schedule(loop.nanoTime(), () -> Thread.currentThread().setUncaughtExceptionHandler((_, cause) -> failure.completeExceptionally(cause)));
-var crowd = new WarmUpCrowd(loop, addresses, tokens);
-        CompletableFuture.anyOf(crowd.start(), failure).orTimeout(FIRST_LOGIN_TIMEOUT_SECONDS, TimeUnit.SECONDS).get();
-long startNs = System.nanoTime();
-long durationNs = options.duration().toNanos();
+                new WarmUpServer.World(
+                        options.tls(), clientTls, tokens, options.udpEnabled(), failure::completeExceptionally),
+                server.hasWorld() && server.hasGateway());
+        var crowd = new WarmUpCrowd(clients.getLoops().getFirst(), addresses, tokens);
+        CompletableFuture.anyOf(crowd.start(), failure)
+                .orTimeout(FIRST_LOGIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .get();
+        long startNs = System.nanoTime();
+        long durationNs = options.duration().toNanos();
 
-        // Code that has been compiled without a failure's branches is discarded at the first one, so the faults come early.
+        // Code that has been compiled without a failure's branches is discarded at the first one, so the faults come
+        // early.
         waitUntil(startNs + durationNs * 3 / 10);
         servers.getFirst().drainNode();
         waitUntil(startNs + durationNs * 5 / 10);
@@ -137,12 +156,17 @@ long durationNs = options.duration().toNanos();
             boolean node = nodeId <= NODE_COUNT;
             servers.add(new WarmUpServer(world, nodeId, node ? NODE_CAPACITY : 0, embeddedGateways || !node));
         }
-        List<NodeDescriptor> descriptors = servers.stream().map(WarmUpServer::getDescriptor).toList();
-        var definition = new ClusterDefinition(new SecureRandom().nextLong(1, Ids.MAX_ID), descriptors.subList(0, NODE_COUNT));
+        List<NodeDescriptor> descriptors =
+                servers.stream().map(WarmUpServer::getDescriptor).toList();
+        var definition =
+                new ClusterDefinition(new SecureRandom().nextLong(1, Ids.MAX_ID), descriptors.subList(0, NODE_COUNT));
         for (WarmUpServer server : servers) {
             server.start(definition, descriptors);
         }
-        return descriptors.stream().filter(NodeDescriptor::hasGateway).map(NodeDescriptor::clientAddress).toList();
+        return descriptors.stream()
+                .filter(NodeDescriptor::hasGateway)
+                .map(NodeDescriptor::clientAddress)
+                .toList();
     }
 
     /** Throws as soon as a thread of the world has failed. */

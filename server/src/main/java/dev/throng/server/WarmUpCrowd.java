@@ -1,10 +1,11 @@
 package dev.throng.server;
-import java.util.concurrent.CompletableFuture;
+
 import dev.throng.client.ClientListener;
 import dev.throng.client.ClientLoop;
 import dev.throng.client.LoginOptions;
 import dev.throng.client.ThrongClient;
 import dev.throng.gateway.token.JwtTokens;
+import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Identity;
@@ -12,11 +13,11 @@ import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
-import dev.throng.protocol.client.EntityView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ final class WarmUpCrowd {
     private final SplittableRandom random = new SplittableRandom(1);
     private final AtomicInteger logoutCount = new AtomicInteger();
     private final CompletableFuture<Void> firstLogin = new CompletableFuture<>();
-private long nextAvatarId = 1;
+    private long nextAvatarId = 1;
 
     /** The members of one party, which log in again once, and then give way to new avatars. */
     private final class Party {
@@ -53,7 +54,8 @@ private long nextAvatarId = 1;
         boolean returning;
 
         Party(int size) {
-            memberIds = LongStream.range(nextAvatarId, nextAvatarId + size).boxed().toList();
+            memberIds =
+                    LongStream.range(nextAvatarId, nextAvatarId + size).boxed().toList();
             nextAvatarId += size;
         }
 
@@ -62,7 +64,8 @@ private long nextAvatarId = 1;
             Position spawn = choosePosition(0);
             activeCount = memberIds.size();
             for (long avatarId : memberIds) {
-                String token = tokens.issueToken(new Identity(avatarId, avatarId % 100 == 0, roster), Duration.ofHours(1));
+                String token =
+                        tokens.issueToken(new Identity(avatarId, avatarId % 100 == 0, roster), Duration.ofHours(1));
                 new Player(this, new LoginOptions(addresses, () -> token, spawn));
             }
         }
@@ -91,7 +94,7 @@ private long nextAvatarId = 1;
 
         @Override
         public void onLoggedIn(AvatarState state) {
-firstLogin.complete(null);
+            firstLogin.complete(null);
             loop.schedule(loop.nanoTime() + random.nextLong(Limits.TICK_NS), this::sendInput);
         }
 
@@ -126,8 +129,14 @@ firstLogin.complete(null);
             return switch (random.nextInt(100)) {
                 case 0, 1 -> new Action.Emote(1);
                 case 2, 3 -> new Action.Chat(random.nextBoolean(), "warm-up");
-                case 4 -> random.nextInt(4) == 0 ? new Action.Teleport(choosePosition(random.nextInt(2)), random.nextBoolean()) : null;
-                case 5 -> state.itemIds().isEmpty() ? null : new Action.Drop(state.itemIds().getFirst());
+                case 4 ->
+                    random.nextInt(4) == 0
+                            ? new Action.Teleport(choosePosition(random.nextInt(2)), random.nextBoolean())
+                            : null;
+                case 5 ->
+                    state.itemIds().isEmpty()
+                            ? null
+                            : new Action.Drop(state.itemIds().getFirst());
                 case 6, 7, 8 -> chooseInteraction(state);
                 default -> null;
             };
@@ -156,12 +165,13 @@ firstLogin.complete(null);
     }
 
     /** Starts one party per tick. The result completes with the first login. Any thread may call it. */
-CompletableFuture<Void> start() {
+    CompletableFuture<Void> start() {
         long startNs = loop.nanoTime();
         for (int index = 0; index < ROUND_COUNT * PARTY_SIZES.size(); index++) {
             int size = PARTY_SIZES.get(index % PARTY_SIZES.size());
-            loop.schedule(startNs + index * Limits.TICK_NS, () -> new Party(size).logIn()); }
-return firstLogin;
+            loop.schedule(startNs + index * Limits.TICK_NS, () -> new Party(size).logIn());
+        }
+        return firstLogin;
     }
 
     /** Returns the sessions that have run from their login to their logout. Any thread may call it. */

@@ -1,12 +1,16 @@
 package dev.throng.server;
+
 import dev.throng.gateway.GatewayOptions;
+import dev.throng.gateway.stream.StreamPublisher;
 import dev.throng.gateway.token.JwtTokens;
+import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
-import dev.throng.replication.storage.MemoryStorage;
 import dev.throng.replication.ReplicationLimits;
 import dev.throng.replication.ShardHosts;
+import dev.throng.replication.storage.BlobStore;
+import dev.throng.replication.storage.MemoryStorage;
 import dev.throng.server.fault.SkewedClock;
 import dev.throng.server.net.ClusterIdentity;
 import dev.throng.server.net.ComponentLoop;
@@ -20,12 +24,9 @@ import dev.throng.server.net.UdpListener;
 import dev.throng.server.net.WebSocketServer;
 import dev.throng.server.security.TlsContexts;
 import dev.throng.world.WorldNode;
-import dev.throng.world.shard.WorldTiming;
-import dev.throng.world.shard.VersionedRules;
-import dev.throng.gateway.stream.StreamPublisher;
-import dev.throng.replication.storage.BlobStore;
 import dev.throng.world.cluster.DirectoryTopology;
-import dev.throng.protocol.game.Ids;
+import dev.throng.world.shard.VersionedRules;
+import dev.throng.world.shard.WorldTiming;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -41,7 +42,12 @@ import org.jspecify.annotations.Nullable;
 /** A node or a gateway of the {@link WarmUp}'s world. It has a real server's threads, but loopback ports, no disk and no registry. */
 final class WarmUpServer implements AutoCloseable {
     /** What the servers of one warm-up share. */
-    record World(@Nullable TlsContexts peerTls, @Nullable TlsContexts clientTls, JwtTokens tokens, boolean udpEnabled, Consumer<Throwable> failureHandler) {}
+    record World(
+            @Nullable TlsContexts peerTls,
+            @Nullable TlsContexts clientTls,
+            JwtTokens tokens,
+            boolean udpEnabled,
+            Consumer<Throwable> failureHandler) {}
 
     private static final InetAddress HOST = InetAddress.ofLiteral("127.0.0.1");
     private static final int SESSION_THREAD_COUNT = 2;
@@ -63,7 +69,8 @@ final class WarmUpServer implements AutoCloseable {
         this.world = world;
         clientPortReservation = new ServerSocket(0, 1, HOST);
         int peerPort = findFreePortPair();
-        String clientUrl = (world.clientTls() == null ? "ws://" : "wss://") + formatAddress(clientPortReservation.getLocalPort());
+        String clientUrl =
+                (world.clientTls() == null ? "ws://" : "wss://") + formatAddress(clientPortReservation.getLocalPort());
         var descriptor = new NodeDescriptor(
                 nodeId,
                 new SecureRandom().nextLong(1, Ids.MAX_ID),
@@ -83,12 +90,13 @@ final class WarmUpServer implements AutoCloseable {
                 new ConcurrentLinkedQueue<>());
         try {
             network = new PeerNetwork(
-                descriptor,
-                new InetSocketAddress(HOST, peerPort), new Sockets(world.peerTls(), null),
-                context.addresses(),
-                context.counters(),
-                DuplicateListener.NONE,
-                context::createLoop);
+                    descriptor,
+                    new InetSocketAddress(HOST, peerPort),
+                    new Sockets(world.peerTls(), null),
+                    context.addresses(),
+                    context.counters(),
+                    DuplicateListener.NONE,
+                    context::createLoop);
         } catch (RuntimeException e) {
             close();
             throw e;
@@ -104,9 +112,11 @@ final class WarmUpServer implements AutoCloseable {
         network.setIdentity(ClusterIdentity.of(definition, VersionedRules.NO_RULES_ID));
         if (getDescriptor().hasGateway()) {
             PeerTransport transport = network.getGatewayTransport();
-            acceptClients(getDescriptor().hasWorld()
-                    ? RunningGateway.startEmbedded(context, definition, transport, GatewayOptions.DEFAULTS)
-                    : RunningGateway.startDedicated(context, definition, transport, GatewayOptions.DEFAULTS, SESSION_THREAD_COUNT));
+            acceptClients(
+                    getDescriptor().hasWorld()
+                            ? RunningGateway.startEmbedded(context, definition, transport, GatewayOptions.DEFAULTS)
+                            : RunningGateway.startDedicated(
+                                    context, definition, transport, GatewayOptions.DEFAULTS, SESSION_THREAD_COUNT));
         }
         if (getDescriptor().hasWorld()) {
             startWorld(definition);
@@ -134,10 +144,11 @@ final class WarmUpServer implements AutoCloseable {
 
     private void acceptClients(RunningGateway gateway) throws IOException {
         var sockets = new Sockets(world.clientTls(), null);
-if (world.udpEnabled()) {
+        if (world.udpEnabled()) {
             var _ = UdpListener.bindSockets(gateway.sessionThreads(), sockets, new InetSocketAddress(HOST, 0), null);
         }
-        webSocketServer = new WebSocketServer(gateway.sessionThreads(), context.counters(), GatewayOptions.DEFAULTS.maxConnectionCount());
+        webSocketServer = new WebSocketServer(
+                gateway.sessionThreads(), context.counters(), GatewayOptions.DEFAULTS.maxConnectionCount());
         clientPortReservation.close();
         var _ = webSocketServer.bind(sockets, new InetSocketAddress(HOST, clientPortReservation.getLocalPort()));
     }

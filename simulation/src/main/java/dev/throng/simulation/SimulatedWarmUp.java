@@ -1,8 +1,8 @@
 package dev.throng.simulation;
 
 import dev.throng.client.ClientTransport;
-import dev.throng.loadtest.scenario.ScenarioSource;
 import dev.throng.loadtest.run.BotWarmUp;
+import dev.throng.loadtest.scenario.ScenarioSource;
 import dev.throng.world.cluster.ReplicaPlacement;
 import java.io.IOException;
 import java.io.InputStream;

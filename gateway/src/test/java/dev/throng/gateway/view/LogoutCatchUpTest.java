@@ -1,5 +1,4 @@
 package dev.throng.gateway.view;
-import org.junit.jupiter.params.provider.CsvSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import dev.throng.protocol.node.Rectangle;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client logs out while its view is several frames' worth of versions behind. */
@@ -75,20 +75,28 @@ class LogoutCatchUpTest {
     }
 
     /** The member's roster never shows the removal. With {@code joinsInCatchUp}, an unsent own version adds the member. */
-@ParameterizedTest
-@CsvSource({"false, false", "false, true", "true, false", "true, true"})
-void sendsDistantMemberOnlyUpToLogout(boolean joinsInCatchUp, boolean logsInDuringCatchUp) {
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void sendsDistantMemberOnlyUpToLogout(boolean joinsInCatchUp, boolean logsInDuringCatchUp) {
         world.addRegion(Rectangle.WORLD, 1);
         var both = new Roster(7, 2, List.of(1L, 2L));
         FakeEntity listener = world.addEntity(1, 1_000, 1_000);
         FakeEntity member = world.addEntity(2, 2_000_000, 1_000);
-listener.roster = joinsInCatchUp ? new Roster(7, 1, List.of(1L)) : both;
-member.roster = joinsInCatchUp ? Roster.NONE : both;
-member.forcedShardId = logsInDuringCatchUp ? world.getHomeId() : -1;
-CheckedClient client = world.connectClient(listener, 1); world.runFor(2_000); client.writable = false;
-if (logsInDuringCatchUp) { world.logIn(member); }
-if (joinsInCatchUp) { listener.addEvent(new EntityEvent.GroupChanged(both)); member.addEvent(new EntityEvent.GroupChanged(both)); }
-world.runFor(500); member.addEvent(new EntityEvent.Chatted(1, 0, "before the logout"));
+        listener.roster = joinsInCatchUp ? new Roster(7, 1, List.of(1L)) : both;
+        member.roster = joinsInCatchUp ? Roster.NONE : both;
+        member.forcedShardId = logsInDuringCatchUp ? world.getHomeId() : -1;
+        CheckedClient client = world.connectClient(listener, 1);
+        world.runFor(2_000);
+        client.writable = false;
+        if (logsInDuringCatchUp) {
+            world.logIn(member);
+        }
+        if (joinsInCatchUp) {
+            listener.addEvent(new EntityEvent.GroupChanged(both));
+            member.addEvent(new EntityEvent.GroupChanged(both));
+        }
+        world.runFor(500);
+        member.addEvent(new EntityEvent.Chatted(1, 0, "before the logout"));
         world.runFor(2_000);
         long versionAtLogout = member.version();
         listener.forcedShardId = world.getHomeId();
@@ -102,11 +110,14 @@ world.runFor(500); member.addEvent(new EntityEvent.Chatted(1, 0, "before the log
 
         assertThat(client.maxSeenX).as("maxSeenX").isLessThan(2_500_000);
         if (joinsInCatchUp || logsInDuringCatchUp) {
-// A member enters at its latest version, which is private by now.
-assertThat(client.maxSeenX).as("maxSeenX").isLessThan(2_000_000);
-} else {
-assertThat(client.leftVersions.getLast()).isBetween(versionAtLogout, versionAtLogout + 2); assertThat(client.events) .filteredOn(EntityEvent.Chatted.class::isInstance) .hasSize(1);
-}
+            // A member enters at its latest version, which is private by now.
+            assertThat(client.maxSeenX).as("maxSeenX").isLessThan(2_000_000);
+        } else {
+            assertThat(client.leftVersions.getLast()).isBetween(versionAtLogout, versionAtLogout + 2);
+            assertThat(client.events)
+                    .filteredOn(EntityEvent.Chatted.class::isInstance)
+                    .hasSize(1);
+        }
         assertThat(client.reportedRegionIds).contains(world.getHomeId());
         assertThat(client.resetCount).isZero();
     }

@@ -9,6 +9,7 @@ public interface BotWarmUp {
 
     /** Runs the provider on the class path, if there is one, and drops what it logs. */
     static void runProvider() {
-        LogConfigurator.runWithoutLogging(() -> ServiceLoader.load(BotWarmUp.class).forEach(BotWarmUp::run));
+        LogConfigurator.runWithoutLogging(
+                () -> ServiceLoader.load(BotWarmUp.class).forEach(BotWarmUp::run));
     }
 }
