@@ -53,9 +53,7 @@ final class MirrorWriter {
     private final VersionRecord record = new VersionRecord();
     private final EntitySnapshot known = new EntitySnapshot();
     private final BitSet entityHandles = new BitSet();
-
-    /** The sum of the regions' counts. */
-    private final CrowdCounts crowd = new CrowdCounts();
+    private final CrowdCounter crowd = new CrowdCounter();
 
     /** By handle, when an entity that is not live ceased to be. */
     private long[] leftTimesNs = new long[0];
@@ -93,19 +91,16 @@ final class MirrorWriter {
             applyStates(region, layoutId, update);
         }
         region.coveredSlots = coveredSlots;
-        if (update.kind() != StreamReply.Kind.NEXT) {
-            removeCrowd(region);
-        }
-        CrowdCounts.decode(update.crowdCounts(), (square, count) -> {
-            int difference = count - region.crowd.getCount(square);
-            region.crowd.addCount(square, difference);
-            crowd.addCount(square, difference);
-        });
+        crowd.applyChanges(
+                region.regionId,
+                update.crowdChanges(),
+                update.kind() != StreamReply.Kind.NEXT,
+                runningClock.nanoTime());
     }
 
     void removeRegion(RegionMirror region) {
         unbindSlots(region, new BitSet());
-        removeCrowd(region);
+        crowd.removeRegion(region.regionId);
     }
 
     /**
@@ -123,7 +118,7 @@ final class MirrorWriter {
     }
 
     CrowdCounts copyCrowd() {
-        return new CrowdCounts(crowd);
+        return crowd.copyCounts(runningClock.nanoTime());
     }
 
     /** Returns, by handle, the position and flags of each entity that views may select, and else {@link SpatialIndex#NO_POSITION}. */
@@ -239,11 +234,6 @@ final class MirrorWriter {
     private void markUnknown(int handle) {
         EntityRows.markUnknown(table.getRows(), handle);
         leftTimesNs[handle] = runningClock.nanoTime();
-    }
-
-    private void removeCrowd(RegionMirror region) {
-        crowd.subtractAll(region.crowd);
-        region.crowd = new CrowdCounts();
     }
 
     /** Returns the index of the next block's first word. */

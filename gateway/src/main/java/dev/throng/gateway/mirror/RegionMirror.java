@@ -1,6 +1,5 @@
 package dev.throng.gateway.mirror;
 
-import dev.throng.gateway.stream.CrowdCounts;
 import dev.throng.gateway.stream.StreamFilter;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -41,8 +40,6 @@ public final class RegionMirror {
 
     /** The slots of the latest update. Frames share it, so it is never mutated. */
     BitSet coveredSlots = new BitSet();
-
-    CrowdCounts crowd = new CrowdCounts();
 
     /** A slot has no handle while it is free or not covered, and once a later version of its entity has come from another region. */
     int[] handlesBySlot = new int[0];

@@ -1,34 +1,37 @@
 package dev.throng.gateway.stream;
 
 import dev.throng.protocol.codec.ByteWriter;
-import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Limits;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.agrona.collections.IntArrayList;
+import java.util.List;
 import org.agrona.collections.IntHashSet;
 
 /** Tracks the cell of each slot and the region's crowd, once for all subscribers. Only a leader has one. */
 final class CellTracker {
+    static final int RECENT_FRAME_COUNT = (int) (2 * CrowdChanges.REPEATED_NS / Limits.TICK_NS);
+
     private static final int NO_SQUARE = -1;
 
-    final CrowdCounts crowd = new CrowdCounts();
+    private record FrameHandoffs(long publishTimeNs, List<CrowdChanges.Handoff> handoffs) {}
 
     /** The slots that can have started to match a filter in the latest frame. */
     final BitSet movedSlots = new BitSet();
 
     private final SlotTable slots;
+    private final CrowdCounts crowd = new CrowdCounts();
     private final IntHashSet changedSquares = new IntHashSet();
 
-    /** The squares of the latest frame's departures. They count for one more frame, until the target counts their arrival. A teleport counts only from its arrival. */
-    private final IntArrayList departureSquares = new IntArrayList();
-
+    private final ArrayDeque<FrameHandoffs> handoffsByFrame = new ArrayDeque<>();
     private int[] cellsBySlot = new int[0];
 
     /** The square in which each slot is counted. */
     private int[] squaresBySlot = new int[0];
 
-    CellTracker(SlotTable slots) {
+    CellTracker(SlotTable slots, List<RegionFrame> recentFrames) {
+        recentFrames.forEach(this::retainHandoffs);
         this.slots = slots;
         updateSlots(slots.usedSlots);
     }
@@ -39,35 +42,36 @@ final class CellTracker {
                 || filter.entityIds().contains(slots.getEntityId(slot));
     }
 
-    /** Call it before the slots of the frame's departures are released. Returns the encoding of the changed {@link CrowdCounts}. */
+    /** Returns the encoded {@link CrowdChanges} of an attempt's first update. */
+    byte[] encodeCrowd(long nowNs) {
+        List<CrowdChanges.Handoff> repeated = handoffsByFrame.stream()
+                .flatMap(frame -> frame.handoffs.stream()
+                        .filter(end -> end.arrival() || nowNs - frame.publishTimeNs <= CrowdChanges.REPEATED_NS))
+                .toList();
+        return CrowdChanges.CODEC.encode(new CrowdChanges(crowd.encode(), repeated));
+    }
+
+    /** Call it before the slots of the frame's departures are released. Returns the encoded {@link CrowdChanges}. */
     byte[] applyFrame(RegionFrame frame, FrameEncoder encoder) {
         movedSlots.clear();
         changedSquares.clear();
-        removeDepartures();
         updateSlots(encoder.changedSlots);
         // A state can change the role.
         movedSlots.or(encoder.stateSlots);
         for (int index = 0; index < frame.departureCount; index++) {
-            int slot = frame.getDepartureSlot(index);
-            if (frame.readRecord(slot).readEvents(EntityEvent.Teleported.class).isEmpty()) {
-                departureSquares.addInt(squaresBySlot[slot]);
-                squaresBySlot[slot] = NO_SQUARE;
-            } else {
-                setSquare(slot, NO_SQUARE);
-            }
+            setSquare(frame.getDepartureSlot(index), NO_SQUARE);
         }
-        // An empty region has no next frame.
-        if (frame.departureCount == slots.usedSlots.cardinality()) {
-            removeDepartures();
-        }
+        retainHandoffs(frame);
         var writer = new ByteWriter();
         changedSquares.forEachInt(square -> crowd.writeCount(writer, square));
-        return writer.toByteArray();
+        return CrowdChanges.CODEC.encode(new CrowdChanges(writer.toByteArray(), handoffsByFrame.getLast().handoffs));
     }
 
-    private void removeDepartures() {
-        departureSquares.forEachInt(square -> addCount(square, -1));
-        departureSquares.clear();
+    private void retainHandoffs(RegionFrame frame) {
+        handoffsByFrame.add(new FrameHandoffs(frame.publishTimeNs, CrowdChanges.listHandoffs(frame)));
+        if (handoffsByFrame.size() > RECENT_FRAME_COUNT) {
+            handoffsByFrame.remove();
+        }
     }
 
     private void updateSlots(BitSet changedSlots) {

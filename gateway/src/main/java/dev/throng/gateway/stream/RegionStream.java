@@ -73,10 +73,10 @@ final class RegionStream implements RegionStreams.Stream {
         var frame = new RegionFrame(regionId, slots.layoutId, publishTimeNs, leader, null, bytes);
         log.appendFrame(frame, publisher.runningClock.nanoTime());
         if (tracker != null) {
-            byte[] crowdCounts = tracker.applyFrame(frame, publisher.encoder);
+            byte[] crowdChanges = tracker.applyFrame(frame, publisher.encoder);
             int sentCount = 0;
             for (Subscriber subscriber : subscribersByNodeId.values()) {
-                sendTick(subscriber, frame, crowdCounts);
+                sendTick(subscriber, frame, crowdChanges);
                 if (sentCount++ % UPDATES_PER_FLUSH == 0 || sentCount == subscribersByNodeId.size()) {
                     publisher.flushReplies();
                 }
@@ -182,7 +182,7 @@ final class RegionStream implements RegionStreams.Stream {
         tracker = null;
     }
 
-    private void sendTick(Subscriber subscriber, RegionFrame frame, byte[] crowdCounts) {
+    private void sendTick(Subscriber subscriber, RegionFrame frame, byte[] crowdChanges) {
         subscriber.updateCoveredSlots(frame, publisher.encoder.arrivalSlots);
         byte[] states = subscriber.takeStates(frameNumber);
         var part = new StreamReply.TimedFrame(publishTimeNs, publisher.cutter.cutFrame(frame, subscriber.coveredSlots));
@@ -191,7 +191,7 @@ final class RegionStream implements RegionStreams.Stream {
                 new StreamReply.Tick(
                         regionId,
                         slots.layoutId,
-                        createUpdate(subscriber, StreamReply.Kind.NEXT, List.of(part), states, crowdCounts)));
+                        createUpdate(subscriber, StreamReply.Kind.NEXT, List.of(part), states, crowdChanges)));
     }
 
     private void onSubscribe(int nodeId, StreamRequest.Subscribe request) {
@@ -230,8 +230,10 @@ final class RegionStream implements RegionStreams.Stream {
     /** Returns the subscriber's first update, with up to {@code frameCount} of the newest frames. */
     private StreamReply.Update addSubscriber(
             int nodeId, StreamRequest.Subscribe request, StreamReply.Kind kind, long frameCount) {
-        tracker = tracker == null ? new CellTracker(slots) : tracker;
-        byte[] crowdCounts = tracker.crowd.encode();
+        tracker = tracker == null
+                ? new CellTracker(slots, log.listFrames(frameNumber - CellTracker.RECENT_FRAME_COUNT + 1, frameNumber))
+                : tracker;
+        byte[] crowdChanges = tracker.encodeCrowd(publisher.nanoTime());
         boolean keyframe = kind == StreamReply.Kind.KEYFRAME;
         BitSet coveredSlots = keyframe ? new BitSet() : BitSet.valueOf(request.coveredSlots());
         // An attempt whose lease has expired starts again, and its updates must not seem to continue the earlier ones.
@@ -246,7 +248,7 @@ final class RegionStream implements RegionStreams.Stream {
                 frameNumber,
                 MAX_REPLY_FRAME_BYTES,
                 frame -> keyframe ? frame.bytes : publisher.cutter.cutFrame(frame, coveredSlots));
-        return createUpdate(subscriber, kind, frames, states, crowdCounts);
+        return createUpdate(subscriber, kind, frames, states, crowdChanges);
     }
 
     private StreamReply.Update createUpdate(
@@ -254,7 +256,7 @@ final class RegionStream implements RegionStreams.Stream {
             StreamReply.Kind kind,
             List<StreamReply.TimedFrame> frames,
             byte[] states,
-            byte[] crowdCounts) {
+            byte[] crowdChanges) {
         return new StreamReply.Update(
                 subscriber.attemptId,
                 subscriber.takeSequence(),
@@ -265,6 +267,6 @@ final class RegionStream implements RegionStreams.Stream {
                 subscriber.getConfirmedVersion(),
                 frames,
                 states,
-                crowdCounts);
+                crowdChanges);
     }
 }

@@ -34,7 +34,7 @@ public sealed interface StreamReply {
      * @param toggledSlots how the slots that the {@link PartialFrames} cover differ from those of the attempt's previous update, if any
      * @param filterVersion the gateway now has every entity that matches this filter; or {@link #NO_FILTER_VERSION}, while states remain to be sent
      * @param states the {@link StateEntries} of the newly covered slots, and of the retained departures of the filter's new identifiers
-     * @param crowdCounts the {@link CrowdCounts} that have changed, or all of them in an attempt's first update
+     * @param crowdChanges the encoded {@link CrowdChanges}, or empty
      */
     record Update(
             long attemptId,
@@ -46,7 +46,7 @@ public sealed interface StreamReply {
             long filterVersion,
             List<TimedFrame> frames,
             byte[] states,
-            byte[] crowdCounts) {
+            byte[] crowdChanges) {
         public static final long NO_FILTER_VERSION = 0;
     }
 

@@ -59,6 +59,23 @@ class CellSubscriptionTest {
     }
 
     @Test
+    void countsNoOldDepartureOfRegionThatHasStoppedTicking() {
+        createWorld(1);
+        List<FakeEntity> crowd = addCrowdAround(100, BORDER_X - 2_000);
+        world.runFor(500);
+        crowd.subList(0, 90).forEach(avatar -> avatar.x += 4_000);
+        world.runFor(100);
+        west.stalled = true;
+        world.runFor(2_000);
+
+        CheckedClient client = world.connectClient(crowd.getFirst(), GATEWAY_ID);
+        world.runFor(1_500);
+
+        assertThat(gateway.getCounter("streamSubscriptions")).isEqualTo(2);
+        assertThat(Arrays.stream(client.summary.counts()).sum()).isEqualTo(100);
+    }
+
+    @Test
     void releasesTheCellsThatItsViewerHasLeft() {
         createWorld(1);
         FakeEntity viewer = addCrowdAround(300, BORDER_X).getFirst();

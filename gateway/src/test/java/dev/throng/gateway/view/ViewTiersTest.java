@@ -114,7 +114,7 @@ class ViewTiersTest {
     }
 
     @Test
-    void countsPartyAgainAfterSlowHandoffAndNeverTwice() {
+    void countsPartyOnceThroughoutSlowHandoff() {
         world.behaviour = _ -> {};
         List<FakeEntity> party = world.addCrowd(48, new Rectangle(BORDER_X - 200, Y, BORDER_X - 100, Y + 100));
         world.addEntity(9_001, BORDER_X + 1_000, Y);
@@ -131,8 +131,7 @@ class ViewTiersTest {
         world.runFor(10_000);
 
         assertThat(party).allMatch(member -> member.getRegionId() == east.regionId);
-        assertThat(totalCounts).containsExactlyInAnyOrder(2, 50);
-        assertThat(Arrays.stream(client.summary.counts()).sum()).isEqualTo(50);
+        assertThat(totalCounts).containsExactly(50);
     }
 
     @Test
@@ -197,7 +196,9 @@ class ViewTiersTest {
 
     @Test
     void countsEachAvatarOnceWhileRegionsExchangeTheirCrowds() {
-        world.network.maxDelayMs = 20;
+        east.phaseMs = 20;
+        far.phaseMs = 35;
+        world.network.maxDelayMs = 60;
         world.addCrowd(500, new Rectangle(BORDER_X - 3_000, Y, BORDER_X + 3_000, Y + 3_000));
         CheckedClient client = world.connectClient(world.addEntity(9_000, 120_000, Y), 1);
         world.runFor(2_000);
