@@ -159,10 +159,10 @@ final class ActionDeadlineCheck implements Check {
 
     private boolean isOverdue(Request request, Avatar observer, Interval wait, long limitUs) {
         if (request.action instanceof Action.Pickup || request.action instanceof Action.Drop) {
-            return run.excuses.isPlacementOverdue(wait, limitUs, request.actor, null);
+            return run.exemptions.isPlacementOverdue(wait, limitUs, request.actor, null);
         }
         return (request.target != null && request.target.wasOnline(wait.startUs(), wait.endUs()))
-                ? run.excuses.isActionOverdue(wait, limitUs, request.actor, request.target, observer)
-                : run.excuses.isRequestOverdue(wait, limitUs, request.actor);
+                ? run.exemptions.isActionOverdue(wait, limitUs, request.actor, request.target, observer)
+                : run.exemptions.isRequestOverdue(wait, limitUs, request.actor);
     }
 }

@@ -144,7 +144,7 @@ final class AdmissionCheck implements Check {
                     new Interval(request.dueUs, timeUs));
             onGroupRefused(request, hasRoom, timeUs);
             String exemption =
-                    run.excuses.isRefusalExcused(request.avatar, destination, new Interval(request.dueUs, timeUs))
+                    run.exemptions.isRefusalExempt(request.avatar, destination, new Interval(request.dueUs, timeUs))
                             ? null
                             : findExemption(request, destination, timeUs);
             if (exemption != null) {
@@ -189,8 +189,7 @@ final class AdmissionCheck implements Check {
                         || findPossibleSuccessors(login, timeUs)
                                 .anyMatch(other -> other.loggedInUs != Avatar.NEVER
                                         && (other.logoutSentUs <= timeUs
-                                                || Math.max(other.dueUs, other.currentUs) < expiredBeforeUs))
-                        || run.excuses.isExpiryExcused(login, timeUs);
+                                                || Math.max(other.dueUs, other.currentUs) < expiredBeforeUs));
             case REFUSED, UNAUTHORIZED, PROTOCOL_ERROR, KICKED, BANNED -> false;
         };
     }
@@ -286,7 +285,7 @@ final class AdmissionCheck implements Check {
     }
 
     private long findLogoutDelayUs(long timeUs) {
-        boolean failover = run.excuses.isFailing(Interval.at(timeUs));
+        boolean failover = run.exemptions.isFailing(Interval.at(timeUs));
         return failover ? MAX_FAILOVER_US : PartyRegistry.MAX_REPORT_DELAY_US;
     }
 
@@ -294,7 +293,7 @@ final class AdmissionCheck implements Check {
     private boolean hasRoom(int count, long capacity, Interval wait) {
         return findPeakAvatarCount(wait) + count < MIN_FILLED_FRACTION * capacity
                 && run.plan.timingChecked()
-                && !run.excuses.isSuspended(wait);
+                && !run.exemptions.isSuspended(wait);
     }
 
     private long findLoginCapacity(long timeUs) {
@@ -350,7 +349,7 @@ final class AdmissionCheck implements Check {
         long finalUs = Math.max(0, timeUs - request.dueUs);
         long firstUs = Math.min(request.pendingUs, timeUs) - request.dueUs;
         boolean login = request.destination == null;
-        if (login || !run.excuses.isAbsent(request.avatar, new Interval(request.dueUs, timeUs))) {
+        if (login || !run.exemptions.isAbsent(request.avatar, new Interval(request.dueUs, timeUs))) {
             (login ? loginUs : teleportUs).recordValue(finalUs);
         }
         if (isOverdue(request, firstUs, MAX_FIRST_ANSWER_US) || isOverdue(request, finalUs, MAX_FINAL_ANSWER_US)) {
@@ -368,7 +367,7 @@ final class AdmissionCheck implements Check {
         Interval wait = Interval.at(request.dueUs).extendBy(waitUs);
         long allowedUs = limitUs + run.getRoundTripUs();
         return request.destination == null
-                ? run.excuses.isLoginOverdue(wait, allowedUs)
-                : run.excuses.isPlacementOverdue(wait, allowedUs, request.avatar, request.destination);
+                ? run.exemptions.isLoginOverdue(wait, allowedUs)
+                : run.exemptions.isPlacementOverdue(wait, allowedUs, request.avatar, request.destination);
     }
 }

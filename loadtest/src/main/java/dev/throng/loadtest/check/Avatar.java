@@ -135,7 +135,7 @@ final class Avatar {
             if (stalled) {
                 stalls.add(new Interval(stalls.removeLast().startUs(), currentUs));
             }
-        } else if (!stalled && timeUs - currentUs >= Excuses.RECOVERY_US && wasOnline(timeUs, timeUs)) {
+        } else if (!stalled && timeUs - currentUs >= DeadlineExemptions.RECOVERY_US && wasOnline(timeUs, timeUs)) {
             stalls.removeIf(stall -> stall.endUs() < timeUs - AvatarRegistry.RETAINED_US);
             // A client counts as up to date while its oldest unacknowledged input is at most one slot old.
             stalls.add(new Interval(currentUs - Activity.SLOT_US, Interval.OPEN_US));

@@ -122,7 +122,7 @@ final class Coverage implements Check {
                 .toList();
         Interval gap =
                 new Interval(startUs, Math.min(endUs, run.endSecond * Run.SECOND_US)).findLongestPartOutside(faults);
-        if (gap != null && gap.getDurationUs() > Excuses.REPORT_MEMORY_US) {
+        if (gap != null && gap.getDurationUs() > DeadlineExemptions.REPORT_MEMORY_US) {
             unsampledNodeIds.add(nodeId);
         }
     }

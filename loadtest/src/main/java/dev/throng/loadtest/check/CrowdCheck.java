@@ -45,7 +45,7 @@ final class CrowdCheck implements Check {
         Avatar observer = run.avatars.get(sample.observerId());
         long startUs = receivedUs - MAX_AGE_US;
         List<Snapshot> snapshots = run.positions.getSnapshots(startUs, receivedUs + ViewCheck.MAX_LEAD_US);
-        if (!run.excuses.isTimed(Interval.at(receivedUs))
+        if (!run.exemptions.isTimed(Interval.at(receivedUs))
                 || !snapshots.stream().allMatch(snapshot -> snapshot.isCurrent(observer))) {
             return;
         }
@@ -66,7 +66,7 @@ final class CrowdCheck implements Check {
         double allowedCount = TOLERANCE * Arrays.stream(maxCounts).sum() + TOLERANCE_COUNT;
         int visibleCount = sample.firstTierIds().size() + sample.secondTierIds().size();
         if ((extraCount > allowedCount || missingCount > allowedCount + visibleCount)
-                && !run.excuses.isVicinityHit(
+                && !run.exemptions.isVicinityHit(
                         observer, getReach(cells), snapshots.getLast(), new Interval(startUs, receivedUs))) {
             run.findings.reportTiming(
                     Promise.P3,

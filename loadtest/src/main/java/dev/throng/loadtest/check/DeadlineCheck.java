@@ -22,10 +22,10 @@ final class DeadlineCheck implements Check {
         boolean applies = switch (missed.kind()) {
             case UNMARKED_STALENESS -> run.plan.timingChecked(); // Marking must work best when servers fail.
             case UNENTITLED_RESET ->
-                run.plan.timingChecked() && !run.excuses.isResetExcused(run.avatars.get(missed.observerId()), endUs);
+                run.plan.timingChecked() && !run.exemptions.isResetExempt(run.avatars.get(missed.observerId()), endUs);
             case SECOND_TIER_RATE -> isOverdue(missed, startUs, endUs, DeadlineKind.MAX_SECOND_TIER_AGE_US);
             case CROWD_SUMMARY_RATE -> isOverdue(missed, startUs, endUs, DeadlineKind.MAX_SUMMARY_AGE_US);
-            case INPUT_UNACKNOWLEDGED, ACTION_UNANSWERED -> true; // Nothing excuses a miss at the final audit.
+            case INPUT_UNACKNOWLEDGED, ACTION_UNANSWERED -> true; // Nothing exempts a miss at the final audit.
         };
         if (applies) {
             Promise promise = switch (missed.kind()) {
@@ -48,7 +48,7 @@ final class DeadlineCheck implements Check {
     }
 
     private boolean isOverdue(MissedDeadline missed, long startUs, long endUs, long limitUs) {
-        return run.excuses.isUpdateOverdue(
+        return run.exemptions.isUpdateOverdue(
                 new Interval(startUs, endUs),
                 limitUs,
                 run.avatars.get(missed.observerId()),

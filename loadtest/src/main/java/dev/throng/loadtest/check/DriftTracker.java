@@ -88,7 +88,7 @@ final class DriftTracker {
 
         for (int start = settledSecond; start + MINUTE_SECONDS <= endSecond; start++) {
             double moveCount = IntStream.range(start, start + MINUTE_SECONDS)
-                    .filter(second -> !run.excuses.isRepartitionExcused(
+                    .filter(second -> !run.exemptions.isRepartitionExempt(
                             Interval.at(second * Run.SECOND_US).extendBy(Run.SECOND_US)))
                     .mapToDouble(second -> moveCountBySecond.getOrDefault(second, 0L))
                     .sum();

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntHashSet;
 
-/** The injected faults, and the servers' roles and latest reports. {@link Excuses} decides what a fault excuses. */
+/** The injected faults, and the servers' roles and latest reports. {@link DeadlineExemptions} decides what a fault exempts. */
 final class FaultSchedule {
     private static final long MAX_REPORT_AGE_US = 15_000_000;
     /** Positions are rounded to cells of 50 m, which bounds the size of {@link Fault#servedAreas}. */
@@ -28,7 +28,7 @@ final class FaultSchedule {
     private record CapacityReport(long timeUs, int gatewayId, int sessionCapacity) {}
 
     private final AvatarRegistry avatars;
-    private final Excuses excuses;
+    private final DeadlineExemptions exemptions;
     private final List<Fault> faults = new ArrayList<>();
     private final Map<Long, Fault> faultsByKey = new HashMap<>();
     private final Int2IntHashMap leaderNodeIds = new Int2IntHashMap(-1);
@@ -38,9 +38,9 @@ final class FaultSchedule {
     private final IntHashSet ownerIds = new IntHashSet();
     private final IntHashSet gatewayIds = new IntHashSet();
 
-    FaultSchedule(AvatarRegistry avatars, Excuses excuses) {
+    FaultSchedule(AvatarRegistry avatars, DeadlineExemptions exemptions) {
         this.avatars = avatars;
-        this.excuses = excuses;
+        this.exemptions = exempts;
     }
 
     List<Fault> getAll() {
@@ -62,13 +62,13 @@ final class FaultSchedule {
                 Fault fault = createFault(started, entry.timeUs());
                 faults.add(fault);
                 faultsByKey.put(entry.toSessionKey(started.faultId()), fault);
-                excuses.onFaultStarted(fault);
+                exemptions.onFaultStarted(fault);
             }
             case HistoryRecord.FaultEnded ended -> {
                 Fault fault = faultsByKey.remove(entry.toSessionKey(ended.faultId()));
                 if (fault != null) {
                     fault.endUs = entry.timeUs();
-                    excuses.onFaultEnded(fault);
+                    exemptions.onFaultEnded(fault);
                 }
             }
             default -> {}
@@ -88,7 +88,7 @@ final class FaultSchedule {
     }
 
     private static boolean isOwnedDuringFailover(Avatar avatar, Fault fault) {
-        Interval failover = Excuses.getRecoveryInterval(fault);
+        Interval failover = DeadlineExemptions.getRecoveryInterval(fault);
         return fault.nodeIds.contains(avatar.findOwnerNodeId(fault.startUs))
                 || avatar.routes.stream()
                         .anyMatch(route -> failover.overlaps(Interval.at(route.startUs()))
@@ -118,7 +118,7 @@ final class FaultSchedule {
         return reports.values().stream()
                 .filter(report -> report.timeUs > timeUs - MAX_REPORT_AGE_US)
                 .map(ServerReport::sample)
-                .filter(sample -> !sample.draining() && !excuses.isCapacityExcused(sample.nodeId(), timeUs))
+                .filter(sample -> !sample.draining() && !exemptions.isCapacityExempt(sample.nodeId(), timeUs))
                 .mapToLong(ServerSample::capacity);
     }
 
@@ -126,7 +126,7 @@ final class FaultSchedule {
     long findSessionLimit(long timeUs) {
         return SessionCapacity.computeAdmissionLimit(capacityReports.values().stream()
                 .filter(report -> report.timeUs > timeUs - MAX_REPORT_AGE_US && report.sessionCapacity > 0)
-                .filter(report -> !excuses.isCapacityExcused(report.gatewayId, timeUs))
+                .filter(report -> !exemptions.isCapacityExempt(report.gatewayId, timeUs))
                 .mapToInt(CapacityReport::sessionCapacity));
     }
 
@@ -136,7 +136,7 @@ final class FaultSchedule {
             boolean failing = timeUs <= fault.endUs && fault.nodeIds.contains(sample.nodeId());
             for (HistoryRecord.RegionArea region : sample.regions()) {
                 if (failing
-                        || (timeUs <= fault.startUs + Excuses.REPORT_MEMORY_US
+                        || (timeUs <= fault.startUs + DeadlineExemptions.REPORT_MEMORY_US
                                 && fault.regionIds.contains(region.regionId()))) {
                     fault.servedAreas.addAll(region.area());
                 }

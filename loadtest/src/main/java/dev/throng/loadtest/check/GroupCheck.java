@@ -48,7 +48,7 @@ final class GroupCheck implements Check {
         // A fault can delay a join or the gathering. After both, members move as a unit whatever the faults.
         List<Avatar> standing = group.members.stream()
                 .filter(member -> snapshots.stream().allMatch(snapshot -> isTogether(snapshot, anchor, member)))
-                .filter(member -> !run.excuses.isGatheringExcused(anchor, member, new Interval(startUs, timeUs))
+                .filter(member -> !run.exemptions.isGatheringExempt(anchor, member, new Interval(startUs, timeUs))
                         || (member.findRegionId(endUs) == anchor.findRegionId(endUs)
                                 && !isJoinDelayed(run, anchor, member, endUs)))
                 .toList();
@@ -64,7 +64,7 @@ final class GroupCheck implements Check {
     private static boolean isJoinDelayed(Run run, Avatar anchor, Avatar member, long timeUs) {
         long joinedUs = Math.max(anchor.groupJoinedUs, member.groupJoinedUs);
         return !anchor.hadListed(member.id, timeUs)
-                && run.excuses.isGatheringExcused(anchor, member, new Interval(joinedUs, joinedUs + Run.SECOND_US));
+                && run.exemptions.isGatheringExempt(anchor, member, new Interval(joinedUs, joinedUs + Run.SECOND_US));
     }
 
     /** Returns whether an earlier teleport moved only one of the two, after {@code startUs} and before {@code actor}'s own. */
@@ -104,8 +104,8 @@ final class GroupCheck implements Check {
             return;
         }
         var together = new Interval(timeUs - TOGETHER_US, timeUs);
-        if (run.excuses.isTimed(together)
-                && !run.excuses.isGatheringExcused(anchor, avatar, together)
+        if (run.exemptions.isTimed(together)
+                && !run.exemptions.isGatheringExempt(anchor, avatar, together)
                 && ++member.mismatchSlotCount == MIN_MISMATCH_SLOTS) {
             run.findings.reportTiming(
                     Promise.P6,

@@ -87,13 +87,13 @@ final class InjectionCheck implements Check {
         }
     }
 
-    /** Without status samples a spare node is unknown, so only a mass failure, which excuses deadlines, needs known servers. */
+    /** Without status samples a spare node is unknown, so only a mass failure, which exempts deadlines, needs known servers. */
     private void checkServersExist(Fault fault) {
         List<Integer> unknownIds = fault.serverIds.stream()
                 .filter(serverId -> !knownServerIds.contains(serverId))
                 .toList();
         if (!unknownIds.isEmpty()
-                && (!processesByServerId.isEmpty() || run.excuses.isMassFailure(fault.getInterval()))) {
+                && (!processesByServerId.isEmpty() || run.exemptions.isMassFailure(fault.getInterval()))) {
             run.findings.reportLoadMissed(
                     "the fault %s at %.1f s names servers %s, which no status sample or client has seen; check the identifiers and --admin",
                     fault.kind, fault.startUs / 1e6, unknownIds);

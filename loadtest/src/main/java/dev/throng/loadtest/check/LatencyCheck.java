@@ -86,7 +86,7 @@ final class LatencyCheck implements Check {
     }
 
     void recordTradeStep(Avatar observer, Avatar sender, Interval wait) {
-        if (!run.excuses.isAbsent(observer, wait) && !run.excuses.isAbsent(sender, wait)) {
+        if (!run.exemptions.isAbsent(observer, wait) && !run.exemptions.isAbsent(sender, wait)) {
             recordUnlessHit(trade, observer, sender, wait.startUs(), wait.getDurationUs());
         }
     }
@@ -151,7 +151,7 @@ final class LatencyCheck implements Check {
         Avatar observer = run.avatars.get(sample.observerId());
         Avatar subject = run.avatars.get(sample.subjectId());
         long endUs = dueUs + sample.latencyUs();
-        Interval wait = run.excuses.removeInterruptions(new Interval(dueUs, endUs), observer, subject);
+        Interval wait = run.exemptions.removeInterruptions(new Interval(dueUs, endUs), observer, subject);
         if (wait == null || !(sample.related() || isRequired(observer, subject, sample.pinned(), dueUs, endUs))) {
             return;
         }
@@ -200,7 +200,7 @@ final class LatencyCheck implements Check {
             int second = Run.toSecond(wait.startUs());
             if (activity.maxDelayUs() > MAX_INPUT_DELAY_US
                     || run.isWarmup(wait.startUs()) != run.isWarmup(wait.endUs())
-                    || run.excuses.isNearFailure(wait)) {
+                    || run.exemptions.isNearFailure(wait)) {
                 onInputDelay(entry, activity);
             } else if (!(longestTimelyBySecond.get(second) instanceof Activity longest)
                     || activity.maxDelayUs() > longest.maxDelayUs()) {
@@ -219,12 +219,12 @@ final class LatencyCheck implements Check {
         Avatar avatar = run.avatars.get(activity.avatarId());
         Interval wholeWait = getLongestWait(entry, activity);
         recovery.recordInputWait(avatar, wholeWait);
-        Interval wait = run.excuses.removeInterruptions(wholeWait, avatar, avatar);
+        Interval wait = run.exemptions.removeInterruptions(wholeWait, avatar, avatar);
         if (wait == null || recovery.tryRecord(avatar, avatar, wait)) {
             return;
         }
         run.series.raise(Metric.MAX_INPUT_DELAY_MS, wait.startUs(), wait.getDurationUs() / 1e3);
-        if (!run.excuses.startsInScenario(wait)) {
+        if (!run.exemptions.startsInScenario(wait)) {
             return;
         }
         if (run.isWarmup(wait.startUs()) && !run.isWarmup(wait.endUs())) {
@@ -246,14 +246,14 @@ final class LatencyCheck implements Check {
     private void onSessionEnded(Avatar avatar, long endUs) {
         avatar.stalls.stream()
                 .filter(stall -> stall.endUs() == endUs
-                        && !run.excuses.isAbsent(avatar, Interval.at(stall.startUs() + Run.SECOND_US)))
+                        && !run.exemptions.isAbsent(avatar, Interval.at(stall.startUs() + Run.SECOND_US)))
                 .forEach(stall ->
                         recovery.recordInputWait(avatar, new Interval(stall.startUs() + Activity.SLOT_US, endUs)));
     }
 
     private void recordUnlessHit(WindowedLatency latency, Avatar observer, Avatar subject, long dueUs, long latencyUs) {
-        Interval wait = run.excuses.removeInterruptions(new Interval(dueUs, dueUs + latencyUs), observer, subject);
-        if (wait != null && !run.excuses.isHit(observer, wait) && !run.excuses.isHit(subject, wait)) {
+        Interval wait = run.exemptions.removeInterruptions(new Interval(dueUs, dueUs + latencyUs), observer, subject);
+        if (wait != null && !run.exemptions.isHit(observer, wait) && !run.exemptions.isHit(subject, wait)) {
             latency.record(wait.startUs(), wait.getDurationUs(), 1);
         }
     }

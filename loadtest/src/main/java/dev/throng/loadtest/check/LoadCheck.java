@@ -159,7 +159,7 @@ final class LoadCheck implements Check {
         part.judged.add(activity);
         part.getPopulation(avatar.population).add(activity);
         var interval = new Interval(startUs - Run.SECOND_US, startUs + Run.SECOND_US);
-        if (activity.observationCount() > 0 && !run.excuses.isStaleMarkExcused(avatar, interval)) {
+        if (activity.observationCount() > 0 && !run.exemptions.isStaleMarkExempt(avatar, interval)) {
             part.faultFree.add(activity);
         }
         if (avatar.wasPlaying(interval.startUs(), interval.endUs() + Run.SECOND_US)) {

@@ -25,7 +25,7 @@ final class MassFailures {
         this.timingChecked = timingChecked;
     }
 
-    /** Returns each mass failure, until {@link Excuses#SETTLING_US} after its end. */
+    /** Returns each mass failure, until {@link DeadlineExemptions#SETTLING_US} after its end. */
     List<Interval> getIntervals() {
         return intervals;
     }
@@ -45,7 +45,7 @@ final class MassFailures {
         if (isOpen(intervals) && !isOpen(suspensions) && !failure.nodeIds.isEmpty()) {
             boolean failoverSuffices = timingChecked && failure.quorumsKept;
             suspensions.add(new Interval(
-                    failure.startUs, failoverSuffices ? failure.startUs + Excuses.SETTLING_US : Interval.OPEN_US));
+                    failure.startUs, failoverSuffices ? failure.startUs + DeadlineExemptions.SETTLING_US : Interval.OPEN_US));
         }
         if (failure.isStopOrIsolation() && isZoneLoss(failure.startUs)) {
             stops.stream().filter(stop -> stop.incidentUs == failure.incidentUs).forEach(stop -> stop.zoneLoss = true);
@@ -54,8 +54,8 @@ final class MassFailures {
 
     void onFailureEnded(Fault failure) {
         if (!isMassFailure(failure.endUs)) {
-            closeLast(intervals, failure.endUs + Excuses.SETTLING_US);
-            closeLast(suspensions, failure.endUs + Excuses.SETTLING_US);
+            closeLast(intervals, failure.endUs + DeadlineExemptions.SETTLING_US);
+            closeLast(suspensions, failure.endUs + DeadlineExemptions.SETTLING_US);
         }
     }
 

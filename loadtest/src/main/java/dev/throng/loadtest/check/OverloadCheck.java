@@ -3,11 +3,11 @@ package dev.throng.loadtest.check;
 import dev.throng.loadtest.history.Promise;
 
 /**
- * Checks that overload does not feed itself (P6). Overload excuses no deadline, so each miss already fails the run;
+ * Checks that overload does not feed itself (P6). Overload exempts no deadline, so each miss already fails the run;
  * this check names the misses that continue for over 10 s after the fault that caused them has ended.
  */
 final class OverloadCheck implements Check {
-    private static final int SETTLING_SECONDS = Run.toSecond(Excuses.SETTLING_US);
+    private static final int SETTLING_SECONDS = Run.toSecond(DeadlineExemptions.SETTLING_US);
 
     private final Run run;
     private final LatencyCheck latency;
@@ -24,7 +24,7 @@ final class OverloadCheck implements Check {
                 run.faults.getAll().stream().filter(this::isOutlastedByMisses).toList()) {
             run.findings.reportTiming(
                     Promise.P6,
-                    fault.endUs + Excuses.SETTLING_US,
+                    fault.endUs + DeadlineExemptions.SETTLING_US,
                     "deadlines were still missed 10 s after the fault %s of servers %s had ended",
                     fault.kind,
                     fault.serverIds);
@@ -32,13 +32,13 @@ final class OverloadCheck implements Check {
     }
 
     private boolean isOutlastedByMisses(Fault fault) {
-        if (!run.excuses.isTimed(Interval.at(fault.endUs + Excuses.SETTLING_US + 1))) {
+        if (!run.exemptions.isTimed(Interval.at(fault.endUs + DeadlineExemptions.SETTLING_US + 1))) {
             return false;
         }
-        var aftermath = new Interval(fault.endUs + 1, fault.endUs + 2 * Excuses.SETTLING_US);
+        var aftermath = new Interval(fault.endUs + 1, fault.endUs + 2 * DeadlineExemptions.SETTLING_US);
         int endedSecond = (int) Math.ceilDiv(fault.endUs, Run.SECOND_US);
         return run.faults.getAll().stream().noneMatch(other -> aftermath.overlaps(Interval.at(other.startUs)))
-                && (run.excuses.isSuspended(Interval.at(fault.endUs)) || hasMiss(endedSecond))
+                && (run.exemptions.isSuspended(Interval.at(fault.endUs)) || hasMiss(endedSecond))
                 && hasMiss(endedSecond + SETTLING_SECONDS);
     }
 
@@ -47,7 +47,7 @@ final class OverloadCheck implements Check {
         int endSecond = startSecond + WindowedLatency.WINDOW_SECONDS;
         return run.series.sum(Metric.VIOLATIONS, startSecond, Math.min(endSecond, run.endSecond)) > 0
                 || (endSecond <= run.endSecond
-                        && !run.excuses.isZoneSettling(
+                        && !run.exemptions.isZoneSettling(
                                 new Interval(startSecond * Run.SECOND_US, endSecond * Run.SECOND_US))
                         && run.series.findMax(Metric.WINDOW_P99_MS, endSecond - 1, endSecond) > latency.getGoalMs());
     }

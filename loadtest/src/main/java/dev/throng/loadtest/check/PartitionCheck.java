@@ -133,7 +133,7 @@ final class PartitionCheck implements Check {
                 .takeWhile(later -> later.timeUs <= first.timeUs + MIN_CYCLE_US)
                 .filter(later -> !later.change.merge() && later.change.bounds().intersects(merge.change.bounds()))
                 .filter(later ->
-                        run.plan.timingChecked() && !run.excuses.isSuspended(new Interval(first.timeUs, later.timeUs)))
+                        run.plan.timingChecked() && !run.exemptions.isSuspended(new Interval(first.timeUs, later.timeUs)))
                 .findFirst()
                 .ifPresent(second -> run.findings.reportTiming(
                         Promise.P7,

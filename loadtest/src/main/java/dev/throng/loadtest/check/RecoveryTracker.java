@@ -34,7 +34,7 @@ final class RecoveryTracker {
         boolean zoneLoss;
 
         long getMaxRecoveryUs() {
-            return zoneLoss ? Excuses.ZONE_RECOVERY_US : Excuses.RECOVERY_US;
+            return zoneLoss ? DeadlineExemptions.ZONE_RECOVERY_US : DeadlineExemptions.RECOVERY_US;
         }
     }
 
@@ -47,17 +47,17 @@ final class RecoveryTracker {
 
     /** Records a wait that no mass failure interrupted, and returns true if a fault hit the avatar. */
     boolean tryRecord(Avatar avatar, Avatar otherParty, Interval wait) {
-        Fault failure = run.excuses.findRecoveringFailure(avatar, wait);
+        Fault failure = run.exemptions.findRecoveringFailure(avatar, wait);
         if (failure == null) {
             return false;
         }
         Incident incident = recordWait(failure, avatar, wait);
-        if (run.excuses.startsInScenario(wait)) {
+        if (run.exemptions.startsInScenario(wait)) {
             raiseWait(incident.limitedWaitsUs, avatar, wait);
-            Interval recovery = Excuses.getRecoveryInterval(failure);
+            Interval recovery = DeadlineExemptions.getRecoveryInterval(failure);
             if (failure.zoneLoss
-                    && !run.excuses.isGatewayLost(avatar, recovery)
-                    && !run.excuses.isGatewayLost(otherParty, recovery)) {
+                    && !run.exemptions.isGatewayLost(avatar, recovery)
+                    && !run.exemptions.isGatewayLost(otherParty, recovery)) {
                 raiseWait(incident.survivorWaitsUs, avatar, wait);
             }
         }
@@ -66,8 +66,8 @@ final class RecoveryTracker {
 
     /** Records the whole of a wait for an acknowledgement, if a failure caused it. One that outlasts a failover is an outage. */
     void recordInputWait(Avatar avatar, Interval wait) {
-        Fault failure = run.excuses.findInterruptingFailure(avatar, wait);
-        failure = failure != null ? failure : run.excuses.findRecoveringFailure(avatar, wait);
+        Fault failure = run.exemptions.findInterruptingFailure(avatar, wait);
+        failure = failure != null ? failure : run.exemptions.findRecoveringFailure(avatar, wait);
         if (failure != null) {
             Incident incident = recordWait(failure, avatar, wait);
             if (run.plan.timingChecked() && wait.getDurationUs() > incident.getMaxRecoveryUs() + run.getRoundTripUs()) {
@@ -132,7 +132,7 @@ final class RecoveryTracker {
                             fault.kind,
                             fault.serverIds,
                             fault.zoneLoss,
-                            run.excuses.isMassFailure(Interval.at(fault.startUs)),
+                            run.exemptions.isMassFailure(Interval.at(fault.startUs)),
                             !incident.outageWaitsUs.isEmpty(),
                             incident.waitsUs.size(),
                             getDistribution(incident.waitsUs));
@@ -144,7 +144,7 @@ final class RecoveryTracker {
         run.series.raise(Metric.MAX_RECOVERY_MS, wait.startUs(), wait.getDurationUs() / 1e3);
         Incident incident = incidentsByStartUs.computeIfAbsent(failure.incidentUs, _ -> new Incident());
         incident.zoneLoss |= failure.zoneLoss;
-        if (run.excuses.startsInScenario(wait)) {
+        if (run.exemptions.startsInScenario(wait)) {
             raiseWait(incident.waitsUs, avatar, wait);
         }
         return incident;

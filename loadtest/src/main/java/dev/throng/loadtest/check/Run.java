@@ -26,7 +26,7 @@ final class Run {
     final GroundObjects objects = new GroundObjects();
     final PositionHistory positions;
     final ZoneMap zones = new ZoneMap();
-    final Excuses excuses;
+    final DeadlineExemptions exemptions;
     final FaultSchedule faults;
 
     /** Latency is judged in the seconds from {@code firstJudgedSecond} until {@code endSecond}. */
@@ -46,8 +46,8 @@ final class Run {
         positions = new PositionHistory(avatars);
         firstJudgedSecond = (int) Math.ceilDiv(plan.warmupMs(), 1000);
         endSecond = (int) Math.ceilDiv(plan.durationMs(), 1000);
-        excuses = new Excuses(plan, avatars, positions, zones, () -> endSecond * SECOND_US);
-        faults = new FaultSchedule(avatars, excuses);
+        exemptions = new DeadlineExemptions(plan, avatars, positions, zones, () -> endSecond * SECOND_US);
+        faults = new FaultSchedule(avatars, exemptions);
     }
 
     static int toSecond(long timeUs) {
@@ -125,7 +125,7 @@ final class Run {
     /** Returns whether the latency of the inputs that were due in {@code second} counts toward the goal. */
     boolean isLatencyJudged(int second) {
         return isJudgedSecond(second)
-                && !excuses.isZoneSettling(new Interval(second * SECOND_US, (second + 1) * SECOND_US - 1));
+                && !exemptions.isZoneSettling(new Interval(second * SECOND_US, (second + 1) * SECOND_US - 1));
     }
 
     /** Returns the allowance for the two client network legs. */

@@ -69,16 +69,16 @@ final class ServerCheck implements Check {
                     Promise.P1, timeUs, "node %d reports that replicas computed different states", sample.nodeId());
         }
         var interval = new Interval(previous.timeUs, timeUs);
-        if (!run.excuses.isTimed(interval) || run.excuses.isNodeUnavailable(sample.nodeId(), interval)) {
+        if (!run.exemptions.isTimed(interval) || run.exemptions.isNodeUnavailable(sample.nodeId(), interval)) {
             return;
         }
         checkTicks(sample, getIncrease(baseline, sample, ServerSample::tickOverrunCount), previous.timeUs, timeUs);
-        if (!run.excuses.isReportExcused(sample.nodeId(), interval)) {
+        if (!run.exemptions.isReportExempt(sample.nodeId(), interval)) {
             run.series.raise(Metric.MAX_TICK_MS, timeUs, sample.maxTickUs() / 1e3);
             List<Rectangle> area = sample.regions().stream()
                     .flatMap(region -> region.area().stream())
                     .toList();
-            if (!run.excuses.isSkewExcused(area, interval)) {
+            if (!run.exemptions.isSkewExempt(area, interval)) {
                 checkSkew(sample, timeUs);
             }
         }
@@ -98,7 +98,7 @@ final class ServerCheck implements Check {
         run.series.add(Metric.TICK_OVERRUNS, timeUs, overrunCount);
         if (overrunCount > 0
                 && run.series.sum(Metric.HANDOFFS, Run.toSecond(startUs) - 1, Run.toSecond(timeUs) + 2) > 0
-                && !run.excuses.isOverrunExcused(sample.nodeId(), new Interval(startUs, timeUs))) {
+                && !run.exemptions.isOverrunExempt(sample.nodeId(), new Interval(startUs, timeUs))) {
             run.selectFindings(timeUs)
                     .reportTiming(
                             Promise.P7,

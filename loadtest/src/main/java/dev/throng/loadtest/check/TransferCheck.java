@@ -63,7 +63,7 @@ final class TransferCheck implements Check {
     @Override
     public void onSlot(Snapshot snapshot) {
         long settledUs = snapshot.getTimeUs() - SETTLING_US;
-        if (snapshot.slot % 64 == 0 && !run.excuses.isSuspended(new Interval(settledUs, snapshot.getTimeUs()))) {
+        if (snapshot.slot % 64 == 0 && !run.exemptions.isSuspended(new Interval(settledUs, snapshot.getTimeUs()))) {
             transfers.entrySet().removeIf(entry -> {
                 boolean settled = entry.getValue().status != null && entry.getValue().updatedUs < settledUs;
                 if (settled) {

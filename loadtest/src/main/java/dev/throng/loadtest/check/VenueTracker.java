@@ -94,9 +94,9 @@ final class VenueTracker {
             return;
         }
 
-        boolean overdue = !run.excuses.isSuspended(Interval.at(timeUs))
+        boolean overdue = !run.exemptions.isSuspended(Interval.at(timeUs))
                 && emptySecondCount++ >= MAX_RELEASE_SECONDS
-                && run.excuses.isTimed(Interval.at(timeUs));
+                && run.exemptions.isTimed(Interval.at(timeUs));
         if (overdue) {
             checkRelease(timeUs, countReusedNodes(snapshot, leavesByNode));
         }

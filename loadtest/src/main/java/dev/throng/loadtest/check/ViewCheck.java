@@ -94,14 +94,14 @@ final class ViewCheck implements Check {
             firstTierIds.addAll(sample.firstTierIds());
         }
 
-        /** Returns whether the avatar's position is certain throughout, and no fault excuses views of it. */
+        /** Returns whether the avatar's position is certain throughout, and no fault exempts views of it. */
         boolean isKnown(Avatar avatar) {
             for (Snapshot snapshot : snapshots) {
                 if (!snapshot.isCurrent(avatar)) {
                     return false;
                 }
             }
-            return run.excuses.isViewTimed(avatar, interval);
+            return run.exemptions.isViewTimed(avatar, interval);
         }
 
         void checkFirstTier() {
@@ -194,7 +194,7 @@ final class ViewCheck implements Check {
                                         .allMatch(index ->
                                                 snapshots.get(index).getDistance(observer, seen.x(), seen.y()) + margin
                                                         <= radii.applyAsDouble(index))
-                                && !run.excuses.isVicinityHit(observer, VIEW_RADIUS, last, interval)) {
+                                && !run.exemptions.isVicinityHit(observer, VIEW_RADIUS, last, interval)) {
                             run.findings.reportTiming(
                                     Promise.P3,
                                     timeUs,

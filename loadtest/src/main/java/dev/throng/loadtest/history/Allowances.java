@@ -1,8 +1,8 @@
 package dev.throng.loadtest.history;
 
 /**
- * The excuses that a bot applies as it records, all for its own behaviour. It knows of no fault: only the checker's
- * {@code Excuses} does.
+ * The exemptions that a bot applies as it records, all for its own behaviour. It knows of no fault: only the checker's
+ * {@code DeadlineExemptions} does.
  */
 public final class Allowances {
     /** How long a client that was absent may take to catch up. */

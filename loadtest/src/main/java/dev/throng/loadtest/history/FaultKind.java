@@ -14,7 +14,7 @@ public enum FaultKind {
     CUT_LINK,
     SLOW_CPU,
     SLOW_NETWORK,
-    /** An operation that clients must not notice. Like {@code RESTART} and {@code CLOCK_SKEW}, it excuses nothing. */
+    /** An operation that clients must not notice. Like {@code RESTART} and {@code CLOCK_SKEW}, it exempts nothing. */
     DRAIN,
     RESTART,
     /** Some links or messages of the servers are lost or delayed, so they may keep working. Only the simulator injects it. */

@@ -109,11 +109,11 @@ public sealed interface HistoryRecord {
     @Tag(40)
     record TelemetrySample(String process, Telemetry interval) implements HistoryRecord {}
 
-    /** A violation that one process can prove by itself, and that no fault excuses. */
+    /** A violation that one process can prove by itself, and that no fault exempts. */
     @Tag(6)
     record Violation(Promise promise, long count, String message) implements HistoryRecord {}
 
-    /** A missed deadline from {@code startUs} until the record's time. The checker decides if a fault excuses it. */
+    /** A missed deadline from {@code startUs} until the record's time. The checker decides if a fault exempts it. */
     @Tag(7)
     record MissedDeadline(DeadlineKind kind, long observerId, long subjectId, long startUs, String detail)
             implements HistoryRecord {}

@@ -150,7 +150,7 @@ final class InputAudit {
         return delayUs;
     }
 
-    /** An absence does not excuse the time that an input has already waited. */
+    /** An absence does not exempt the time that an input has already waited. */
     void countDelayBeforeAbsence(long nowUs) {
         PendingInput oldest = pendingInputs.peek();
         if (oldest != null && !session.wasAbsentSince(oldest.dueUs)) {

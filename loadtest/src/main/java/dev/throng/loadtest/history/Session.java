@@ -153,7 +153,7 @@ final class Session {
             unmarkedCount = 0;
             lateUpdateCount = 0;
         }
-        // Each kind has its own limit, since a fault excuses a late update but no missing mark.
+        // Each kind has its own limit, since a fault exempts a late update but no missing mark.
         int missedCount = switch (kind) {
             case UNMARKED_STALENESS -> ++unmarkedCount;
             case SECOND_TIER_RATE -> ++lateUpdateCount;

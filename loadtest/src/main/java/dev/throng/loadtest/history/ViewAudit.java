@@ -380,7 +380,7 @@ final class ViewAudit {
         }
     }
 
-    /** Reports an overdue update each time, since a failure may excuse the start of the wait and not the rest. */
+    /** Reports an overdue update each time, since a failure may exempt the start of the wait and not the rest. */
     private void checkSecondTierRate(int index, long nowUs) {
         if (nowUs - table.getUpdatedUs(index) <= DeadlineKind.MAX_SECOND_TIER_AGE_US) {
             return;

@@ -67,7 +67,7 @@ final class ViewSampler {
         }
     }
 
-    /** A wait is reported again as it grows, since a failure may excuse its start and not the rest. */
+    /** A wait is reported again as it grows, since a failure may exempt its start and not the rest. */
     private void reportOverdueSummary(long nowUs) {
         summaryReportedUs = nowUs;
         session.reportMissedDeadline(

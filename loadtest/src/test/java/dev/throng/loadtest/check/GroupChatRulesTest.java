@@ -64,7 +64,7 @@ class GroupChatRulesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void gapExcusesChatButNeedsCause(boolean reset) {
+    void gapExemptsChatButNeedsCause(boolean reset) {
         run.sendGroupChat(1, 100, "hi", 1);
         if (reset) {
             run.schedule(5_130, 2, FakeClient::reset);

@@ -69,7 +69,7 @@ class GroupTest extends SyntheticRunTestBase {
     /** The party's home shard has yet to commit the second join, so the region cannot move the two as a unit. */
     @ParameterizedTest
     @CsvSource({"600, 6000, 0", "4000, 6000, 1", "100, 200, 1"})
-    void excusesMemberThatRosterLacksOnlyIfFaultsHitJoinAndTeleport(
+    void exemptsMemberThatRosterLacksOnlyIfFaultsHitJoinAndTeleport(
             int faultStartMs, int faultEndMs, int expectedCount) {
         run.timingChecked = false;
         run.emit(1, 10, new EntityEvent.GroupChanged(new Roster(8, 1, List.of(1L))));
@@ -83,7 +83,7 @@ class GroupTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void excusesMemberWithAnotherOwnerOnlyDuringFault(boolean faulted) {
+    void exemptsMemberWithAnotherOwnerOnlyDuringFault(boolean faulted) {
         run.timingChecked = false;
         run.ownerByAvatarAndTick = (avatarId, _) -> avatarId;
         run.send(1, 100, TELEPORT, ActionStatus.OK, new Teleported(1, 100, 999_900, 0, 0));
@@ -97,7 +97,7 @@ class GroupTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"1, 0", "2, 0", "5, 1"})
-    void excusesMemberWithAnotherOwnerInTimedRunOnlyIfFaultHitItOrAnchor(int faultedNodeId, int expectedFindingCount) {
+    void exemptsMemberWithAnotherOwnerInTimedRunOnlyIfFaultHitItOrAnchor(int faultedNodeId, int expectedFindingCount) {
         run.ownerByAvatarAndTick = (avatarId, _) -> avatarId;
         run.injectFault(FaultKind.PAUSE, 4_000, 6_000, faultedNodeId);
         run.send(1, 100, TELEPORT, ActionStatus.OK, new Teleported(1, 100, 999_900, 0, 0));
@@ -297,7 +297,7 @@ class GroupTest extends SyntheticRunTestBase {
     @ParameterizedTest
     @CsvSource({"4500, 12000, true", "4500, 8500, true", "15000, 12000, true", "15000, 8500, false", "5500, 3000, false"
     })
-    void onlyConcurrentLargePartiesExcuseRefusal(int firstLogoutMs, int secondLoginMs, boolean violated) {
+    void onlyConcurrentLargePartiesExemptRefusal(int firstLogoutMs, int secondLoginMs, boolean violated) {
         run.statusDoctorBySecond = (_, status) -> status.capacity = status.nodeId <= 2 ? 50 : 20;
         run.schedulePartySession(SyntheticRun.createConsecutiveParty(100, 26), 2_025, firstLogoutMs);
         run.schedulePartySession(SyntheticRun.createConsecutiveParty(200, 26), secondLoginMs, 15_000);
@@ -325,7 +325,7 @@ class GroupTest extends SyntheticRunTestBase {
     @ParameterizedTest
     @CsvSource({"4500, false, false", "4700, false, true", "5900, false, true", "5900, true, false", "6200, true, true"
     })
-    void largePartyExcusesRefusalOnlyUntilItsHomeShardKnowsOfLogout(int refusalMs, boolean faulted, boolean violated) {
+    void largePartyExemptsRefusalOnlyUntilItsHomeShardKnowsOfLogout(int refusalMs, boolean faulted, boolean violated) {
         run.statusDoctorBySecond = (_, status) -> status.capacity = status.nodeId == 1 ? 50 : 20;
         run.schedulePartySession(SyntheticRun.createConsecutiveParty(100, 26), 2_025, 4_100);
         if (faulted) {
@@ -347,7 +347,7 @@ class GroupTest extends SyntheticRunTestBase {
     /** Only node 1 can take a party of 26, and the other party, which has left at 1.5 s, returns after the refusal at 5 s. */
     @ParameterizedTest
     @CsvSource({"NONE, 5525", "WITHOUT_PARTY, 9025", "REFUSED, 9025"})
-    void largePartyThatIsAdmittedLaterExcusesNoRefusal(EarlierLogin earlierLogin, int loginMs) {
+    void largePartyThatIsAdmittedLaterExemptsNoRefusal(EarlierLogin earlierLogin, int loginMs) {
         run.statusDoctorBySecond = (_, status) -> status.capacity = status.nodeId == 1 ? 50 : 20;
         Roster party = SyntheticRun.createConsecutiveParty(100, 26);
         run.schedulePartySession(party, 1_025, 1_500);

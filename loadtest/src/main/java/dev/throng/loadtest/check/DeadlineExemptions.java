@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every reason for which the checker does not judge a wait, or extends its deadline: an untimed run, a
- * deliberate absence, a failure, a zone loss and a mass failure. docs/guarantees.md lists them, and {@code ExcusesTest} has a violation
- * just outside each. An excuse covers a bounded interval, and the rest of a wait that outlasts it is judged.
+ * deliberate absence, a failure, a zone loss and a mass failure. docs/guarantees.md lists them, and {@code DeadlineExemptionsTest} has a violation
+ * just outside each. An exemption covers a bounded interval, and the rest of a wait that outlasts it is judged.
  */
-final class Excuses {
+final class DeadlineExemptions {
     /** How long a failure hits an avatar, and by how much it extends the deadline of an answer. */
     static final long RECOVERY_US = 2_000_000;
 
@@ -54,7 +54,7 @@ final class Excuses {
 
     private final MassFailures massFailures;
 
-    Excuses(
+    DeadlineExemptions(
             RunPlan plan,
             AvatarRegistry avatars,
             PositionHistory positions,
@@ -136,7 +136,7 @@ final class Excuses {
     }
 
     /** The frames that would resume a view can be lost with a region next to the avatar, or with the owner of a member. */
-    boolean isResetExcused(Avatar avatar, long resetUs) {
+    boolean isResetExempt(Avatar avatar, long resetUs) {
         Interval reset = Interval.at(resetUs);
         return isSuspended(reset) || findInterruptingFailure(avatar, reset) != null;
     }
@@ -172,7 +172,7 @@ final class Excuses {
                 limitUs,
                 Stream.concat(
                         streamInterruptions(wait, actor, target, observer),
-                        Stream.of(actor, observer).flatMap(Excuses::streamAbsences)),
+                        Stream.of(actor, observer).flatMap(DeadlineExemptions::streamAbsences)),
                 part -> isHit(actor, part) || isHit(target, part));
     }
 
@@ -236,35 +236,24 @@ final class Excuses {
     }
 
     /** Returns whether two members that stood together throughout {@code interval} may still have two owners. */
-    boolean isGatheringExcused(Avatar anchor, Avatar member, Interval interval) {
+    boolean isGatheringExempt(Avatar anchor, Avatar member, Interval interval) {
         return isSuspended(interval)
                 || (plan.timingChecked() ? isHit(anchor, interval) || isHit(member, interval) : isFailing(interval));
     }
 
     /** Returns whether a teleport that is no new entry may be refused, since its destination may have been lost. */
-    boolean isRefusalExcused(Avatar actor, Position destination, Interval wait) {
+    boolean isRefusalExempt(Avatar actor, Position destination, Interval wait) {
         return isSuspended(wait)
                 || (plan.timingChecked()
                         ? isNodeRecovering(wait) && isPlacementHit(actor, destination, wait)
                         : isFailing(wait));
     }
 
-    /** Returns whether the client stayed away, or a mass failure that included its gateway lasted, for all of the session timeout. */
-    boolean isExpiryExcused(Avatar.Login login, long expiredUs) {
-        long minAwayUs = Limits.LOGOUT_TIMEOUT_MS * 1000L - Run.SECOND_US;
-        long currentUs = Math.max(login.dueUs, login.currentUs);
-        return Stream.concat(
-                        massFailures.getIntervals().stream()
-                                .filter(massFailure -> isGatewayLost(login.avatar, massFailure)),
-                        streamAbsences(login.avatar))
-                .anyMatch(away -> Math.min(away.endUs(), expiredUs) - Math.max(away.startUs(), currentUs) >= minAwayUs);
-    }
-
     /**
      * Returns whether the stale marks of {@code observer} do not count. A stopped server can cause none once its clients have
      * recovered, and no server any for a client that it does not serve and whose first tier it cannot own.
      */
-    boolean isStaleMarkExcused(Avatar observer, Interval interval) {
+    boolean isStaleMarkExempt(Avatar observer, Interval interval) {
         return isSuspended(interval)
                 || isZoneSettling(interval)
                 || failures.stream()
@@ -286,11 +275,11 @@ final class Excuses {
     }
 
     /** Returns whether the maxima that the node reported after {@code interval} do not count. */
-    boolean isReportExcused(int nodeId, Interval interval) {
+    boolean isReportExempt(int nodeId, Interval interval) {
         return isNodeUnavailable(nodeId, addReportMemory(interval));
     }
 
-    boolean isCapacityExcused(int serverId, long refusedUs) {
+    boolean isCapacityExempt(int serverId, long refusedUs) {
         var interval = new Interval(refusedUs - MAX_PENDING_US, refusedUs);
         return failures.stream()
                 .anyMatch(failure ->
@@ -298,13 +287,13 @@ final class Excuses {
     }
 
     /** A region that loses a follower waits for its commit, which is recovery and not a move. */
-    boolean isOverrunExcused(int nodeId, Interval interval) {
+    boolean isOverrunExempt(int nodeId, Interval interval) {
         return isRecovering(
                 interval, failure -> !failure.nodeIds.isEmpty() && !failure.unrelatedNodeIds.contains(nodeId));
     }
 
     /** The skew of a slow node also shows in the reports of its neighbours, until its regions have left it. */
-    boolean isSkewExcused(List<Rectangle> area, Interval interval) {
+    boolean isSkewExempt(List<Rectangle> area, Interval interval) {
         return isRecovering(
                 addReportMemory(interval),
                 failure -> failure.effect == Effect.SLOWED
@@ -314,7 +303,7 @@ final class Excuses {
     }
 
     /** Returns whether repartition moves may be due to a node that has just failed or returned. */
-    boolean isRepartitionExcused(Interval interval) {
+    boolean isRepartitionExempt(Interval interval) {
         return isSuspended(interval)
                 || failures.stream()
                         .filter(failure -> !failure.nodeIds.isEmpty())
@@ -323,12 +312,12 @@ final class Excuses {
                                 Interval.at(timeUs).extendBy(SETTLING_US).overlaps(interval));
     }
 
-    /** Judges the longest unexcused part of {@code wait}. A {@code hit} before its deadline extends that by 2 s, and a zone loss by 5 s. */
-    private boolean isOverdue(Interval wait, long limitUs, Stream<Interval> excused, Predicate<Interval> hit) {
+    /** Judges the longest non-exempt part of {@code wait}. A {@code hit} before its deadline extends that by 2 s, and a zone loss by 5 s. */
+    private boolean isOverdue(Interval wait, long limitUs, Stream<Interval> exempt, Predicate<Interval> hit) {
         if (!plan.timingChecked() || wait.getDurationUs() <= limitUs || !startsInScenario(wait)) {
             return false;
         }
-        Interval part = wait.findLongestPartOutside(excused.toList());
+        Interval part = wait.findLongestPartOutside(exempt.toList());
         if (part == null) {
             return false;
         }
@@ -349,7 +338,7 @@ final class Excuses {
                 .flatMap(massFailure -> Arrays.stream(participants)
                         .filter(avatar -> isAffected(avatar, massFailure, wait))
                         .flatMap(avatar -> Stream.concat(
-                                failures.stream().map(Excuses::getRecoveryInterval),
+                                failures.stream().map(DeadlineExemptions::getRecoveryInterval),
                                 avatar.stalls.stream().map(stall -> stall.extendBy(SETTLING_US))))
                         .filter(massFailure::overlaps)
                         .map(massFailure::intersect));

@@ -7,13 +7,13 @@ import dev.throng.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Runs that break a promise, and that an excuse which is wider than the promise still lets pass. */
-class OpenExcusesTest extends SyntheticRunTestBase {
+/** Runs that break a promise, and that an exemption which is wider than the promise still lets pass. */
+class OpenExemptionsTest extends SyntheticRunTestBase {
     private static final String MISSING_FINDING = "to satisfy the given assertions";
 
     @Test
     @ExpectedFailure(MISSING_FINDING)
-    void warmupExcusesNoSkew() {
+    void warmupExemptsNoSkew() {
         run.statusDoctorBySecond = (second, status) -> status.skewMicros = second == 1 ? 5_100 : 0;
         assertViolates(Promise.P8, "ticks 5.1 ms apart");
     }
@@ -33,7 +33,7 @@ class OpenExcusesTest extends SyntheticRunTestBase {
 
     @Test
     @ExpectedFailure(MISSING_FINDING)
-    void outageExcusesNoSkewBetweenIntactRegions() {
+    void massFailureExemptsNoSkewBetweenIntactRegions() {
         run.statusDoctorBySecond = (second, status) -> {
             status.memberNodeIds = List.of(status.nodeId, 6, 7, 8, 9);
             status.skewMicros = second == 11 ? 5_100 : 0;

@@ -25,8 +25,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** For each excuse, a miss just inside it and the same miss just outside it. */
-class ExcusesTest extends SyntheticRunTestBase {
+/** For each exemption, a miss just inside it and the same miss just outside it. */
+class DeadlineExemptionsTest extends SyntheticRunTestBase {
     private static final String LATE_INPUT = "hit by no fault";
     private static final Rectangle DISTANT_AREA = new Rectangle(3_000_000, 3_000_000, 3_100_000, 3_100_000);
     private static final Rectangle DESTINATION_AREA = createAreaAt(9_950);
@@ -51,7 +51,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void massFailureExcusesNothingAtFinalAudit(boolean timingChecked) {
+    void massFailureExemptsNothingAtFinalAudit(boolean timingChecked) {
         run.timingChecked = timingChecked;
         run.injectFault(FaultKind.POWER_CUT, 10_000, 500_000, 1, 2, 3, 4, 5);
         run.doctor = (delivery, version) -> delivery.tick() >= 200 ? null : version;
@@ -66,7 +66,7 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     @Test
-    void absenceAndFailoverExcuseNothingAtFinalAudit() {
+    void absenceAndFailoverExemptNothingAtFinalAudit() {
         run.schedule(32_000, 3, client -> client.recorder.onReconnect(1_000));
         run.injectFault(FaultKind.KILL, 35_500, 500_000, 2);
         run.doctor = (delivery, version) -> delivery.observerId() == 3 && delivery.tick() >= 640 ? null : version;
@@ -186,14 +186,14 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"1450, false", "1950, true", "2050, true"})
-    void warmupExcusesNoInputDelay(int endMs, boolean violated) {
+    void warmupExemptsNoInputDelay(int endMs, boolean violated) {
         stallAvatar(3, 1_000, endMs);
         assertFinding(violated, Promise.P5, LATE_INPUT);
     }
 
     @ParameterizedTest
     @CsvSource({"1450, false", "1950, true", "2050, true"})
-    void warmupExcusesNoRecovery(int endMs, boolean violated) {
+    void warmupExemptsNoRecovery(int endMs, boolean violated) {
         run.injectFault(FaultKind.PAUSE, 1_000, 1_500, 2);
         stallAvatar(3, 1_000, endMs);
         assertFinding(violated, Promise.P5, "that a fault hit resumed");
@@ -210,7 +210,7 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     @Test
-    void warmupExcusesNoLateResult() {
+    void warmupExemptsNoLateResult() {
         run.warmupSeconds = 10;
         run.send(3, 100, new Action.Pickup(OBJECT_ID));
         run.emit(3, 121, new ActionResult(100, ActionStatus.NOT_FOUND));
@@ -218,7 +218,7 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     @Test
-    void warmupExcusesNoTwoOwnersOfGroup() {
+    void warmupExemptsNoTwoOwnersOfGroup() {
         run.warmupSeconds = 10;
         run.ownerByAvatarAndTick = (avatarId, tick) -> avatarId == 2 && tick / 20 == 6 ? 2 : 1;
         assertViolates(Promise.P6, "have stood together");
@@ -236,14 +236,14 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"1, false", "2, true"})
-    void warmupExcusesSkew(int skewSecond, boolean violated) {
+    void warmupExemptsSkew(int skewSecond, boolean violated) {
         run.statusDoctorBySecond = (second, status) -> status.skewMicros = second == skewSecond ? 5_100 : 0;
         assertViolationOrWarmupMiss(violated, Promise.P8, "ms apart from a neighbour");
     }
 
     @ParameterizedTest
     @CsvSource({"1400, false", "1600, true"})
-    void warmupExcusesNoLateAnswerToLogin(int answerMs, boolean violated) {
+    void warmupExemptsNoLateAnswerToLogin(int answerMs, boolean violated) {
         run.schedule(500, () -> {
             FakeClient client = run.startSession(9);
             run.schedule(answerMs, () -> client.recorder.onClosed(CloseReason.REFUSED, "no capacity"));
@@ -262,7 +262,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"179, false", "181, true"})
-    void absenceExcusesOnlyItsPartOfWaitForAnswer(int answerTick, boolean violated) {
+    void absenceExemptsOnlyItsPartOfWaitForAnswer(int answerTick, boolean violated) {
         run.schedule(5_000, 3, client -> client.recorder.onReadingChange(false));
         run.schedule(7_000, 3, client -> client.recorder.onReadingChange(true));
         answerTeleportAt(answerTick);
@@ -287,7 +287,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"5900, false", "6100, true"})
-    void failoverDoesNotExcuseAnswerThatWasAlreadyOverdue(int faultMs, boolean violated) {
+    void failoverDoesNotExemptAnswerThatWasAlreadyOverdue(int faultMs, boolean violated) {
         assignSpare(DESTINATION_AREA);
         run.injectFault(FaultKind.KILL, faultMs, 30_000, 5);
         answerTeleportAt(140);
@@ -305,7 +305,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"161, false", "181, true", "9999, true"})
-    void hitExcusesOnlyItsPartOfWaitForCrowdSummary(int resumeTick, boolean violated) {
+    void hitExemptsOnlyItsPartOfWaitForCrowdSummary(int resumeTick, boolean violated) {
         run.injectFault(FaultKind.PAUSE, 5_000, 5_500, 1, 2);
         run.crowdTotalByTick = tick -> tick > 100 && tick < resumeTick ? null : 4;
         assertFinding(violated, Promise.P3, "got no crowd summary");
@@ -313,7 +313,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"151, false", "161, true", "9999, true"})
-    void hitExcusesOnlyItsPartOfWaitForSecondTierUpdate(int resumeTick, boolean violated) {
+    void hitExemptsOnlyItsPartOfWaitForSecondTierUpdate(int resumeTick, boolean violated) {
         run.injectFault(FaultKind.PAUSE, 5_000, 5_500, 2);
         run.tier = delivery -> matchPair(3, 1).test(delivery) ? Tier.SECOND : Tier.FIRST;
         run.doctor = (delivery, version) ->
@@ -325,7 +325,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"1, 160, false", "2, 160, false", "2, 195, true", "5, 160, true"})
-    void hitOfObserverOrSubjectExcusesMissingAvatar(int nodeId, int returnTick, boolean violated) {
+    void hitOfObserverOrSubjectExemptsMissingAvatar(int nodeId, int returnTick, boolean violated) {
         run.injectFault(FaultKind.PARTITION, 5_000, 30_000, nodeId);
         run.tier = delivery -> matchPair(3, 1).test(delivery) && delivery.tick() > 100 && delivery.tick() < returnTick
                 ? null
@@ -335,7 +335,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"15900, false", "16100, true"})
-    void onlyMassFailureExcusesResetOfReadingClient(int resetMs, boolean violated) {
+    void onlyMassFailureExemptsResetOfReadingClient(int resetMs, boolean violated) {
         injectMassFailure(5_000, 6_000);
         run.schedule(resetMs, 3, FakeClient::reset);
         assertFinding(violated, Promise.P3, "was reset although");
@@ -343,7 +343,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"15900, false", "16100, true"})
-    void slowReadingExcusesResetForTenSeconds(int resetMs, boolean violated) {
+    void slowReadingExemptsResetForTenSeconds(int resetMs, boolean violated) {
         run.schedule(5_000, 3, client -> client.recorder.onReadingChange(false));
         run.schedule(6_000, 3, client -> client.recorder.onReadingChange(true));
         run.schedule(resetMs, 3, FakeClient::reset);
@@ -352,7 +352,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"true, 36000, false", "false, 36000, true", "true, 10000, true"})
-    void onlyFailureNearbyExcusesWrongCrowdSummary(boolean nearby, int lastFaultMs, boolean violated) {
+    void onlyFailureNearbyExemptsWrongCrowdSummary(boolean nearby, int lastFaultMs, boolean violated) {
         failSpareRepeatedly(nearby, lastFaultMs);
         run.crowdTotalByTick = _ -> 100;
         assertFinding(violated, Promise.P3, "avatars too many");
@@ -360,7 +360,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"true, 36000, false", "false, 36000, true", "true, 30000, true"})
-    void onlyFailureNearbyExcusesMissingObject(boolean nearby, int lastFaultMs, boolean violated) {
+    void onlyFailureNearbyExemptsMissingObject(boolean nearby, int lastFaultMs, boolean violated) {
         failSpareRepeatedly(nearby, lastFaultMs);
         var object =
                 new FakeEntity.Version(OBJECT_ID, 1, 5, SyntheticRun.ORIGIN, SyntheticRun.ORIGIN, 0, 48, 0, List.of());
@@ -370,7 +370,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"KILL, 7000, false", "KILL, 9000, true", "SLOW_CPU, 22000, false", "SLOW_CPU, 24000, true"})
-    void stoppedServerExcusesStaleMarksOnlyDuringRecovery(FaultKind kind, int markMs, boolean violated) {
+    void stoppedServerExemptsStaleMarksOnlyDuringRecovery(FaultKind kind, int markMs, boolean violated) {
         assignSpare(createAreaAt(50));
         run.injectFault(kind, 5_000, 20_000, 5);
         run.schedule(markMs, 3, client -> client.setStale(1, true));
@@ -379,20 +379,19 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 55000, false", "true, 53000, true", "false, 55000, false", "false, 53000, true"})
-    void massFailureExcusesExpiryOnlyIfItLastsForTimeout(boolean timingChecked, int endMs, boolean violated) {
+    @ValueSource(booleans = {false, true})
+    void massFailureExemptsNoExpiry(boolean timingChecked) {
         run.timingChecked = timingChecked;
         run.gatewayByAvatar = _ -> 3;
-        injectMassFailure(5_000, endMs);
-        assertExpiry(violated);
+        injectMassFailure(5_000, 55_000);
+        assertExpiryViolates();
     }
 
-    @ParameterizedTest
-    @CsvSource({"64000, false", "62000, true"})
-    void absenceExcusesExpiryOnlyIfItLastsForTimeout(int returnMs, boolean violated) {
-        run.schedule(5_000, 3, client -> client.recorder.onReconnect(returnMs - 5_000));
-        run.schedule(returnMs, 3, client -> client.recorder.onGatewayChange(3));
-        assertExpiry(violated);
+    @Test
+    void absenceExemptsNoExpiry() {
+        run.schedule(5_000, 3, client -> client.recorder.onReconnect(59_000));
+        run.schedule(64_000, 3, client -> client.recorder.onGatewayChange(3));
+        assertExpiryViolates();
     }
 
     @ParameterizedTest
@@ -402,7 +401,7 @@ class ExcusesTest extends SyntheticRunTestBase {
         "false, 1000, 3100, false",
         "false, 1000, 2900, true"
     })
-    void failoverExcusesRefusalOfLocalMove(boolean timingChecked, int startMs, int endMs, boolean violated) {
+    void failoverExemptsRefusalOfLocalMove(boolean timingChecked, int startMs, int endMs, boolean violated) {
         assignSpare(createAreaAt(50));
         run.timingChecked = timingChecked;
         run.injectFault(FaultKind.KILL, startMs, endMs, 5);
@@ -438,7 +437,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"5, 7100, false", "5, 6900, true", "14, 9000, true"})
-    void failoverOfNodeExcusesTickOverrun(int serverId, int faultMs, boolean violated) {
+    void failoverOfNodeExemptsTickOverrun(int serverId, int faultMs, boolean violated) {
         run.gatewayByAvatar = avatarId -> 10 + avatarId;
         run.injectFault(FaultKind.KILL, faultMs, 30_000, serverId);
         run.ownerByAvatarAndTick = (_, tick) -> tick < 190 ? 1 : 2;
@@ -458,7 +457,7 @@ class ExcusesTest extends SyntheticRunTestBase {
         "SLOW_CPU, 1, 17, true",
         "SLOW_CPU, 2, 6, true"
     })
-    void failureExcusesSkewOfItsNodeAndOfSlowNodesNeighbours(
+    void failureExemptsSkewOfItsNodeAndOfSlowNodesNeighbours(
             FaultKind kind, int nodeId, int skewSecond, boolean violated) {
         run.injectFault(kind, 5_000, 20_000, 5);
         run.statusDoctorBySecond = (second, status) -> {
@@ -470,7 +469,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"80, false", "81, true", "110, false", "111, true"})
-    void failureExcusesRepartitionMovesForTenSecondsAtEachEnd(int moveSecond, boolean violated) {
+    void failureExemptsRepartitionMovesForTenSecondsAtEachEnd(int moveSecond, boolean violated) {
         run.durationSeconds = 130;
         run.avatarCount = 7;
         run.oscillations = List.of(new RunPlan.Oscillation("strangers", 0, 130_000, 10_000, 100));
@@ -482,7 +481,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"15, false", "17, true"})
-    void massFailureExcusesSplitMergeSplit(int splitSecond, boolean violated) {
+    void massFailureExemptsSplitMergeSplit(int splitSecond, boolean violated) {
         injectMassFailure(5_000, 6_000);
         run.statusDoctorBySecond = (second, status) -> {
             int index = second - splitSecond;
@@ -495,7 +494,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"5525, false", "9025, true"})
-    void resetExcusesOnlyEffectsThatItCanHaveReplaced(int resetMs, boolean violated) {
+    void resetExemptsOnlyEffectsThatItCanHaveReplaced(int resetMs, boolean violated) {
         run.send(3, 100, new Action.Push(4, 10, 0), ActionStatus.OK);
         run.schedule(resetMs, 4, FakeClient::reset);
         assertFinding(violated, Promise.P5, "had no effect on avatar 4");
@@ -503,7 +502,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"10000, false", "9900, true"})
-    void fiveSecondsWithoutFrameExcuseReset(int resetMs, boolean violated) {
+    void fiveSecondsWithoutFrameExemptReset(int resetMs, boolean violated) {
         run.crowdTotalByTick = _ -> null;
         run.stall(delivery -> delivery.observerId() == 3, 5_000, 11_000, false);
         run.schedule(resetMs, 3, FakeClient::reset);
@@ -535,7 +534,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"1, 6900, false", "1, 7500, true", "2, 6900, true"})
-    void hitExcusesLostVoice(int nodeId, int lastFrameMs, boolean violated) {
+    void hitExemptsLostVoice(int nodeId, int lastFrameMs, boolean violated) {
         run.injectFault(FaultKind.PARTITION, 5_000, 30_000, nodeId);
         for (int timeMs = 5_000; timeMs <= lastFrameMs; timeMs += 50) {
             run.schedule(timeMs, 1, client -> client.recorder.createVoiceFrame());
@@ -561,7 +560,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"80, false", "70, true"})
-    void teleportExcusesSecondTierUpdateUntilNextSelection(int teleportTick, boolean violated) {
+    void teleportExemptsSecondTierUpdateUntilNextSelection(int teleportTick, boolean violated) {
         run.send(3, teleportTick, TELEPORT, ActionStatus.OK, new Teleported(3, teleportTick, 100, 0, 0));
         run.tier = delivery -> matchPair(3, 1).test(delivery) ? Tier.SECOND : Tier.FIRST;
         doctorOnce(3, 1, 111, _ -> null);
@@ -570,7 +569,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"true, 121, false", "true, 131, true", "false, 121, true"})
-    void absenceOfSubjectExcusesSecondTierUpdateUntilNextSelection(boolean absent, int resumeTick, boolean violated) {
+    void absenceOfSubjectExemptsSecondTierUpdateUntilNextSelection(boolean absent, int resumeTick, boolean violated) {
         if (absent) {
             run.schedule(5_200, 1, client -> client.recorder.onReadingChange(false));
         }
@@ -583,7 +582,7 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     @Test
-    void avatarThatIsNoBotLeavesObjectsUncheckedAndExcusesNoAvatar() {
+    void avatarThatIsNoBotLeavesObjectsUncheckedAndExemptsNoAvatar() {
         var person = new FakeEntity.Version(99, 1, 1, SyntheticRun.ORIGIN, SyntheticRun.ORIGIN, 0, 0, 0, List.of());
         run.schedule(3_000, 3, client -> client.receive(person, Tier.FIRST));
         run.tier = delivery -> matchPair(3, 1).test(delivery) ? null : Tier.FIRST;
@@ -624,7 +623,7 @@ class ExcusesTest extends SyntheticRunTestBase {
         "SLOW_CPU, 13, 15000, false",
         "SLOW_CPU, 14, 15000, true"
     })
-    void failedGatewayExcusesStaleMarksOnlyOfItsClients(FaultKind kind, int gatewayId, int markMs, boolean violated) {
+    void failedGatewayExemptsStaleMarksOnlyOfItsClients(FaultKind kind, int gatewayId, int markMs, boolean violated) {
         run.gatewayByAvatar = avatarId -> 10 + avatarId;
         run.injectFault(kind, 5_000, 20_000, gatewayId);
         run.schedule(markMs, 3, client -> client.setStale(1, true));
@@ -635,7 +634,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"13, true", "14, false"})
-    void failedGatewayExcusesLatencyOnlyOfItsClients(int gatewayId, boolean goalMet) {
+    void failedGatewayExemptsLatencyOnlyOfItsClients(int gatewayId, boolean goalMet) {
         run.gatewayByAvatar = avatarId -> 10 + avatarId;
         run.injectFault(FaultKind.KILL, 5_000, 20_000, gatewayId);
         for (int startMs = 5_000; startMs < 7_000; startMs += 500) {
@@ -646,15 +645,15 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     @Test
-    void massFailureExcusesNoExpiryOfClientWhoseGatewayIsUp() {
+    void massFailureExemptsNoExpiryOfClientWhoseGatewayIsUp() {
         injectMassFailure(5_000, 66_000);
 
-        assertExpiry(true);
+        assertExpiryViolates();
     }
 
     @ParameterizedTest
     @CsvSource({"5450, false", "5550, true"})
-    void absenceDoesNotExcuseInputThatWasAlreadyOverdue(int absentMs, boolean violated) {
+    void absenceDoesNotExemptInputThatWasAlreadyOverdue(int absentMs, boolean violated) {
         run.stall(delivery -> delivery.observerId() == 3, 5_000, 6_000, true);
         run.schedule(absentMs, 3, client -> client.recorder.onReconnect(0));
         run.schedule(5_999, 3, client -> client.recorder.onGatewayChange(3));
@@ -663,7 +662,7 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     @Test
-    void excusedSecondTierMissesDoNotSuppressMissingStaleMark() {
+    void exemptSecondTierMissesDoNotSuppressMissingStaleMark() {
         run.durationSeconds = 15;
         run.avatarCount = 14;
         run.injectFault(FaultKind.PAUSE, 5_000, 5_500, 2);
@@ -719,7 +718,7 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     @Test
-    void distantFailoverExcusesNoRefusalOfLocalMove() {
+    void distantFailoverExemptsNoRefusalOfLocalMove() {
         killDistantNode();
         run.send(
                 3,
@@ -744,7 +743,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"990, false", "1010, true"})
-    void failedNodeExcusesStaleMarksOnlyWithinOneKilometre(int distanceMetres, boolean violated) {
+    void failedNodeExemptsStaleMarksOnlyWithinOneKilometre(int distanceMetres, boolean violated) {
         assignSpare(createAreaAt(distanceMetres));
         run.injectFault(FaultKind.PARTITION, 5_000, 20_000, 5);
         run.schedule(6_000, 3, client -> client.setStale(1, true));
@@ -754,7 +753,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"1, false", "3, true"})
-    void failedOwnerOfDistantMemberExcusesStaleMarksOfItsGroup(int observerId, boolean violated) {
+    void failedOwnerOfDistantMemberExemptsStaleMarksOfItsGroup(int observerId, boolean violated) {
         run.spawnX = avatarId -> SyntheticRun.ORIGIN + (avatarId == 2 ? 200_000 : 100 * avatarId);
         run.ownerByAvatarAndTick = (avatarId, _) -> avatarId == 2 ? 5 : 1;
         run.injectFault(FaultKind.PARTITION, 5_000, 20_000, 5);
@@ -765,7 +764,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"2, 6, 1, true", "3, 6, 1, true", "3, 4, 1, false", "2, 6, 5, false"})
-    void massFailureExcusesInputsOnlyOfAvatarWithoutQuorumOrGateway(
+    void massFailureExemptsInputsOnlyOfAvatarWithoutQuorumOrGateway(
             int secondMemberId, int thirdMemberId, int gatewayId, boolean violated) {
         run.gatewayByAvatar = _ -> gatewayId;
         run.statusDoctorBySecond =
@@ -776,7 +775,7 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     @Test
-    void massFailureExcusesNoLateInputOfAvatarThatItDidNotStall() {
+    void massFailureExemptsNoLateInputOfAvatarThatItDidNotStall() {
         injectMassFailure(5_000, 20_000);
         stallAvatar(1, 10_000, 10_600);
         assertViolates(Promise.P5, LATE_INPUT);
@@ -794,7 +793,7 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     @Test
-    void massFailureExcusesNoActionInIntactRegion() {
+    void massFailureExemptsNoActionInIntactRegion() {
         run.statusDoctorBySecond = (_, status) -> status.memberNodeIds = List.of(status.nodeId, 6, 7, 8, 9);
         run.injectFault(FaultKind.POWER_CUT, 3_000, 12_000, 3, 4, 5);
         run.send(3, 160, new Action.Push(1, 10, 0), ActionStatus.OK);
@@ -804,7 +803,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"3, true, false", "3, false, true", "6, true, true"})
-    void massFailureExcusesMissingAvatarAndSummaryOnlyAfterStallWithoutQuorum(
+    void massFailureExemptsMissingAvatarAndSummaryOnlyAfterStallWithoutQuorum(
             int memberId, boolean stalled, boolean violated) {
         if (stalled) {
             run.stall(_ -> true, 5_000, 8_000, true);
@@ -824,7 +823,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"50, false", "110, true"})
-    void massFailureExcusesInputsNextToStoppedRegion(int distanceMetres, boolean violated) {
+    void massFailureExemptsInputsNextToStoppedRegion(int distanceMetres, boolean violated) {
         run.statusDoctorBySecond = (_, status) -> {
             status.memberNodeIds = List.of(status.nodeId, 6, 7, 8, 9);
             status.area = status.nodeId == 5 ? List.of(createAreaAt(distanceMetres)) : List.of();
@@ -836,7 +835,7 @@ class ExcusesTest extends SyntheticRunTestBase {
 
     @ParameterizedTest
     @CsvSource({"5, false", "4, true"})
-    void failoverExcusesOverrunOnlyOfNodeThatSharesShard(int followerId, boolean violated) {
+    void failoverExemptsOverrunOnlyOfNodeThatSharesShard(int followerId, boolean violated) {
         run.injectFault(FaultKind.KILL, 9_000, 30_000, 5);
         run.ownerByAvatarAndTick = (_, tick) -> tick < 190 ? 1 : 2;
         run.statusDoctorBySecond = (second, status) -> {
@@ -895,10 +894,10 @@ class ExcusesTest extends SyntheticRunTestBase {
     }
 
     /** Client 3 gets nothing from 5 s on, and its session expires at 65 s. */
-    private void assertExpiry(boolean violated) {
+    private void assertExpiryViolates() {
         run.durationSeconds = 70;
         run.doctor = (delivery, version) -> delivery.observerId() == 3 && delivery.tick() >= 100 ? null : version;
         run.schedule(65_000, 3, client -> client.recorder.onClosed(CloseReason.EXPIRED, "idle"));
-        assertFinding(violated, Promise.P6, "ended the session of avatar 3 as EXPIRED");
+        assertViolates(Promise.P6, "ended the session of avatar 3 as EXPIRED");
     }
 }
