@@ -183,3 +183,45 @@ The sleep delays a frame by up to 1 ms. Prefetching the objects was the wrong gu
 - Prefetching across the bots of a wheel slot.
 - Auditing a batch by column. `ViewAudit.onUpdates` takes 15.8%, more than the 11.3% of decoding the same updates. It reads each field through the cursor.
 - A count of the local first-tier avatars instead of a scan per latency probe (1.7%).
+
+## A tenth of the views
+
+At full size the bots were a third of the load, at 39 µs a tick, and the goal became 15. **It is missed: a bot costs 22 to 24 µs in a town and about 28 on the field.**
+
+The figures are µs per bot-tick on a shared Xeon virtual machine, for one thread with 1,000 bots of a large scenario's shard, with TLS and UDP. Five nodes and a
+gateway ran on other CPUs. Each figure is an 8 s window after the logins.
+
+| Change | Load | Before | After | Note |
+| --- | --- | --- | --- | --- |
+| Nine groups in ten audit only their own avatar | Field; the bots' thread | 34.3 | 27.2, 26.5, 28.5, 28.4 | One run each. Only one window of the first was punctual |
+| The same, on separate EPYC machines | The headliner; the process | 34 | 24 | Two runs of different commits and sizes, with the native cipher in the second at least |
+| The decoder's fast loop runs to the end of a frame; bots without a view audit poll every eighth tick; the timer table mixes its keys | Town; the thread | 24.9, 23.6, 21.7, 19.7 | 24.5, 22.3, 19.6, 18.7 | Side by side; steal 0 to 7%. The three were not measured apart |
+| The same, with the shards exchanged | | 25.1, 23.1, 22.1, 21.7 | 22.9, 22.1, 21.1, 20.8 | Steal 1 to 12% |
+| Not kept: G1 with a pause goal of 5 ms | Town; the thread | 23.5, 23.4, 22.9, 20.5 | 20.7, 20.6, 20.9, 21.2 | Pauses of 15 to 54 ms every 11 s, which count as latency |
+| Not kept: the parallel collector with a 32 MB young generation | Town; the thread | 24.0, 23.5, 21.5, 19.2 | 22.8, 21.5, 21.9, 20.8 | Pauses of 11 to 26 ms every 3 s |
+
+The prototype's 11 µs was the wrong guide: it had no client library. What stands in the way is a flat profile of first loads. Of a town bot's thread:
+
+| Part | Share |
+| --- | --- |
+| Kernel: sending 23%, receiving 5%, epoll and sleeping 5% | 33% |
+| View decoder | 14% |
+| Recorder and audits | 11% |
+| AES-GCM | 7% |
+| Datagram protocol, session, steering, Netty and timers; no class has over 3% | 35% |
+
+A thread that was seconds behind, and so handled several frames per visit to a bot, took 18 µs on the field instead of 27. A login took about 2 ms of the thread with one gateway;
+each standby connection adds a TLS handshake.
+
+One large lever remains, and was not built: reading a socket only just before the bot's next input, with the kernel's timestamps. That touches a bot once a tick instead of twice and needs no epoll,
+for an estimated 4 µs. But the library's stale timer would see frames up to 50 ms late, latency would end at a time at which the client did not yet have the effect, and gateways could tell such bots from the auditing ones.
+
+## Latency samples when processes are divided by area
+
+Only pairs within one process share a clock. Each stranger used to stand for one per process, which holds only if groups are dealt out at random. By area it would overweight the towns by the process count.
+
+| Option | Outcome |
+| --- | --- |
+| An observer's own ratio of strangers to local strangers | Rejected: on the field most observers have no local stranger. Their pairs would be lost, or represented by group members, which share the observer's owner |
+| Only auditing bots sample | Rejected: a machine has about six auditing groups on the field |
+| Every bot samples from its client's view, and the observers of a 328 m cell pool the ratio | Chosen |

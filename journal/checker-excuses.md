@@ -55,3 +55,24 @@ A reviewer who wrote none of the excuses compared each with the contract's text.
 
 One rule was wrong in the other direction. A group teleport moved an absent member out of range, so it got no further second-tier update and left at the next
 selection. Its own bot knew neither the teleport nor the position, and the observer reported 947 ms without an update. An absent subject now has the 1.25 s of a selection.
+
+## A hidden outage
+
+Three nodes and a gateway were killed, and 733 of 2,000 avatars froze for 41 s. The report said `pass`, with a recovery p99 of 57 ms. A second run, in which play resumed after 2 s, was
+quotable without a latency sample in 44 of its last 45 s. The exemption followed from a possible cause alone: everybody within 100 m of a region that had lost its leader was exempt until the nodes returned,
+and exempt waits were recorded nowhere.
+
+| Option | Outcome |
+| --- | --- |
+| Exempt only the regions that lack a quorum by the status samples | Rejected: samples are up to a second old, and a handoff, a lost gateway or a home shard stops avatars of other regions too |
+| Exempt every stall during a mass failure | Rejected: it would hide a stopped region that delays a distant one (P8) |
+| Require both a possible cause and a stall of over 2 s that the avatar's own client saw | Chosen. The stall shows in the position samples within the checker's 5 s of lookahead |
+
+Logins, teleports and the servers' own limits depend on shards that clients cannot name. They stay suspended everywhere, but only for 10 s if every shard has kept a quorum.
+
+In the simulator, the first scenario at scale 0.15 now reports an outage of 50 avatars for 25.1 s, with that as its recovery p99, and is not quotable. A power cut of all nodes gives an outage of 2.6 s.
+
+A zone loss is recognised from the nodes' zones instead of the scenario's target, so that random and external faults get the same deadlines. The contract's "and again while the zone returns" is read strictly: the return exempts nothing.
+Its 5 s for the clients of lost gateways is read as a maximum.
+
+`Excuses` is now `DeadlineExemptions`.

@@ -115,3 +115,21 @@ of 321,000 entities, since a process sees most of them. Its view samples were tw
 | Heap after the last young collection | 7.4 GB | 4.1 GB |
 
 Views and crowd summaries are now the largest parts. Both are already parallel.
+
+## The full size in three minutes
+
+The first full-size check took 11 minutes and 23 GB. Its 5.5 GB of histories had 150 million activities, 53 million voice samples, 447 million compared versions and 587,000 views.
+Every activity passed through one priority queue and one learning thread, and then through the type switch of each of 20 checks.
+
+Less is recorded now. A tenth of the bots sample views and other avatars' versions, processes are divided by area and so share fewer entities, and voice is sampled about 46 times less at that size.
+The generator follows those rates; their gains were not measured apart. The table has its histories of 460,000 avatars, on a shared Xeon virtual machine, with one run each.
+
+| Checker | History | CPUs | Time | CPU time |
+| --- | --- | --- | --- | --- |
+| Before | 30 s | 4 | 55 s | 138 s |
+| Activities stay in their batches, which are decoded and learnt concurrently by history; positions in one array | 30 s | 4 | 29 s | 84 s |
+| Also an array instead of a hash table of avatars, and each avatar's latest owner in a field | 330 s | 8 | 164 s | 702 s |
+
+The last run had a heap of 7 GB, of which 3.9 GB were live, and spent 53 s in collections. Spatial indexes have been freed after 5 s since then, which should save 0.3 GB.
+The 23 GB probably overstate the earlier need, since the heap may grow to 75% of the machine's memory. The largest remaining part of the live data should be two minutes of pushes and trades.
+Generated histories have no handoffs, trades, faults or status samples.
