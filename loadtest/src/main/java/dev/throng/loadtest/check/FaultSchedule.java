@@ -40,7 +40,7 @@ final class FaultSchedule {
 
     FaultSchedule(AvatarRegistry avatars, DeadlineExemptions exemptions) {
         this.avatars = avatars;
-        this.exemptions = exempts;
+        this.exemptions = exemptions;
     }
 
     List<Fault> getAll() {

@@ -763,14 +763,14 @@ class DeadlineExemptionsTest extends SyntheticRunTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 6, 1, true", "3, 6, 1, true", "3, 4, 1, false", "2, 6, 5, false"})
+    @CsvSource({"2, 6, 1, 600, true", "3, 6, 1, 600, true", "2, 6, 1, 3000, true", "3, 6, 1, 3000, true", "3, 4, 1, 3000, false", "2, 6, 5, 3000, false"})
     void massFailureExemptsInputsOnlyOfAvatarWithoutQuorumOrGateway(
-            int secondMemberId, int thirdMemberId, int gatewayId, boolean violated) {
+            int secondMemberId, int thirdMemberId, int gatewayId, int stallMs, boolean violated) {
         run.gatewayByAvatar = _ -> gatewayId;
         run.statusDoctorBySecond =
                 (_, status) -> status.memberNodeIds = List.of(status.nodeId, secondMemberId, thirdMemberId, 5, 7);
         injectMassFailure(5_000, 20_000);
-        stallAvatar(1, 10_000, 13_000);
+        stallAvatar(1, 10_000, 10_000 + stallMs);
         assertFinding(violated, Promise.P5, LATE_INPUT);
     }
 
@@ -822,14 +822,14 @@ class DeadlineExemptionsTest extends SyntheticRunTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"50, false", "110, true"})
-    void massFailureExemptsInputsNextToStoppedRegion(int distanceMetres, boolean violated) {
+    @CsvSource({"50, 3000, false", "110, 600, true", "110, 3000, true"})
+    void massFailureExemptsInputsNextToStoppedRegion(int distanceMetres, int stallMs, boolean violated) {
         run.statusDoctorBySecond = (_, status) -> {
             status.memberNodeIds = List.of(status.nodeId, 6, 7, 8, 9);
             status.area = status.nodeId == 5 ? List.of(createAreaAt(distanceMetres)) : List.of();
         };
         injectMassFailure(5_000, 20_000);
-        stallAvatar(1, 10_000, 13_000);
+        stallAvatar(1, 10_000, 10_000 + stallMs);
         assertFinding(violated, Promise.P5, LATE_INPUT);
     }
 
