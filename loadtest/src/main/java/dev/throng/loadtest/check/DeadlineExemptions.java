@@ -4,7 +4,6 @@ import dev.throng.loadtest.check.Avatar.Route;
 import dev.throng.loadtest.check.Fault.Effect;
 import dev.throng.loadtest.history.Allowances;
 import dev.throng.loadtest.history.RunPlan;
-import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.node.Rectangle;
 import java.util.ArrayList;

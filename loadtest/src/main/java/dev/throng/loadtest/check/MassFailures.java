@@ -45,7 +45,8 @@ final class MassFailures {
         if (isOpen(intervals) && !isOpen(suspensions) && !failure.nodeIds.isEmpty()) {
             boolean failoverSuffices = timingChecked && failure.quorumsKept;
             suspensions.add(new Interval(
-                    failure.startUs, failoverSuffices ? failure.startUs + DeadlineExemptions.SETTLING_US : Interval.OPEN_US));
+                    failure.startUs,
+                    failoverSuffices ? failure.startUs + DeadlineExemptions.SETTLING_US : Interval.OPEN_US));
         }
         if (failure.isStopOrIsolation() && isZoneLoss(failure.startUs)) {
             stops.stream().filter(stop -> stop.incidentUs == failure.incidentUs).forEach(stop -> stop.zoneLoss = true);

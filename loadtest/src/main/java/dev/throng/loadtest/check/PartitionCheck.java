@@ -132,8 +132,8 @@ final class PartitionCheck implements Check {
         split.ifPresent(first -> changes.subList(mergeIndex + 1, changes.size()).stream()
                 .takeWhile(later -> later.timeUs <= first.timeUs + MIN_CYCLE_US)
                 .filter(later -> !later.change.merge() && later.change.bounds().intersects(merge.change.bounds()))
-                .filter(later ->
-                        run.plan.timingChecked() && !run.exemptions.isSuspended(new Interval(first.timeUs, later.timeUs)))
+                .filter(later -> run.plan.timingChecked()
+                        && !run.exemptions.isSuspended(new Interval(first.timeUs, later.timeUs)))
                 .findFirst()
                 .ifPresent(second -> run.findings.reportTiming(
                         Promise.P7,

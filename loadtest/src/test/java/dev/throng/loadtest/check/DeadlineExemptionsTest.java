@@ -763,7 +763,14 @@ class DeadlineExemptionsTest extends SyntheticRunTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 6, 1, 600, true", "3, 6, 1, 600, true", "2, 6, 1, 3000, true", "3, 6, 1, 3000, true", "3, 4, 1, 3000, false", "2, 6, 5, 3000, false"})
+    @CsvSource({
+        "2, 6, 1, 600, true",
+        "3, 6, 1, 600, true",
+        "2, 6, 1, 3000, true",
+        "3, 6, 1, 3000, true",
+        "3, 4, 1, 3000, false",
+        "2, 6, 5, 3000, false"
+    })
     void massFailureExemptsInputsOnlyOfAvatarWithoutQuorumOrGateway(
             int secondMemberId, int thirdMemberId, int gatewayId, int stallMs, boolean violated) {
         run.gatewayByAvatar = _ -> gatewayId;
