@@ -94,6 +94,9 @@ class CellSubscriptionTest {
     @Test
     void showsStrangerThatWalksIntoReach() {
         createWorld(1);
+        // These keep the region's advertised area, and so the filter, constant.
+        world.addEntity(3, BORDER_X - MIDDLE_DISTANCE, Y - MIDDLE_DISTANCE);
+        world.addEntity(4, BORDER_X - 500, Y + MIDDLE_DISTANCE);
         FakeEntity walker = world.addEntity(2, BORDER_X - 16_000, Y);
         CheckedClient client = connectAndSettle(world.addEntity(1, BORDER_X - 1_000, Y));
         assertThat(gateway.getCounter("mirroredAvatars")).isOne();
