@@ -17,6 +17,7 @@ import {
   generateRun,
   GROUP_ID,
   OBJECT_ID,
+  PICKUP_TICK,
   Script,
 } from "./synthetic-run";
 
@@ -368,6 +369,23 @@ for (const [restoreMs, isViolation] of [
     record.addFailedLogin(0, 100, 4003);
     record.add(restoreMs, 0, { type: "restore", stoppedMs: restoreMs });
     assert.equal(findViolatedRules(record).includes("session-ended-without-cause"), isViolation);
+  });
+
+for (const [durationMs, holderId, isViolation] of [
+  [590_000, 3, true],
+  [610_000, 3, false],
+  [610_000, 2, true],
+  [610_000, undefined, false],
+  [1_200_000, undefined, true],
+] as const)
+  test(`${isViolation ? "rejects" : "accepts"} holderId=${holderId} of an item that avatar 3 dropped, at durationMs=${durationMs}`, () => {
+    const record = createRecord((script) =>
+      Object.assign(script.getStep(1, PICKUP_TICK), { action: undefined, events: [] }),
+    );
+    record.findFinalState(1).itemIds = record.findFinalState(1).itemIds.filter((itemId) => itemId !== 103);
+    if (holderId) record.findFinalState(holderId).itemIds.push(103);
+    record.add(durationMs, 0, createStatus());
+    assert.equal(findViolatedRules(record).includes("item-not-conserved"), isViolation);
   });
 
 const findRestoreRules = (record: EditableRecord) => findViolatedRules(record).filter((rule) => /restore/.test(rule));

@@ -29,7 +29,7 @@ export const GROUP_ID = 1;
 export const FINAL_SESSION_OFFSET = 100;
 export const DELIVERY_MS = 20;
 export const DROP_TICK = 50;
-const PICKUP_TICK = 100;
+export const PICKUP_TICK = 100;
 /** Avatars 1 and 2 are a group, 3 stands beside them, 4 is in their second tier, and the rest are a distant crowd. */
 const AVATAR_IDS = Array.from({ length: 20 }, (_, index) => index + 1);
 const getStartX = (avatarId: number) => 100_000 + (avatarId <= 3 ? 0 : avatarId === 4 ? 9950 : 30_000) + 10 * avatarId;

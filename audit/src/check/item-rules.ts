@@ -2,12 +2,14 @@
 import { getDistance } from "../protocol/messages";
 import { type ActionOutcome, describeOutcome } from "./avatar-log";
 import type { Context } from "./context";
-import { getOrCreate } from "./history";
+import { getOrCreate, type History } from "./history";
 
 const GROUND = 0;
 const PICKUP_REACH = 1000;
 /** With the default setting, an object returns to its dropper 600 s after the drop. */
 const MIN_OBJECT_LIFETIME_MS = 595_000;
+
+type Drop = ActionOutcome & { action: { type: "Drop" } };
 
 class ItemLedger {
   /** By item and holder, how many copies the results imply. */
@@ -33,6 +35,7 @@ class ItemLedger {
 export function checkItems(context: Context): void {
   const { history, logs, findings } = context;
   const ledger = createLedger(context);
+  addReturns(context, ledger);
   const holders = new Map<number, number[]>();
   for (const { avatarId, finalState } of logs.values()) {
     for (const itemId of finalState?.itemIds ?? []) getOrCreate(holders, itemId, () => []).push(avatarId);
@@ -70,8 +73,6 @@ function createLedger({ history, logs }: Context): ItemLedger {
       if (action.type === "OfferTrade") ledger.transferItem(action.itemId, avatarId, action.targetId, outcome);
       if (action.type === "AcceptTrade") ledger.transferItem(action.itemId, avatarId, action.offererId, outcome);
       if (action.type === "Drop") ledger.transferItem(action.itemId, avatarId, GROUND, outcome);
-      if (action.type === "Drop" && outcome.input.dueMs + MIN_OBJECT_LIFETIME_MS < history.durationMs)
-        ledger.uncertainItemIds.add(action.itemId);
       if (action.type === "Pickup")
         ledger.transferItem(history.getEntity(action.targetId).timeline[0]?.itemId ?? 0, GROUND, avatarId, outcome);
     }
@@ -79,10 +80,56 @@ function createLedger({ history, logs }: Context): ItemLedger {
   return ledger;
 }
 
-/** An object is picked up at most once, and is found by avatars in reach until then. */
-function checkPickups({ history, logs, findings }: Context): void {
+/** The item of an object that nobody picked up may be back at its dropper after one lifetime, and must be after two. */
+function addReturns(context: Context, ledger: ItemLedger): void {
+  const { history, logs } = context;
+  const outcomes = listOutcomes(context);
+  const drops = listDrops(outcomes);
+  const claimedDrops = new Set(
+    outcomes.flatMap(({ action, status }) =>
+      action.type === "Pickup" && status === "OK" ? [findDrop(history, drops, action.targetId)] : [],
+    ),
+  );
+  for (const drop of drops.filter((drop) => !claimedDrops.has(drop))) {
+    const { itemId } = drop.action;
+    const expiryMs = drop.input.dueMs + MIN_OBJECT_LIFETIME_MS;
+    if (expiryMs >= history.durationMs) continue;
+    const dropperLog = logs.get(drop.avatarId)!;
+    const wasHeldAgain =
+      dropperLog.finalState?.itemIds.includes(itemId) ||
+      [...dropperLog.outcomes.values()].some(
+        ({ action, status, resultMs }) =>
+          status === "OK" && resultMs > expiryMs && "itemId" in action && action.itemId === itemId,
+      );
+    if (wasHeldAgain || expiryMs + MIN_OBJECT_LIFETIME_MS < history.durationMs)
+      ledger.transferItem(itemId, GROUND, drop.avatarId, drop);
+  }
+}
+
+function listOutcomes({ logs }: Context): ActionOutcome[] {
+  return [...logs.values()].flatMap((log) => [...log.outcomes.values()]);
+}
+
+/** Returns the accepted drops in the order of their sending. */
+function listDrops(outcomes: ActionOutcome[]): Drop[] {
+  return outcomes
+    .filter((outcome): outcome is Drop => outcome.action.type === "Drop" && outcome.status === "OK")
+    .sort((a, b) => a.input.dueMs - b.input.dueMs);
+}
+
+/** Returns the drop that created the object, or undefined if the record lacks it. */
+function findDrop(history: History, drops: Drop[], objectId: number): Drop | undefined {
+  const [object] = history.getEntity(objectId).timeline;
+  return drops.findLast(({ action, input }) => action.itemId === object?.itemId && input.dueMs <= object.firstSeenMs);
+}
+
+/** An object is picked up at most once, and is found by avatars in reach until then or until its expiry. */
+function checkPickups(context: Context): void {
+  const { history, findings } = context;
+  const outcomes = listOutcomes(context);
+  const drops = listDrops(outcomes);
   const pickups = new Map<number, ActionOutcome[]>();
-  for (const outcome of [...logs.values()].flatMap((log) => [...log.outcomes.values()])) {
+  for (const outcome of outcomes) {
     if (outcome.action.type === "Pickup") getOrCreate(pickups, outcome.action.targetId, () => []).push(outcome);
   }
   for (const [objectId, attempts] of pickups) {
@@ -98,7 +145,7 @@ function checkPickups({ history, logs, findings }: Context): void {
       );
     for (const miss of attempts.filter(({ status }) => status === "NOT_FOUND")) {
       if (attempts.some(({ status, input }) => (status ?? "OK") === "OK" && input.dueMs <= miss.resultMs)) continue;
-      if (miss.resultMs > MIN_OBJECT_LIFETIME_MS) continue;
+      if (miss.resultMs > (findDrop(history, drops, objectId)?.input.dueMs ?? 0) + MIN_OBJECT_LIFETIME_MS) continue;
       const actorVersions = history.getEntity(miss.avatarId).getVersionsBetween(miss.input.dueMs, miss.resultMs);
       if (actorVersions.some((actor) => getDistance(actor, object) > PICKUP_REACH)) continue;
       findings.reportSafety("P2", "existing-object-not-found", miss.input.dueMs, describeOutcome(miss));
