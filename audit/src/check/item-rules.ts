@@ -1,5 +1,5 @@
 /** P2: the final inventories are exactly what the initial ones and the accepted actions imply. */
-import { getDistance } from "../protocol/messages";
+import { FIRST_OBJECT_ID, getDistance } from "../protocol/messages";
 import { type ActionOutcome, describeOutcome } from "./avatar-log";
 import type { Context } from "./context";
 import { getOrCreate, type History } from "./history";
@@ -106,6 +106,17 @@ function addReturns(context: Context, ledger: ItemLedger): void {
   }
 }
 
+/** Returns, by object, the time from which it may have expired. An object without a recorded drop counts from the run's start. */
+export function computeMinExpiryTimes(context: Context): Map<number, number> {
+  const { history } = context;
+  const drops = listDrops(listOutcomes(context));
+  return new Map(
+    [...history.entities.keys()]
+      .filter((id) => id >= FIRST_OBJECT_ID)
+      .map((id) => [id, (findDrop(history, drops, id)?.input.dueMs ?? 0) + MIN_OBJECT_LIFETIME_MS]),
+  );
+}
+
 function listOutcomes({ logs }: Context): ActionOutcome[] {
   return [...logs.values()].flatMap((log) => [...log.outcomes.values()]);
 }
@@ -126,10 +137,9 @@ function findDrop(history: History, drops: Drop[], objectId: number): Drop | und
 /** An object is picked up at most once, and is found by avatars in reach until then or until its expiry. */
 function checkPickups(context: Context): void {
   const { history, findings } = context;
-  const outcomes = listOutcomes(context);
-  const drops = listDrops(outcomes);
+  const minExpiryTimesMs = computeMinExpiryTimes(context);
   const pickups = new Map<number, ActionOutcome[]>();
-  for (const outcome of outcomes) {
+  for (const outcome of listOutcomes(context)) {
     if (outcome.action.type === "Pickup") getOrCreate(pickups, outcome.action.targetId, () => []).push(outcome);
   }
   for (const [objectId, attempts] of pickups) {
@@ -145,7 +155,7 @@ function checkPickups(context: Context): void {
       );
     for (const miss of attempts.filter(({ status }) => status === "NOT_FOUND")) {
       if (attempts.some(({ status, input }) => (status ?? "OK") === "OK" && input.dueMs <= miss.resultMs)) continue;
-      if (miss.resultMs > (findDrop(history, drops, objectId)?.input.dueMs ?? 0) + MIN_OBJECT_LIFETIME_MS) continue;
+      if (miss.resultMs > minExpiryTimesMs.get(objectId)!) continue;
       const actorVersions = history.getEntity(miss.avatarId).getVersionsBetween(miss.input.dueMs, miss.resultMs);
       if (actorVersions.some((actor) => getDistance(actor, object) > PICKUP_REACH)) continue;
       findings.reportSafety("P2", "existing-object-not-found", miss.input.dueMs, describeOutcome(miss));

@@ -4,6 +4,7 @@ import type { CrowdSummary } from "../protocol/view-decoder";
 import type { Context } from "./context";
 import type { DisplayedEntity, DisplayedView } from "./displayed-view";
 import { describeSession, getOrCreate, isPresent, type Version } from "./history";
+import { computeMinExpiryTimes } from "./item-rules";
 
 const GRID_MS = 250;
 /** The promised lag of 1 s, the latency goal, and one grid step of uncertainty. */
@@ -25,8 +26,10 @@ export class TierRules {
   private readonly snapshots = new Map<number, Version[]>();
   /** By object, when the first pickup was sent and when it was confirmed. */
   private readonly pickups = new Map<number, { startMs: number; endMs: number }>();
+  private readonly minExpiryTimesMs: Map<number, number>;
 
   constructor(private readonly context: Context) {
+    this.minExpiryTimesMs = computeMinExpiryTimes(context);
     for (const log of context.logs.values()) {
       for (const { action, status, input, resultMs } of log.outcomes.values()) {
         if (action.type === "Pickup" && (status ?? "OK") === "OK")
@@ -245,7 +248,9 @@ export class TierRules {
 
   private createSnapshot(timeMs: number): Version[] {
     return [...this.context.history.entities].flatMap(([id, entity]) =>
-      this.findDepartureMs(id, timeMs) > timeMs ? (entity.findVersionAt(timeMs) ?? []) : [],
+      Math.min(this.findDepartureMs(id, timeMs), this.minExpiryTimesMs.get(id) ?? Infinity) > timeMs
+        ? (entity.findVersionAt(timeMs) ?? [])
+        : [],
     );
   }
 }
