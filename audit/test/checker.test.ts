@@ -388,6 +388,13 @@ for (const [durationMs, holderId, isViolation] of [
     assert.equal(findViolatedRules(record).includes("item-not-conserved"), isViolation);
   });
 
+test("rejects a gap in group chat during a failover", () => {
+  const record = createRecord();
+  record.failNode([1]);
+  recordEdits["needless-chat-gap"](record);
+  assert.ok(findViolatedRules(record).includes("needless-chat-gap"));
+});
+
 const findRestoreRules = (record: EditableRecord) => findViolatedRules(record).filter((rule) => /restore/.test(rule));
 
 for (const [name, lastVersion, absenceStartMs, isViolation] of [

@@ -74,10 +74,14 @@ function checkReceivedChats(
   }
 }
 
+/** The retention outlasts a failover, so a fault explains a gap only together with a reset or a logout. */
 function checkGaps({ faults, findings }: Context, session: SessionHistory): void {
   for (const { timeMs, groupId } of session.groupChatGaps) {
     const startMs = Math.max(session.attachedMs + 1, timeMs - RETENTION_MS);
-    if (isPresent(session, startMs, timeMs) && faults.isFaultFree(startMs, timeMs))
+    const wasInterrupted =
+      session.logoutMs <= timeMs ||
+      session.attachments.some((attachment) => startMs <= attachment.timeMs && attachment.timeMs <= timeMs);
+    if (isPresent(session, startMs, timeMs) && (!wasInterrupted || faults.isFaultFree(startMs, timeMs)))
       findings.reportSafety("P3", "needless-chat-gap", timeMs, `${describeSession(session)} group=${groupId}`);
   }
 }
