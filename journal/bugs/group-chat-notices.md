@@ -9,7 +9,7 @@ A view searched its members' frames, and nothing committed said what it should f
 
 ## Fix
 
-The speaker's region sends each member a notice, and the member's own entry does not pass it before the chat ([views.md](../../docs/views.md#group-chat)). An avatar also keeps its recent changes of roster,
+The speaker's region sends each member a notice, and the member's own entry does not pass it before the chat ([since replaced](../group-streams.md)). An avatar also keeps its recent changes of roster,
 so a resumed view searches former members before a selection shows them. The guessed resets, in the gateway and in both client libraries, are gone, except for an online member whose frames expire unread: without that one, a late or missing notice lost the chat.
 
 | Option | Result |
