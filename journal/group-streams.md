@@ -30,3 +30,31 @@ None of these alternatives was built; they were rejected on paper.
 - A chat's result needs two more commits, and waits while the group's home shard has no leader. So does the login of a member.
 - Group chat and nearby chat of one speaker can overtake each other.
 - A listener that only has `onUpdate` gets a group chat with a repeated version, and sometimes from a speaker without a position.
+
+## Results
+
+- The change removed 2,280 lines from `gateway` and added 821.
+- In the simulator, every chat arrives within 500 ms of a power cut of its home shard's leader (`GroupStreamTest`, three seeds). Idle groups cause no message
+  beyond one lease renewal a second for each gateway and home shard.
+- One of the first 148 seeds lost a chat silently (6027, `OVERLOAD`). A client logged out during an outage, was reset, and got only its final state. That path now reports a gap.
+  Delivering the chat instead would need a session state without a view.
+- The CPU cost of 15,000 chats a second has not been measured apart from whole runs.
+
+## The cost of a party's login
+
+`LoginBenchmark 40 3750 10` logs in the main job's parties on 40 simulated nodes, with all replicas on one thread. JFR sampled it every 5 ms, in three alternating pairs
+on a shared machine. The totals include the idle ticks of the avatars that are already inside.
+
+| | Samples | CPU per login, all replicas |
+| --- | --- | --- |
+| Before | 6,308; 6,539; 6,969 | 0.87 ms |
+| After | 3,569; 3,592; 3,951 | 0.48 ms |
+
+| Cause | Change |
+| --- | --- |
+| One message decoded its group's rows many times | The two tables keep their latest decoded value |
+| Each update copied its bucket value by value | Two array copies |
+| The leader decoded every reserved group after each commit | It reads the index of active groups |
+| A retained membership change counted as a timer. An idle member never lost it, so it took the slow path on each tick and was hashed again | It is checked once in 128 versions |
+
+A home leader then spent about 0.07 ms per login. So 1,100 logins a second, its share of 15,000 at one home shard per eight of 112 nodes, need under a tenth of its thread, and that ratio stays.

@@ -1,4 +1,6 @@
-# Warming a node up
+# Warming a server up
+
+The simulation that the first sections describe now warms up only the bots. Servers use [a private world](#a-private-world-over-real-sockets).
 
 ## Problem
 
@@ -31,3 +33,25 @@ The void run is the host's doing. Without the warm-up, the first splits also had
 ## Cost
 
 A start takes about 4 s longer, and 7 CPU seconds. Sixteen nodes on 16 CPUs accept logins after 10 s instead of 5. A restarted node's replicas are missing for that much longer.
+
+## A private world over real sockets
+
+The simulation ran no socket, TLS or session thread code, and its own types were in the profiles of the code that it did run. So a burst of logins still met cold gateways.
+A server now starts five nodes, their gateways and 80 clients in its own process, on loopback (`WarmUp`). It drains one node, and stops another and a gateway.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Which world | A private one | The cluster itself needs reserved avatars, and a running cluster |
+| Its disks | `MemoryStorage` | Files would be left by a kill, and a gateway has no data directory |
+| When the time starts | At the first login | At the start: with TLS, a cold JVM completed no session in 5 s |
+| Duration | 20 s on a gateway, 4 s on a node | On four free CPUs the compilers are saturated for about 9 s, and nearly idle after 16 s. A node's replicas should not be missing for that long |
+
+Five nodes and three gateways with TLS shared seven CPUs. A warm client process on another logged in 450 avatars in 3 s. The runs alternated, while other jobs loaded the machine, with about 2% steal.
+
+| Warm-up | Login p50, ms | Longest login, ms | Input p99 during the burst, ms | Gateways' JIT in 14 s, s | Longest input after a node's pause, ms |
+| --- | --- | --- | --- | --- | --- |
+| Simulation | 289, 306, 340 | 1,024, 1,071, 980 | 314, 377, 405 | 10.0, 8.5, 8.0 | 226, 237, 230 |
+| Private world | 124, 145, 161 | 446, 507, 512 | 211, 174, 218 | 4.1, 4.8, 6.2 | 217, 224, 243 |
+
+The warm-up runs in real time, so servers that start together on few CPUs get less of it. Here each gateway completed 230 to 410 sessions, against 450 alone, and most nodes completed no logout.
+It covers neither `FileStorage` nor a rules jar, accepted trades or a wiped replica's catch-up.
