@@ -2,12 +2,12 @@
 
 ## Problem
 
-A simulator that passes proves little until it is shown to fail. `experiments/planted-bugs` plants 21 bugs in the product,
+A simulator that passes proves little until it is shown to fail. `experiments/planted-bugs` plants bugs in the product,
 one at a time. A bug counts as caught only if the failing seed passes without it.
 
 ## Results
 
-The simulator catches all 21: `admit-group-in-part` last at commit `8bd5abef`, and the others at `ae09c701`. The rows are from commit `da20640`, except the two `vote-after` bugs, which are from `89670f5`;
+The simulator catches all of the first 21: `admit-group-in-part` last at commit `8bd5abef`, and the others at `ae09c701`. The rows are from commit `da20640`, except the two `vote-after` bugs, which are from `89670f5`;
 seeds differ between commits. The first 16 ran with `WORKLOAD=OVERLOAD`, and the five of the gateway with all workloads.
 
 | Bug | First failing seed | Caught by |
@@ -33,6 +33,17 @@ seeds differ between commits. The first 16 ran with `WORKLOAD=OVERLOAD`, and the
 | `send-group-chat-to-everyone` | 1 | P3: a client receives the chat of another group |
 | `mirror-accepts-older-version` | 3 | P2: an action has no final result at the audit |
 | `omit-stale-marks` | 9 | P4: a superseded version is shown without a mark |
+
+### Cell subscriptions
+
+At `c6ac6117`, with only 8 seeds each. `CellSubscriptionTest` catches all seven. The generated crowds are small and dense, so few entities cross the edge of a gateway's cells, and few are pinned.
+
+| Bug | First failing seed | Caught by |
+| --- | --- | --- |
+| `ignore-frame-gap` | 1 | the gateway's own check: a frame does not follow the latest |
+| `read-uncovered-frame` | 1 | P1: two clients see different owners of one version |
+| `ignore-added-cells` | 4 | P3: a first tier lacks a neighbour |
+| `ignore-move-into-cells`, `keep-uncovered-entity`, `omit-departures-of-new-id`, `trust-uncovered-handoff` | None | `CellSubscriptionTest` only |
 
 ## What the bugs changed
 

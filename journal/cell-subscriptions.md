@@ -1,0 +1,102 @@
+# Cell subscriptions
+
+## Problem
+
+A gateway mirrored every region within 580 m of a viewer, and a region owns leaves all over the world. At full size every gateway therefore mirrored all
+460,000 avatars, its cluster thread saturated at 270,000, and each node sent 60 MB/s ([baseline](full-size/baseline.md)). [Area logins](area-logins.md) alone do not help
+in the surge, because the field's regions also own towns. [streams.md](../docs/streams.md) describes the result.
+
+## Two ways to cut a frame
+
+[`FrameCutBenchmark`](../experiments/cell-subscriptions/README.md) is a field's leader with 4,500 avatars and 120 subscribers. The figures are thread CPU time in four alternating
+rounds of 2,000 ticks, on a host with more runnable threads than CPUs. Steal was 0% for the first column and 10% for the second.
+
+| ms per tick, with the encoding | First version | At c6ac6117 | MB/s at c6ac6117 |
+| --- | --- | --- | --- |
+| A follower: encoding and retention only | 0.15 to 0.24 | 0.19 to 0.29 | 0 |
+| Sections of 41 m, passed by reference | 0.27 to 0.34 | 0.31 to 0.40 | 14.2 |
+| Sections, copied into one message | 0.42 to 0.52 | 0.48 to 0.97 | 14.2 |
+| **A slot mask for each subscriber** | 2.0 to 3.5 | 1.4 to 2.3 | 14.7 (17.6 at first) |
+
+Sections are about four times as fast, but their prototype is a lower bound: it has no states for entities that change their section, no counts and no headers. Masks were built first,
+and were kept although they lost. Their extra 1.3 ms is under 3% of the busiest world thread, and less than writing to 120 sockets. In return:
+
+- Slots, frames and snapshots stay as they were, so a slot is still an entity's history. With sections, each crossing of a section's border changes an entity's index, like a handoff.
+- One distant member costs 4 bytes a tick, and not its section.
+- A keyframe is only a mask that starts empty, so the separate transfer of keyframe parts was deleted.
+
+A follower's 40 to 60 ns per avatar is 0.2 to 0.3 µs over five replicas, a tenth of the 3 µs budget, so followers still encode. Only a leader with subscribers tracks cells.
+
+## Reach
+
+The design asked for each viewer's second-tier radius. That radius is computed from the mirror, so a viewer would need several round trips after a teleport, or when its neighbours leave.
+But only the field and the two largest towns have 1,000 avatars within 100 m (calculated), and the field is mirrored whole anyway. The reach is therefore a constant 112 m.
+
+`MirrorBenchmark` at ce7d3957, one run, with ideal areas and everyone walking; the same loaded host, and no steal:
+
+| Phase | Mean and largest cell set, in avatars | The largest's real mirror | Its regions | Updates; index and planning, ms per tick | MB/s |
+| --- | --- | --- | --- | --- | --- |
+| Before the surge | 7,200; 22,600 | 25,000 | 55 | 2.2; 0.5 | 2.9 |
+| Peak | 66,200; 79,600 | 81,000 | 82 | 5.9; 1.1 | 8.3 |
+| Three quarters have left | 61,200; 80,600 | 89,400 | 109 | 7.1; 1.6 | 9.9 |
+| After the exit | 58,600; 76,100 | 85,200 | 110 | 7.1; 2.8 | 9.5 |
+
+The bound of 100,000 holds with a margin of a tenth. The exit is the worst phase, since a gateway's 90 groups of fans scatter over all towns. An adaptive reach is the reserve for that.
+
+An update costs 73 to 89 ns, so 63,000 rows take 4.6 ms and miss the aim of well under 5. Encoding the views' step and sample is over half of that, and cache misses most of the rest.
+Few rows are in a first tier, so encoding the step only for those would save about a quarter (estimated from the profile). The longest poll was 4 ms at the peak, and 10 to 23 ms in the exit; its cause was not isolated.
+
+## Crowd counts
+
+| Option | Result |
+| --- | --- |
+| All counts once a second | Not built. Regions would count at different moments, so a split would show its avatars twice or not at all, and about 1,500 squares a second exceed their changes |
+| Changed counts in each update, and the mirror's rows in handoff | Lacked 20% in a test where a fifth changes its region in each tick, outside the cells |
+| A source counts a departure for one more tick | Exact only with ticks in phase. It showed 2 of 50 during a slow handoff, and two tests were loosened for it, wrongly. The audit then found 47 of 70 during a cut link |
+| **Each update lists both ends of each handoff** | Both tests pass as they were. It costs about 12 bytes per end and subscriber |
+
+## Each later change
+
+| Change | Gain |
+| --- | --- |
+| An update has only the changes of the mask, and a bit only for each covered slot | 17.6 to 14.7 MB/s. The tables had grown with the region: 1.4 kB in each update |
+| Counts in blocks, a galloping search of the index, no second check of an unchanged cell | 2.6 to 3.7 µs per view and tick before, and 2.7 to 3.2 after, in a sparse town; within the noise |
+| The leader flushes after the first and every eighth update, largest subscribers first | Not measured alone. Before, no update left until the world thread's poll had ended |
+| The index is built in six passes; a heap of due requests and a log of advanced regions replace scans of all regions | Not measured alone |
+
+## What hid an entity
+
+The wrong guess was that only a handoff could end outside the mirror. Views had assumed in several more places that a fresh region implies a current entity.
+
+| Bug | Found by |
+| --- | --- |
+| A late view sent the last steps of a dropped entity from its history, and left it unmarked | `CellSubscriptionTest`'s property test, 1 of 150 seeds |
+| A fetched frame was dated at its receipt, so an old handoff seemed recent | The same, 2 of 150 |
+| A resumed client was ahead of the mirror, in a region that was fresh but did not cover the entity yet | `ViewFaultsTest`, 2 of 200. The fix is one check at the end of each deferred entry |
+| A view in a group looked up only its online members, and so no distant pin | A run with 115,000 avatars, 9 times |
+
+The test in which everybody teleports at once also found a false finding: the checker counted a summary's squares only around the observer's earlier position.
+
+## At full size
+
+One run of `headliner-ramp.json` at 04f36cb1, with 110 nodes and 144 gateways. The figures are the median and the maximum over machines, of means from 240 to 330 s.
+
+| | Baseline | Now |
+| --- | --- | --- |
+| Mirrored avatars | All | 56,000 and 67,000 |
+| A gateway's stream | 29 MB/s | 5.3 and 6.2 MB/s |
+| Its cluster thread | Saturated | 21 and 33% |
+| A node's output, replication included | 60 MB/s | 8 and 32 MB/s |
+| Its world thread | 68% | 38 and 56% |
+| From a commit to the mirror: mean; p99 | 209 ms | 9.1; 27 ms on the median gateway |
+
+Other changes share the credit for the threads. In a field node's profile, the streams were 19% of the world thread's samples: 9 points for encoding on five replicas, 7 for the updates, and 3 for requests.
+
+## Open
+
+- A gateway had 42 subscriptions before the surge, and got 1.9 keyframes a second. The likely cause is that half of the bots' pins name an avatar anywhere in the world. A pin is followed at any distance, and its keyframe
+  has 10 whole frames. A keyframe needs those only for a resume or a login, and a region beyond 580 m of every viewer need not be asked for a pin.
+- The stream's p99 of 27 ms is far over its budget of 8. A field's leader sends 32 MB/s in bursts through one tunnel thread, so the next step is fewer bytes: shorter steps, or second tiers at a lower rate.
+- A handoff that takes over a tick makes each gateway that has the entity in a first tier ask for its identifier. That is at most one request in flight per gateway and region, but it is work that lateness causes.
+- A fetch brings whole frames. At worst a gateway then receives a region's whole stream, as before.
+- An offline pin is looked up five times a second.
