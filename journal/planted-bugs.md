@@ -69,3 +69,11 @@ At `c6ac6117`, with only 8 seeds each. `CellSubscriptionTest` catches all seven.
   recovery election could succeed, which is another bug. The patch now lets them count, as plain Raft does.
 - A regenerated `admit-group-in-part` survived 120 seeds. It made each refused member a straggler, which admits the whole group.
 - `admit-group-in-part` was first "caught" by an unrelated pickup bug of the product. Read the finding, not only the verdict.
+
+## With a tenth of the views audited
+
+From 20,000 avatars on, most bots audit only their own avatar, and no simulated run is that large. So the simulator was built with that threshold at 0, which leaves only a few auditing bots in a seed.
+It caught all 17 bugs that were tried, each within 9 seeds. Ten of them were found by the checker's rules, among them `omit-stale-marks`, `ignore-added-cells`, `ignore-move-into-cells` and `keep-uncovered-entity`.
+The other 10 were not run this way.
+
+`send-group-chat-outside-audience` replaces `send-group-chat-to-everyone`, since group chat has left the views. It ends the run with an exception instead of a finding, probably because `GroupChatAudit` cannot store an input number of 0.
