@@ -57,4 +57,4 @@ on a shared machine. The totals include the idle ticks of the avatars that are a
 | The leader decoded every reserved group after each commit | It reads the index of active groups |
 | A retained membership change counted as a timer. An idle member never lost it, so it took the slow path on each tick and was hashed again | It is checked once in 128 versions |
 
-A home leader then spent about 0.07 ms per login. So 1,100 logins a second, its share of 15,000 at one home shard per eight of 112 nodes, need under a tenth of its thread, and that ratio stays.
+A home leader then spent about 0.08 ms per login. So 1,100 logins a second, its share of 15,000 at one home shard per eight of 112 nodes, need under a tenth of its thread, and that ratio stays.

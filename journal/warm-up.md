@@ -46,7 +46,7 @@ A server now starts five nodes, their gateways and 80 clients in its own process
 | When the time starts | At the first login | At the start: with TLS, a cold JVM completed no session in 5 s |
 | Duration | 20 s on a gateway, 4 s on a node | On four free CPUs the compilers are saturated for about 9 s, and nearly idle after 16 s. A node's replicas should not be missing for that long |
 
-Five nodes and three gateways with TLS shared seven CPUs. A warm client process on another logged in 450 avatars in 3 s. The runs alternated, while other jobs loaded the machine, with about 2% steal.
+Five nodes and three gateways with TLS shared seven CPUs. A warm client process on another logged in 450 avatars in 3 s. The runs alternated, while other jobs loaded the machine, with 1.5 to 3% steal.
 
 | Warm-up | Login p50, ms | Longest login, ms | Input p99 during the burst, ms | Gateways' JIT in 14 s, s | Longest input after a node's pause, ms |
 | --- | --- | --- | --- | --- | --- |
