@@ -55,3 +55,5 @@ Five nodes and three gateways with TLS shared seven CPUs. A warm client process 
 
 The warm-up runs in real time, so servers that start together on few CPUs get less of it. Here each gateway completed 230 to 410 sessions, against 450 alone, and most nodes completed no logout.
 It covers neither `FileStorage` nor a rules jar, accepted trades or a wiped replica's catch-up.
+
+On a machine with a load average of about 100, `cluster up` on four CPUs took 24 s instead of 22 s (two pairs), and on eight 20 s instead of 22 s (one pair). It has not been timed on an idle machine.
