@@ -1,0 +1,52 @@
+# Zones
+
+## Problem
+
+A cloud region has three availability zones, and a shard needs five failure domains. With finer labels, placement ignored zones, and the loss of one would stop 21% of the shards
+(calculated: three or more of five replicas in one of three zones). A cluster restarted in the domains a, a, b, b, c reported itself healthy, and one lost node then stopped it.
+
+## Placement
+
+Zones only limit placement: two replicas each. The commit rule is unchanged, since three of five such replicas span two zones. A zone comes from gossip, not from each
+Raft batch as the failure domain does, since a stale one can cost a move but no acknowledged entry.
+
+| When does the limit apply? | Verdict (by reasoning) |
+| --- | --- |
+| Always | A cluster in two zones would keep four replicas |
+| While three zones are up | The loss of a zone would put three replicas into another, and its return would move them all back |
+| Once every node has a zone | One node without a zone would turn it off |
+| Whenever the known nodes, running or not, could meet it | Chosen |
+
+A replacement has six voters, which need four, so three in one zone are too many. With 2, 2 and 1 replicas, the new one must come from the zone with one, and a preferred leader in a full zone
+takes two replacements. If that zone has no spare node, the limit would block a repair for ever. Removing the old voter first is no better: four voters need three. The replacement then stays in
+its zone, and the shard depends on that zone for two commits.
+
+The ring spaces zones evenly, as it does failure domains. Otherwise, with identifiers given zone by zone, every shard of one zone would pick the first nodes of the next.
+
+## The pace of repairs
+
+All leaders give up a lost zone's replicas after the same 20 s. Simulated with 60 idle nodes, of which 20 were lost, on three seeds:
+
+| | Repairs | Most in 100 ms | Last one started |
+| --- | --- | --- | --- |
+| At once | 44 | 22, 21, 20 | 20.2 s after the loss |
+| Random intervals with a mean of 1 s per node | 44 | 5, 4, 5 | 26.0, 23.8, 24.1 s |
+
+The simulator charges no CPU, so this shows the burst and not its cost to the ticks. On nine real nodes, seven repairs started within 1.9 s.
+
+## What failed
+
+- **A cut-off zone kept its clients.** A gateway called itself connected when three failure domains answered, and its own zone has that many. A third of the clients waited 28 s, the whole partition.
+  Killing the zone passed, and so did the partition while the checker still excused any three failures. Gateways now count at most two nodes of a zone.
+- Clients needed no change: the gateway offers only standbys in other zones. A client that has moved can keep two standbys in its new zone, and then dials after that zone's loss.
+
+## Health
+
+`/health/cluster` pauses rollouts, so it cannot fail whenever a node is down. It fails for a layout that is unsafe with every node up. `/health/redundancy` adds stopped and lagging replicas and
+the headroom. Leaders advertise a replica as lagging only after 2 s, so load causes no gossip.
+
+## Results
+
+RESULTS
+
+After a zone returns, it holds one replica of each shard and the others two, so they follow a fifth more shards than before. Nothing rebalances that.
