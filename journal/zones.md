@@ -47,6 +47,18 @@ the headroom. Leaders advertise a replica as lagging only after 2 s, so load cau
 
 ## Results
 
-RESULTS
+`zone-loss.json` with three zones:
+
+| Run | Verdict | Recovery p99 | Worst-window p99 |
+| --- | --- | --- | --- |
+| Simulated, scale 0.01, 9 nodes and 3 gateways, killed | Pass | 206 ms | 55 ms |
+| The same, cut off | Pass | 255 ms | 55 ms |
+| Real, scale 0.005, 9 nodes on 6 shared CPUs, 2% steal | No violation, but it missed the latency goal | 576 ms | 137 ms, at 143 s, before the fault |
+| Real, scale 0.005, 6 nodes on 3 shared CPUs, 3% steal | Likewise. Its zone had two servers, so the limits for two failures applied | 266 ms | 126 ms, 3 s after the fault, while the bots' thread stalled |
+| Real, scale 0.02, 9 nodes and 3 gateways on 6 shared CPUs | Void: the bots fell 7 s behind, before the fault | 1,504 ms | |
+
+Builds and tests ran on the same CPUs, so no real run has passed yet. With three zones, 111 seeds of the campaign passed. In 30 timed ones, each of which ends with a zone's loss, the recovery p99 was 205 to 492 ms.
+
+Bytes across zones per avatar and second were 1,230 with 1,405 avatars, and 1,500 and 2,040 with 355 on 6 and 9 nodes, where the fixed traffic of a node weighs more.
 
 After a zone returns, it holds one replica of each shard and the others two, so they follow a fifth more shards than before. Nothing rebalances that.
