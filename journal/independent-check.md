@@ -385,3 +385,35 @@ Each run had `--nodes 5 --gateways 3 --avatars 100`, on five CPUs of a shared ma
 | 7306 | 8a901bd | `kill+kill:gateway,cutLink,partitionOneWay,slowCpu:gateway,rollback` | | pass |
 
 The two latency misses were not diagnosed.
+
+## After the redesign, at ed311eb6 and c6ac6117
+
+A model that wrote none of the redesign reviewed the changed tests, and recorded clients under faults. No record shows a loss or a wrong answer; the last one below is incomplete.
+Two or three clusters shared four CPUs at a machine load of 57 to 140, so **no deadline was judged**. Every run with a checker used TLS.
+
+| Run | Faults | Evidence | Safety |
+| --- | --- | --- | --- |
+| The audit, seed 3801: 6 nodes, embedded gateways, custom rules | `kill+pause,partition+wipe,all,partitionOneWay+kill,cutLink` | 23 million updates, 1,212 items, 26,243 chat deliveries | No violation |
+| A copy of the audit, seed 3802: 6 nodes and 3 gateways in 3 zones; more group chat, joins, logouts and expiries; objects that expire after 3 s | Pairs aimed at home leaders, a wiped zone, and a zone's servers isolated | 215,040 chat deliveries; 1,897 of 2,696 drops returned, and 1,118 items at their exact holders; 12 chat gaps, each after an absence | No violation |
+| A third recorder on the Java client: 5 nodes, UDP, a file system that loses unsynced writes | Two power cuts of all nodes, one with two wiped disks; one of two nodes | 2,193 items, 517 grants, home splits | No violation |
+| 0.3.0 with 90 avatars, killed with 123 unanswered actions | The new build opened it, was killed, and opened it again; half the old sessions expired | 720 items, results, groups and new chat | No violation |
+| The third recorder at c6ac6117: 6 nodes, 3 gateways, UDP | Eight faults, with packet loss, a cut link and a drain | 5,149 required chats, 3,118 items | **509 items unread**; no other violation |
+
+In the last run the recorder lagged by up to 8 s, and closed before 173 of 281 final logins of offline grantees were answered. Those 173 hold exactly the 509 items that its checker reports as missing;
+the other 108 had all their 642. The harness deletes the disks, so only a repetition can settle it. The cluster was also twice not healed within 60 s in that run.
+
+Fifteen reproductions of earlier bugs in storage, power cuts, backups and group chat pass. A sixteenth gets both of its chats, but nearby chat overtakes group chat, which P3 now allows.
+
+| Loosened test or rule | Outcome |
+| --- | --- |
+| `ViewTiersTest` accepted a crowd summary of 2 for 50 avatars during a slow handoff, and lost its tick phases and 60 ms of delay | A regression, which both audit runs showed too (43 and 47 of 70). The system was fixed and both tests were restored; no audit ran afterwards |
+| `LogoutCatchUpTest` lost three of four privacy cases | Restored. They no longer require a member that joins or logs in during the catch-up before a logout to be shown |
+| The audit excused a chat gap after any fault, and a gap excuses the missing chats | A fault now explains a gap only with a reset or a logout |
+| The audit did not judge an item whose drop was 595 s old, or any missed pickup after 595 s, and required expired objects in views | Each object has its own expiry |
+| Two tests of the checker's exemptions show a violation with a stall of 3 s instead of 600 ms | Reported |
+| Both checkers still accept `EXPIRED` after an absence of 60 s | Open. The four such ends in the audit's runs followed a logout or a later login |
+
+Traces explain the audit's other view findings by the audit itself: it counts an expired avatar as online, and dates a join or leave by the member's version, which an observer's roster can precede by 70 ms.
+Its inputs that waited up to 7 s after an absence of 59.6 s advanced at the speed limit.
+
+Not checked: deadlines, overload, area logins and pools, roles, access areas, commands, token keys, browsers, views of over 110 avatars (so few cells and hardly a second tier), UDP with zones, and the simulator's campaign.
