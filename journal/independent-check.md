@@ -389,7 +389,7 @@ The two latency misses were not diagnosed.
 ## After the redesign, at ed311eb6 and c6ac6117
 
 A model that wrote none of the redesign reviewed the changed tests, and recorded clients under faults. No record shows a loss or a wrong answer; the last one below is incomplete.
-Two or three clusters shared four CPUs at a machine load of 57 to 140, so **no deadline was judged**. Every run with a checker used TLS.
+Two or three clusters shared four CPUs at a machine load of 57 to 140, so **no deadline was judged**. All runs in the table but the upgrade used TLS.
 
 | Run | Faults | Evidence | Safety |
 | --- | --- | --- | --- |
@@ -406,12 +406,12 @@ Fifteen reproductions of earlier bugs in storage, power cuts, backups and group 
 
 | Loosened test or rule | Outcome |
 | --- | --- |
-| `ViewTiersTest` accepted a crowd summary of 2 for 50 avatars during a slow handoff, and lost its tick phases and 60 ms of delay | A regression, which both audit runs showed too (43 and 47 of 70). The system was fixed and both tests were restored; no audit ran afterwards |
+| `ViewTiersTest` accepted a crowd summary of 2 for 50 avatars during a slow handoff, and lost its tick phases and 60 ms of delay | A regression, and probably the cause of undercounts in both audit runs (43 and 47 of 70). The system was fixed and both tests were restored; no audit ran afterwards |
 | `LogoutCatchUpTest` lost three of four privacy cases | Restored. They no longer require a member that joins or logs in during the catch-up before a logout to be shown |
 | The audit excused a chat gap after any fault, and a gap excuses the missing chats | A fault now explains a gap only with a reset or a logout |
 | The audit did not judge an item whose drop was 595 s old, or any missed pickup after 595 s, and required expired objects in views | Each object has its own expiry |
-| Two tests of the checker's exemptions show a violation with a stall of 3 s instead of 600 ms | Reported |
-| Both checkers still accept `EXPIRED` after an absence of 60 s | Open. The four such ends in the audit's runs followed a logout or a later login |
+| Two tests of the checker's exemptions show a violation with a stall of 3 s instead of 600 ms | Restored |
+| Both checkers accepted `EXPIRED` after an absence of 60 s | Fixed in `throng check`, open in the audit. The four such ends in the audit's runs followed a logout or a later login |
 
 Traces explain the audit's other view findings by the audit itself: it counts an expired avatar as online, and dates a join or leave by the member's version, which an observer's roster can precede by 70 ms.
 Its inputs that waited up to 7 s after an absence of 59.6 s advanced at the speed limit.
