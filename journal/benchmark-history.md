@@ -317,3 +317,153 @@ These figures are extrapolated from the runs above. No cluster of this size has 
 - At 2cfeaee, seeds 34814, 35514, 36409 and 37014 of 816 missed P5 with two slow servers, at 513 to 563 ms.
 - At 3dac82e, 7,200 avatars on ten cores failed three runs with a p99 of 3 s or more. Each of the five gateways had one session thread, which was saturated.
 - The campaign passed 8,320 seeds with 101.4 million handoffs at 241d2bd, before this design, and 1,024 seeds at 3dac82e.
+
+# The figures of release 0.3.0
+
+| What | Target | Reached |
+| --- | --- | --- |
+| The surge of 70,005 avatars, 60,000 on the field | Pass at 100 ms | **No pass** in three runs: each answered logins of its first 4 s late |
+| Largest passing surge | The same, and 460,000 in all | 10,505 avatars, in one run on one machine. 460,000 have never run |
+| Dense avatars per server core | 2,400 | 540 on one machine, and 153 per provisioned core at full size |
+| Mirror and views, per session and tick | 6 µs | 5.4 to 10.0 µs |
+| Bots, per bot and tick with TLS | 40 µs | 44 µs over UDP and 53 µs over a WebSocket, on a busy machine ([method](bot-cost.md#sockets-timers-and-the-second-tier)) |
+
+## The surge at full size
+
+`scenarios/field.json` at scale 1 and commit e359c29, with TLS and UDP, run by [benchmarks/machines](../benchmarks/machines/README.md). The reports are in [benchmarks/reports](../benchmarks/reports).
+
+| Subject | Setup |
+| --- | --- |
+| Nodes | One per machine of 4 cores, one of them offline. Capacity 2,600 for the first seed and 2,500 for the others; `-Xms640m -XX:SoftMaxHeapSize=448m` |
+| Gateways | One per machine of 8 cores, on four of them. Its bots have the other four and log in there, so their network legs are zero and each group starts at one gateway |
+| Machines | Virtual, on shared hosts, joined by a software tunnel; their speeds differ by a factor of two. They were **selected**: the slowest 6 of 106 were left out for the first seed, and 44 and 46 of 144 for the others |
+| Kernel | Guest halt polling (`haltpoll.guest_halt_poll_ns=50000000`, `guest_halt_poll_grow_start=5000000`), transparent huge pages, and 4 MB socket buffer limits |
+
+| Seed | Nodes, gateways | Verdict | Worst-window p99 | p99 | p50 | Longest input delay | Repartition moves | Highest steal | Probe's p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9204 | 40, 60 | Fail: latency, and 22 late logins (P6) | 101 ms | 91 ms | 50 ms | 374 ms | 49,901 | 5% | 101 ms |
+| 9206 | 42, 58 | Fail: 139 late logins, and one reset (P3) | 97 ms | 90 ms | 49 ms | 375 ms | 47,336 | 9% | 97 to 105 ms |
+| 9207 | 41, 57 | Fail: 67 late logins | 96 ms | 87 ms | 48 ms | 337 ms | 49,248 | 6% | 69 to 84 ms |
+
+Every run admitted everyone, and spread the field over all nodes with at most 3.2% on one. None had a violation after its first 24 s. All late logins fell in the first 4 s, when one machine's
+bots were themselves 0.9 to 1.6 s late. The reset was a client's reconnect before its first frame. Both causes have since been addressed, but no full-size run has confirmed that.
+The probe exchanges the same messages and does no other work; its figures are those of five 10 s windows. The last run's stages:
+
+| ms | Input | Transit | Tick wait | Commit | Stream | Build | Send | Bot's read |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Mean | 14.4 | 2.3 | 13.8 | 5.8 | 5.6 | 4.1 | 0.0 | 0.3 |
+| p99 | 35.5 | 10.8 | 46.1 | 14.3 | 18.0 | 20.8 | 0.3 | 8.9 |
+
+With bots on machines of their own, only 2,805 avatars have been run: a pass at 96 ms. [journal/stationary-gateway.md](stationary-gateway.md) lists every attempt.
+
+## The surge on one machine
+
+```sh
+./throng run benchmarks/short-field.json --nodes 16 --scale 0.1 --node-capacity 1000 --seed 8201
+```
+
+It has 7,005 avatars, embedded gateways, UDP and no TLS. The two commits ran alternately on an otherwise idle machine, with at most 0.2% steal.
+8bd5abef used 4 to 10% more server CPU in each pair, and its logins took about 50 ms longer at the p99.
+
+| | Baseline, 9569719 | 8bd5abef |
+| --- | --- | --- |
+| Verdicts | pass, **fail** (the latency goal), pass | pass, pass, pass |
+| Worst-window p99, ms | 77, 114, 74 | 76, 76, 77 |
+| Longest input delay, ms | 143, 283, 111 | 157, 121, 127 |
+| Logins' p99, ms | 179, 154, 177 | 244, 227, 214 |
+| Teleports' p99 with their view, ms | 611, 403, 365 | 723, 348, 808 |
+| Servers' CPU time, s | 1,224; 1,224; 1,173 | 1,270; 1,280; 1,292 |
+
+That setup leaves little CPU free during the logins, and **this release fails it where 0.2.0 passes**:
+
+| Runs, alternately | 9569719 | Later commit |
+| --- | --- | --- |
+| The first 42 s of `scenarios/field.json` on another idle machine, against fbbf525f | Three passes | Two failures, with stalls of 7 and over 20 s ([journal](bugs/split-starts-stall.md#the-third-attempt)). Both full-length runs failed too |
+| The command above on a busy host, against 0539f6b9: verdicts | fail, void, fail | fail, void, fail |
+| Their worst-window p99, ms | 103; 1,406; 144 | 5,902; 6,193; 337 |
+| Their servers' CPU time, s | 1,196; 1,397; 1,168 | 1,684; 1,521; 1,250 |
+| Their CPUs' wait for the host, s | 40; 467; 228 | 1,471; 383; 98 |
+
+A node of that setup had up to 566 MiB resident after the logins, against a target of 512 MB.
+
+With 8 nodes and 3 dedicated gateways, the full-length `scenarios/field.json` passed its one run at scale 0.15 and commit 103cca31. Its p99 was 79 ms, and 96 ms in the worst window, with under 1% steal.
+[journal/time-by-phase.md](time-by-phase.md) has the command, and where the time went in each phase. No whole surge has passed at scale 0.2: five runs on earlier commits saturated the machine, and were void.
+
+## A flash mob
+
+`scenarios/flash-mob.json --nodes 16 --scale 0.25 --node-capacity 1000`, with seeds 7401 to 7403, run alternately as above. The CPUs waited at most 27 s a run for their host.
+
+| | Baseline, b293177 | cd0bed5, with `--gateways 4` |
+| --- | --- | --- |
+| Verdicts | void, void, void | pass, pass, pass |
+| Worst-window p99, ms | 835; 1,104; 755 | 76; 83; 83 |
+| Servers' CPU time, s | 1,350; 1,394; 1,318 | 1,221; 1,250; 1,198 |
+
+## Avatars per core
+
+```sh
+./throng run benchmarks/short-steady-field.json --nodes 5 --gateways 5 --tls --transport udp --scale 0.09 \
+  --node-capacity 8000 --server-cpus 0-9 --bot-cpus 10-31 --seed 7631
+```
+
+Seeds 7631 to 7633 ran alternately with the baseline, which has `--nodes 10 --node-capacity 1200` and WebSockets. In a starred run the CPUs waited over 300 s for their host,
+and in the others at most 31 s.
+
+| Scale | Per core | Commit | Verdicts | Worst-window p99, ms | Servers' CPU time, s |
+| --- | --- | --- | --- | --- | --- |
+| 0.09 | 540 | b293177 | fail\*, pass, fail | 238, 91, 420 | 769, 720, 754 |
+| 0.09 | 540 | 167495f | pass, pass, pass | 74, 79, 77 | 453, 451, 452 |
+| 0.12 | 720 | b293177 | fail\*, fail, fail | 2,990; 283; 261 | 820, 847, 869 |
+| 0.12 | 720 | 49b3240 | fail, pass, fail | 82, 77, 76 | 616, 521, 533 |
+
+With seed 22002 at scale 0.12, these ran alternately with at most 0.3% steal. Each stall began in second 23, and ended by second 30 without a reset.
+
+| Commit | Verdicts | Longest input delay, ms | Late logins | Worst-window p99, ms | Servers' CPU time, s |
+| --- | --- | --- | --- | --- | --- |
+| 9569719 | pass, pass, fail | 188; 143; 1,011 | 0, 0, 17 | 76, 77, 76 | 526, 517, 538 |
+| 33cd2941 | **fail, fail, fail** | 3,308; 4,783; 2,044 | 179, 441, 149 | 78, 80, 77 | 573, 579, 563 |
+
+In three later pairs of runs, 65ebf2d5 stalled twice for about 10 s, with under 0.1% steal. 9569719 stalled twice too, for 5 s with 0.4% steal and for over 30 s with 5%.
+
+At 720 the servers use five to six cores once all have logged in. The two failures of 49b3240 had a stall of about 3 s after 25 s of logins, with late logins (P6) and, in one, resets (P3).
+The first split starts such a stall, and JIT compilation and TLS handshakes then take the free CPU ([journal](bugs/split-starts-stall.md)). Other systems were not run beside these commits.
+
+## Other crowds and faults
+
+These ran on one machine, with dedicated gateways.
+
+| Scenario | Scale | Nodes, gateways | Commit | Result |
+| --- | --- | --- | --- | --- |
+| `drift.json`, seed 7702 | 0.1 | 20, 4 | 167495f | One run, with 2% steal: pass at 80 ms |
+| `market-faults.json`, seed 7701 | 0.1 | 12, 6 | 167495f | One run, with 2% steal: pass at 83 ms, with a recovery p99 of 400 ms |
+| `benchmarks/short-gateway-faults.json` | 0.115 | 10, 6 | Shortly before 49b3240 | **No pass** in three runs. The loss of two gateways has a recovery p99 of 621 and 622 ms, and 1,679 ms with steal; the bots are the slowest stage ([journal](gateway-loss.md)) |
+
+`field-faults.json` includes that loss, and has not passed either. [simulator.md](../docs/simulator.md#campaign) has the campaign.
+
+The [audit](../audit) found no safety violation in six runs with 5 nodes, 3 gateways and 100 avatars, all on five CPUs of a shared machine. Three passed, among them both at 8a901bd.
+Three earlier ones **failed** deadlines: one had inputs up to 2.7 s late after a stop of all servers, and two had a p99 of 113 and 128 ms around a restart
+([journal/independent-check.md](independent-check.md#review-of-the-audits-view-rules)).
+
+The other scenarios, the soak and the comparison with other systems have figures only for the first gateway design
+([journal/benchmark-history.md](benchmark-history.md#the-figures-of-the-first-gateway-design)).
+
+## Mirror and views
+
+`ViewBenchmark` ([views.md](../docs/views.md)) with 60,000 mirrored avatars and 2,400 views on one thread, at 167495f on an otherwise idle machine.
+These are the median and range of five windows of one run each; its steal was not recorded.
+
+| | Dancing | Walking | Target |
+| --- | --- | --- | --- |
+| Mirror, per entity update | 51 ns (42 to 62) | 74 ns (50 to 81) | 25 ns |
+| Mirror and views, per session and tick | 6.6 µs (5.4 to 8.2) | 9.3 µs (6.5 to 10.0) | 6 µs |
+
+A region's stream takes 4.75 bytes per entity update. With sockets and TLS, on a busy machine, a session thread takes about 31 µs per session and tick over a WebSocket, and
+22 to 26 µs over UDP ([method](gateway-cpu.md)).
+
+## Sizing
+
+These figures come from the full-size runs.
+
+- A 60,000 field spreads over 40 nodes of capacity 2,600. Give such a node three cores.
+- A gateway of four cores served about 1,200 dense sessions, with its busiest thread at most 60% busy and 1.9 GiB resident.
+- A client received 80 kbit/s on average over a run.

@@ -23,7 +23,7 @@ Nodes had 3 CPUs, and each gateway shared a machine of 8 with its bots. All bots
 The build had cell subscriptions, group streams, I/O threads and the batched datagram path.
 
 **It was void**, because the host took up to four of one machine's eight CPUs for 40 s, and its bots fell 9 s behind. The p50 was 57 ms and the p99 136 ms. Nothing collapsed: that machine recovered
-within 5 s each time, no other was affected, and the sampled counters show no election. P1 and P2 held. Nine pinned avatars entered their first tier late, on healthy machines.
+within 5 s each time, and the others' p99 did not change. There were two elections. P1 and P2 held. Nine pinned avatars entered their first tier late, on healthy machines.
 
 | | Logins, 0 to 140 s | Surge, 140 to 330 s |
 | --- | --- | --- |
@@ -38,6 +38,71 @@ within 5 s each time, no other was affected, and the sampled counters show no el
 | Mean | 23.1 | 1.8 | 11.4 | 8.3 | 4.0 | 6.7 |
 | p99 | 50.7 | 11.6 | 26.0 | 18.3 | 15.4 | 27.0 |
 
-- The largest mirror held 22,300 avatars at the end of the surge, and the median world thread was 31% busy with 4,200.
+- The largest mirror held 22,300 avatars on average over the last 90 s, and the median world thread was 31% busy with 4,200.
 - **The last machines were last because of steal, which the speed test did not predict.** The two worst had 0.9 and 1.3 CPUs stolen on average, and speeds of 0.93 and 1.00 times the median.
 - Half of the nodes had their fourth CPU offline. Their median steal was 1.5% of a CPU, against 15% for those that polled on all four. Their commits' p99 was the same, 14 ms.
+
+## Full size, at 04f36cb1
+
+`headliner-ramp.json`, seed 32004: 110 nodes of 3 CPUs and capacity 8,000, and 144 machines with a gateway on four CPUs and about 3,200 bots on the others. TLS, UDP, default JVM options.
+The bots were divided by spawn position and weighted by their machine's speed, each machine was a pool, and a tenth of the groups audited their views. No machine was selected, and no fault was injected.
+Three servers were profiled for 30 to 40 s. The topology probe was not run. [full-seed-32004-machines.txt](full-seed-32004-machines.txt) has every sampled figure.
+
+**It was void**: the bots of several machines fell up to 27 s behind. All 460,005 avatars were admitted, P1 and P2 held, and 3.7 million items were conserved. Every finding is a missed deadline, apart from
+349 resets in the 15 s in which one machine's bots were over 10 s behind.
+
+| | Baseline | This run | Limit |
+| --- | --- | --- | --- |
+| Input to visible: p50; p99; worst window | 350; 14,885; 42,000 ms | 58; 337; 4,915 ms | 30; 54 ms: the wait for a 50 ms tick, two round trips and one fsync |
+| Server CPU in the surge, per avatar-tick | 60 µs | 33 µs: nodes 7.4, gateways 25.6 | 7.5 µs: the clients' sockets alone |
+| Login and teleport, p99 | 18 and 75 s | 998 and 681 ms | About 100 ms: two ticks |
+| Largest mirror | 459,000 | 79,839 | |
+| Median world thread in the surge | 68% | 35 to 38% | |
+| Elections won; repartition moves | 717; 1,549,417 | 77, with 42 transfers started; 492,558 | |
+| Resumes | 236,000 | 19,000, of which 17,000 are the scenario's | |
+| The field: nodes; largest share | 7.6% on one | 88; 4.3% | |
+| The check | 11 minutes, 5.5 GB of histories | 134 s, 1.5 GB | |
+
+| | Logins, 0 to 140 s | Surge, 140 to 330 s |
+| --- | --- | --- |
+| Limit: the schedule's last request | 120 s | 320 s |
+| Half, 90% and all of the machines finished | 121; 121; 121 s (bots online) | 265; 320; 325 s (nodes' loads settled) |
+| A node's 3 CPUs: computing; kernel; JIT and GC; disk | 0.30; 0.05; 0.07; 0.02 | 0.47; 0.08; 0.03; 0.02 |
+| Its tunnel; idle; stolen | 0.35; 2.14; 0.03 | 0.57; 1.74; 0.05 |
+| A gateway machine's CPUs: computing; kernel; JIT and GC | 0.54; 0.38; 0.06 | 0.94; 0.67; 0.03 |
+| Its bots; tunnel; idle; stolen | 1.16; 0.37; 5.34; 0.16 | 1.65; 0.56; 4.04; 0.25 |
+| A gateway's threads waiting for a CPU | 0.22 | 0.52 |
+| The bots' p99: best, median, 90th-percentile and worst machine | 78; 98; 179; 2,211 ms | 90; 132; 573; 25,695 ms |
+
+| ms | Bots' lag | Input | Transit | Tick wait | Commit | Stream | Build | Bots' read |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Mean | 21.0 | 19.4 | 3.4 | 11.4 | 9.9 | 8.9 | 6.0 | 8.1 |
+| p99 | 39.9 | 47.6 | 30.2 | 37.7 | 31.1 | 40.4 | 25.9 | 138.3 |
+
+**Machines mostly waited, in bursts.** They were over half idle, but all work of a tick falls into the same 20 ms.
+
+**The last were slower machines, and on them the bots first.** From 240 s on, the 15 machines with over half a CPU stolen had a median p99 of 1,005 ms, and the 51 with under a tenth 134 ms. The worst machine's bots were
+26 s late while its gateway's stream and build stages had a p99 of 270 ms each. The speed test does not predict steal.
+
+**The median machine misses the goal too, and the cause is the number of messages.**
+
+| Median server | A quarter of the size, end of the surge | Full size, before the surge | Full size, end of the surge |
+| --- | --- | --- | --- |
+| Regions that a gateway subscribes to | 15 | 42 | 93 |
+| A gateway's tunnel, packets a second each way | 1,800 | 3,000 | 4,600 |
+| A node's | 1,450 | 2,600 | 5,600 |
+| Transit; commit; stream, p99 in ms | 9; 14; 12 | 9; 16; 14 | 24; 21; 27 |
+
+- The field took 88 nodes, because each split levels onto nodes that already carry towns. Every one of them exchanges a frame and a batch with every gateway in each tick. The contract needs only 36.
+- Why a gateway has 42 subscriptions before the surge, against 5 at a quarter of the size, is not known. A gateway also sent 500 separate link acknowledgements and probes a second.
+- The median node judged its capacity to be 6,700 of 8,000, which causes part of the repartition moves. In virtual time at a tenth of the size, without lateness, the logins alone moved 48% of the avatars.
+
+| Gateway machines, 36 of each | Median p99 at 120 to 160 s; at 240 to 330 s | Machines over 200 ms | Median build p99 | Median steal |
+| --- | --- | --- | --- | --- |
+| 8 CPUs, 3 session threads (the default) | 94; 135 ms | 0; 7 | 21; 27 ms | 0.26; 0.37 CPUs |
+| 8 CPUs, 4 session threads | 102; 142 ms | 1; 9 | 20; 25 ms | 0.27; 0.37 |
+| 7 CPUs, 3 session threads | 102; 163 ms | 5; 12 | 21; 26 ms | 0.01; 0.04 |
+| 7 CPUs, 4 session threads | 99; 147 ms | 4; 12 | 16; 21 ms | 0.02; 0.02 |
+
+Taking a CPU offline was a wrong guess for these machines: it removes the steal, but bots on three CPUs fall behind. A fourth session thread shortens the burst by up to 5 ms, and changes no p99 measurably.
+The run cost 324 core-hours with its start, and the quarter 64.
