@@ -7,6 +7,7 @@ Every attempt since the [baseline](baseline.md), with the question that it was t
 | Does the coordinator work between machines, and how many sessions can a machine of 8 CPUs carry within 90 ms? | 5 nodes, 3 gateways |
 | With cell subscriptions and I/O threads, what is the bottleneck at a quarter of the size? | 28 nodes, 30 gateways |
 | What limits the redesign at full size? Do gateway machines gain from a CPU offline, or from a fourth session thread? | 110 nodes, 144 gateways |
+| What fails when `headliner.json` logs in 104 sessions a second on each cold gateway? | 28 nodes, 36 gateways |
 
 ## Rehearsals with three gateways
 
