@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.throng</groupId>
   <artifactId>throng</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Throng</name>
   <description>A cluster of region servers for one shared 3D world</description>

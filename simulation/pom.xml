@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.throng</groupId>
     <artifactId>throng</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>throng-simulation</artifactId>
   <description>Seeded whole-cluster simulator</description>

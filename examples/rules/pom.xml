@@ -8,7 +8,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <throng.version>0.3.0</throng.version>
+    <throng.version>0.4.0</throng.version>
     <!-- The directory that holds throng-rules-VERSION.jar. For a copy elsewhere, pass -Dthrong.lib=RELEASE/lib. -->
     <throng.lib>${project.basedir}/../../rules/target</throng.lib>
   </properties>
