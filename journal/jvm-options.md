@@ -157,3 +157,9 @@ ZGC stays, since G1's longest pauses would overrun a tick.
 | No warm-up | 8 instead of 17 CPU seconds to start, but only 4 fewer after 80 s of load | The [warm-up](warm-up.md) stays, so a node still runs the simulator |
 
 Half of a start's CPU time is compilation. About 40% of C2's time goes to code that a node without a gateway never runs again: views, bots, the class file API and key derivation.
+
+## Sizing at the start
+
+The run with 460,000 avatars needed heaps of 1.5 GiB on nodes and 4 GiB on gateways, set by hand. A capacity can come from an option, a variable or a file, so a launcher script cannot compute them.
+The server instead sets the soft maximum itself, and allocates and drops arrays until the heap has its size. The two formulas were fitted to those values, and not tuned.
+With default options, nodes of capacity 8,000 were 1.6 GiB resident under 4,200 avatars, and their collectors took 1% of a CPU. The added start time was not measured.
