@@ -23,9 +23,9 @@ def plot_report(report_path: Path, output_path: Path) -> None:
             axes.plot([row["second"] for row in series], [row.get(key) or None for row in series], label=label)
         axes.set(ylabel=axis_label, ylim=(0, None))
         axes.grid(alpha=0.3)
-        axes.legend(loc="upper right")
+        axes.legend(loc="upper left")
     panel_axes[-1].axhline(100, color="gray", linestyle="--")
-    panel_axes[-1].set(xlabel="Seconds", ylim=(0, 200))
+    panel_axes[-1].set(xlabel="Seconds", ylim=(20, 10_000), yscale="log")
     figure.savefig(output_path, dpi=100)
 
 

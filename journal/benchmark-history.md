@@ -202,7 +202,7 @@ factor of two. One run each; the reports are in [benchmarks/reports](../benchmar
 | 0.167 | 11,695; 9,880 | 50, 420 | 52 | fail: 12 missed deadlines, no safety violation | 120 ms | 481 ms |
 | 0.167 | 11,695; 9,965 | 64, 360 | 72 | fail: 1,195 missed deadlines; no safety violation | 142 ms | 913 ms |
 
-![Avatars, regions and latency over time in the run with 3,505 avatars](../docs/images/surge.png)
+![Avatars, regions and latency over time in the run with 3,505 avatars](surge-3505.png)
 
 `benchmarks/plot_surge.py` draws this plot from a report. Larger runs have not been made. [journal/separate-machines.md](separate-machines.md) has the limits, and the power-loss test.
 
