@@ -417,3 +417,5 @@ Traces explain the audit's other view findings by the audit itself: it counts an
 Its inputs that waited up to 7 s after an absence of 59.6 s advanced at the speed limit.
 
 Not checked: deadlines, overload, area logins and pools, roles, access areas, commands, token keys, browsers, views of over 110 avatars (so few cells and hardly a second tier), UDP with zones, and the simulator's campaign.
+
+The inconclusive run of the history checker was repeated at cebebc92 with the same arguments, on a machine with free CPUs. It had no violation, and the cluster healed after each fault.

@@ -94,3 +94,9 @@ ignores its answers. With the change to `FrameLog` alone, the seed passes on 1f8
 Seed 920400 was the one failure in 1,024 at 92bbfeb: a region never had a leader again. Its leader was paused, and the next leader and another replica were wiped. The fault generator
 allows two lost disks until every shard has five healthy replicas, and took the paused leader's status as proof of that. So it wiped a third of the five, after which P2 lets a region stop.
 Paused processes no longer count in that test. The product is unchanged.
+
+## Campaigns up to release 0.3.0
+
+At commit 9a453822, all 240 seeds from 995000 passed, and at 8bd5abef all 400 from 982000. At 3b913072, 598 of 600 from 980000 did. Seed 980251 failed through a mistake of the checker, and now passes. Seed 980081 showed a [bug of group chat](bugs/late-notice-after-long-absence.md), and passes with its fix.
+
+At commit 167495f, 320 seeds passed with 1.9 million handoffs and 7.8 hours of virtual time, in 3 minutes on 32 cores.

@@ -107,3 +107,14 @@ Three servers were profiled for 30 to 40 s. The topology probe was not run. [ful
 
 Taking a CPU offline was a wrong guess for these machines: it removes the steal, but bots on three CPUs fall behind. A fourth session thread shortens the burst by up to 5 ms, and changes no p99 measurably.
 The run cost 324 core-hours with its start, and the quarter 64.
+
+## Fast logins and the exit at a quarter of the size, at 57e93372
+
+`headliner.json` at scale 0.25, seed 32005, on 28 nodes of 3 CPUs and 36 machines of 8: 106 logins a second on each gateway, as at full size, after the warm-up over sockets.
+
+**It was void**: one machine had about two CPUs stolen for over two minutes, and its bots fell 9 s behind. The p50 was 54 ms and the p99 297 ms; the median machine's p99 was 92 ms in the surge. P1 and P2 held.
+
+- All 115,005 logins were admitted without a stall and without a P6 finding: p50 184 ms, p99 520 ms.
+- The standbys' handshakes followed from 30 to 60 s, 160 a second on each gateway. The median machine's p99 was then 99 to 118 ms, and 85 ms afterwards. That overlaps the judged time, which starts at 40 s.
+- The exit changed the median machine's p99 by under 5 ms, and the field went from 17 nodes to 1. The largest mirror held 31,025 avatars.
+- Repartition moves were 85% of the avatars. The run cost 74 core-hours.

@@ -1,0 +1,106 @@
+# Journal
+
+One file for each design decision, with the options that were tried and their numbers. The files describe their time; [docs/](../docs) describes the product.
+[bugs/](bugs) has one file for each bug that was analysed.
+
+## The main job
+
+- [Runs of the main job on separate machines](full-size/attempts.md)
+- [The main job at full size, at 7b2b9d14](full-size/baseline.md)
+- [Where the time goes](time-by-phase.md)
+- [Runs on separate machines](separate-machines.md)
+- [The stationary gateway](stationary-gateway.md)
+- [Avatars per core](throughput.md)
+- [Benchmark history](benchmark-history.md)
+- [Where a tick's time goes in a market](tick-timeline.md)
+- [Times of the operations besides movement](operation-times.md)
+- [Nodes and bots on disjoint CPUs](cpu-assignment.md)
+
+## Replication and storage
+
+- [Our own Raft instead of MicroRaft](own-raft.md)
+- [The shared write-ahead log](write-ahead-log.md)
+- [Fault testing of replication](replication-faults.md)
+- [What the state hash covers](state-hash.md)
+- [Old world formats in one package](format-migration.md)
+- [Splitting home shards](home-splits.md)
+- [Where stored avatars live](stored-avatars.md)
+- [Cluster creation, and living without ZooKeeper](cluster-creation.md)
+- [Removing nodes, and reporting shards that cannot commit](node-removal.md)
+- [Two processes with one node identifier](duplicate-processes.md)
+
+## Nodes and placement
+
+- [Split trees: where to cut, and when to stop](split-trees.md)
+- [One placement operation](one-placement-operation.md)
+- [Placement: ablation and seed sensitivity](placement-ablation.md)
+- [One populated region per node](area-pooling.md)
+- [A pool of spare regions](pooled-regions.md)
+- [Parking: giving nodes back without giving up the cuts](parking.md)
+- [Moving avatars between live regions](live-migration.md)
+- [Admission, and landing a rush](admission.md)
+- [Time from neighbours only](neighbour-time.md)
+- [Gossip instead of ZooKeeper](gossip.md)
+- [A relay around broken links](link-relay.md)
+- [A node's threads and sockets](node-threads.md)
+- [Where a node's time goes](node-profile.md)
+- [What a node does when, within a tick](tick-schedule.md)
+- [The speed limit after an outage](outage-credit.md)
+- [A node's JVM: compiler, collector and cold start](jvm-options.md)
+- [Warming a server up](warm-up.md)
+- [The demo on two cores, and cold JVMs](demo-and-cold-starts.md)
+
+## Gateways and views
+
+- [Area logins](area-logins.md)
+- [Cell subscriptions](cell-subscriptions.md)
+- [One stream per group](group-streams.md)
+- [Views: per-client lists over an entity-ordered mirror](views.md)
+- [View speed: flat arrays on both sides, and no sharing per tile](view-speed.md)
+- [Views: fewer cache misses, and cheaper late views](view-cache-misses.md)
+- [Packed view frames](packed-frames.md)
+- [Dating view frames at the client](frame-age.md)
+- [Position leaks through offers and cursors](position-leaks.md)
+- [The transport half of the session path](session-path.md)
+- [A gateway's CPU beside its views](gateway-cpu.md)
+- [The WebSocket's TLS path](tls-path.md)
+- [Encrypted UDP for native clients](udp.md)
+- [The gateway process](gateway-process.md)
+- [Leases for gateways, and three rendezvous hosts](gateway-membership.md)
+- [Gateway health, balancing and capacity](gateway-health.md)
+- [Losing and restarting gateways under load](gateway-loss.md)
+- [Slow gateways](slow-gateways.md)
+- [The shedding budget](shedding-budget.md)
+- [Inputs behind a slow leader and a slow gateway](slow-leader-and-gateway.md)
+
+## Sessions and clients
+
+- [Sessions: one way to change connection](session-protocol.md)
+- [Sessions in long outages](sessions-in-outages.md)
+- [Client failover: ask before switching](client-failover.md)
+- [Recovery when a thousand clients fail over at once](mass-failover.md)
+- [Slow and stalled client links](slow-links.md)
+- [Which login token decides](token-order.md)
+- [The TypeScript client and the pages](typescript-client.md)
+
+## Studios and operations
+
+- [Settings that change while the cluster runs](settings.md)
+- [Access areas and commands](access-areas.md)
+- [Ground objects expire](object-expiry.md)
+- [Changing the rules jar](rules-versions.md)
+- [Zones](zones.md)
+- [Faults that only a real deployment meets](deployment-faults.md)
+
+## Testing
+
+- [The load generator](load-generator.md)
+- [What a bot costs](bot-cost.md)
+- [The bots' cold start](bot-cold-start.md)
+- [Why the bots lagged in the soak](soak-lag.md)
+- [Checking 28 million updates a second](history-checker.md)
+- [Bounding the checker's excuses](checker-excuses.md)
+- [Review of the changed checks](check-review.md)
+- [The independent check](independent-check.md)
+- [Planted bugs](planted-bugs.md)
+- [Findings of the models and the simulator](simulator-findings.md)
