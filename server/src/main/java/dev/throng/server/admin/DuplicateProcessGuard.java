@@ -88,11 +88,11 @@ public final class DuplicateProcessGuard implements DuplicateListener {
     }
 
     @Override
-    public void onDuplicate(long bootNonce, long otherConnectedSinceMs) {
+    public void onDuplicate(long bootNonce, String adminAddress, long otherConnectedSinceMs) {
         startCheck(List.of(), () -> {
             ProcessIdentity own = getIdentity();
-            stopIfFenced(new ProcessIdentity(
-                    own.clusterId(), own.nodeId(), bootNonce, "another machine or port", otherConnectedSinceMs));
+            stopIfFenced(
+                    new ProcessIdentity(own.clusterId(), own.nodeId(), bootNonce, adminAddress, otherConnectedSinceMs));
         });
     }
 

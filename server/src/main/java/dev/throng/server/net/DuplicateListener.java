@@ -10,12 +10,12 @@ public interface DuplicateListener {
         }
 
         @Override
-        public void onDuplicate(long bootNonce, long connectedSinceMs) {}
+        public void onDuplicate(long bootNonce, String adminAddress, long connectedSinceMs) {}
     };
 
     /** Returns the wall clock time since which this process has been in contact with its peers, or {@link Long#MAX_VALUE}. */
     long getConnectedSinceMs();
 
     /** A peer hears both this process and the one with {@code bootNonce}. */
-    void onDuplicate(long bootNonce, long connectedSinceMs);
+    void onDuplicate(long bootNonce, String adminAddress, long connectedSinceMs);
 }

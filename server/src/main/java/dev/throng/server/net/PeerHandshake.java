@@ -16,6 +16,7 @@ import io.netty.buffer.ByteBuf;
  * @param connectionNumber grows with each handshake that one run of the sender writes to this target
  * @param connectedSinceMs see {@link DuplicateListener#getConnectedSinceMs}
  * @param duplicateBootNonce the boot nonce of another live process with the target's identifier, or 0
+ * @param duplicateAdminAddress the admin address of that process
  * @param duplicateConnectedSinceMs the {@code connectedSinceMs} of that process
  */
 record PeerHandshake(
@@ -26,6 +27,7 @@ record PeerHandshake(
         long connectionNumber,
         long connectedSinceMs,
         long duplicateBootNonce,
+        String duplicateAdminAddress,
         long duplicateConnectedSinceMs) {
     /** The version of the framing and of every message between nodes. */
     static final int VERSION = 9;

@@ -215,7 +215,11 @@ final class PeerLink {
         context.addresses().update(handshake.sender());
         thread.announceAddress(handshake.sender(), this);
         if (handshake.duplicateBootNonce() != 0) {
-            context.duplicates().onDuplicate(handshake.duplicateBootNonce(), handshake.duplicateConnectedSinceMs());
+            context.duplicates()
+                    .onDuplicate(
+                            handshake.duplicateBootNonce(),
+                            handshake.duplicateAdminAddress(),
+                            handshake.duplicateConnectedSinceMs());
         }
         return alternation.recordHandshake(handshake, System.nanoTime());
     }
@@ -229,6 +233,7 @@ final class PeerLink {
                 ++connectionNumber,
                 context.duplicates().getConnectedSinceMs(),
                 duplicate == null ? 0 : duplicate.sender().bootNonce(),
+                duplicate == null ? "" : duplicate.sender().adminAddress(),
                 duplicate == null ? 0 : duplicate.connectedSinceMs());
         var _ = channel.write(handshake.writeFrame(channel.alloc().directBuffer()));
     }

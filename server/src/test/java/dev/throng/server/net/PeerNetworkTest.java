@@ -62,7 +62,7 @@ class PeerNetworkTest {
     private volatile InetAddress resolvedAddress = InetAddress.getLoopbackAddress();
 
     private final class TestNode implements Component, Topology, DuplicateListener {
-        volatile List<Long> duplicate = List.of();
+        volatile List<Object> duplicate = List.of();
         final NetworkCounters counters = new NetworkCounters();
         final PeerAddresses addresses = new PeerAddresses(_ -> new InetAddress[] {resolvedAddress});
         final NetworkPartition partition = new NetworkPartition();
@@ -103,8 +103,8 @@ class PeerNetworkTest {
         }
 
         @Override
-        public void onDuplicate(long bootNonce, long connectedSinceMs) {
-            duplicate = List.of(bootNonce, connectedSinceMs);
+        public void onDuplicate(long bootNonce, String adminAddress, long connectedSinceMs) {
+            duplicate = List.of(bootNonce, adminAddress, connectedSinceMs);
         }
 
         @Override
@@ -433,8 +433,12 @@ class PeerNetworkTest {
             return !first.duplicate.isEmpty() && !second.duplicate.isEmpty();
         });
 
-        assertThat(first.duplicate).containsExactly(second.descriptor.bootNonce(), second.getConnectedSinceMs());
-        assertThat(second.duplicate).containsExactly(first.descriptor.bootNonce(), first.getConnectedSinceMs());
+        assertThat(first.duplicate)
+                .containsExactly(
+                        second.descriptor.bootNonce(), second.descriptor.adminAddress(), second.getConnectedSinceMs());
+        assertThat(second.duplicate)
+                .containsExactly(
+                        first.descriptor.bootNonce(), first.descriptor.adminAddress(), first.getConnectedSinceMs());
     }
 
     @Test
@@ -507,7 +511,8 @@ class PeerNetworkTest {
 
     private static void writeHandshakeAndMessage(Socket socket, int connectionNumber) throws IOException {
         var sender = new NodeDescriptor(1, 1, "domain", "127.0.0.1:" + socket.getLocalPort(), "", "", 100);
-        ByteBuf bytes = new PeerHandshake(IDENTITY, ComponentIds.of(2, false), sender, false, connectionNumber, 0, 0, 0)
+        ByteBuf bytes = new PeerHandshake(
+                        IDENTITY, ComponentIds.of(2, false), sender, false, connectionNumber, 0, 0, "", 0)
                 .writeFrame(Unpooled.buffer());
         byte[] message = {(byte) connectionNumber};
         PacketFrames.writePacket(

@@ -16,7 +16,7 @@ class RunAlternationTest {
         boolean duplicate = false;
         for (int index = 0; index < 100; index++) {
             var sender = new NodeDescriptor(1, 1 + index % runCount, "domain", "host:1", "", "", 100);
-            var handshake = new PeerHandshake(new ClusterIdentity(1, 1, 0), 2, sender, false, index, 0, 0, 0);
+            var handshake = new PeerHandshake(new ClusterIdentity(1, 1, 0), 2, sender, false, index, 0, 0, "", 0);
             duplicate |=
                     alternation.recordHandshake(handshake, TimeUnit.MILLISECONDS.toNanos(index * intervalMs)) != null;
         }
