@@ -133,6 +133,21 @@ class PeerNetworkTest {
             peer.take();
         }
 
+        void setBlocked(boolean inbound, boolean outbound) {
+            partition.setBlocked(inbound, outbound);
+            waitForThreads();
+        }
+
+        void setLinkFaults(List<Integer> unreachableNodeIds, int sendDelayMs) {
+            partition.setLinkFaults(unreachableNodeIds, sendDelayMs);
+            waitForThreads();
+        }
+
+        /** Returns once each thread has run its queued tasks, by which a fault reaches the open connections. */
+        void waitForThreads() {
+            loops.forEach(loop -> loop.call(() -> true).join());
+        }
+
         Map<String, Long> getLinkCounters() {
             return network.getWorldTransport().getCounters();
         }
@@ -201,13 +216,13 @@ class PeerNetworkTest {
     void losesNoMessageWhenBothSidesConnectAtOnce(boolean useTls) throws Exception {
         TlsContexts tls = useTls ? createTls("cluster") : null;
         List<TestNode> pair = List.of(startNode(1, tls), startNode(2, tls));
-        pair.forEach(node -> node.partition.setBlocked(false, true));
+        pair.forEach(node -> node.setBlocked(false, true));
         for (int index = 0; index < 200; index++) {
             pair.getFirst().send(2, Service.WORLD, new byte[] {(byte) index});
             pair.getLast().send(1, Service.WORLD, new byte[] {(byte) index});
             if (index == 100) {
                 await().until(() -> pair.stream().allMatch(node -> node.counters.peerConnects.sum() == 1));
-                pair.forEach(node -> node.partition.setBlocked(false, false));
+                pair.forEach(node -> node.setBlocked(false, false));
             }
         }
         for (TestNode node : pair) {
@@ -269,7 +284,7 @@ class PeerNetworkTest {
         TestNode sender = startNode(1, null);
         TestNode original = startNode(2, null);
         sender.connectTo(original);
-        original.partition.setBlocked(false, true);
+        original.setBlocked(false, true);
 
         TestNode replacement = startNode(2, null);
         replacement.send(1, Service.WORLD, new byte[0]);
@@ -294,7 +309,7 @@ class PeerNetworkTest {
             return !original.received.isEmpty();
         });
 
-        original.partition.setBlocked(false, true);
+        original.setBlocked(false, true);
         sender.addresses.update(named);
 
         resolvedAddress = InetAddress.ofLiteral("127.0.0.2");
@@ -313,7 +328,7 @@ class PeerNetworkTest {
     void dropsMessagesBeyondQueueLimitAndDeliversTheRestAfterHealing() throws Exception {
         TestNode sender = startNode(1, null);
         TestNode receiver = startNode(2, null);
-        sender.partition.setBlocked(false, true);
+        sender.setBlocked(false, true);
         for (int index = 0; index < 40; index++) {
             var message = new byte[1 << 20];
             message[0] = (byte) index;
@@ -321,7 +336,7 @@ class PeerNetworkTest {
         }
         await().until(() -> sender.counters.peerMessagesDropped.sum() == 9);
         assertThat(receiver.received).isEmpty();
-        sender.partition.setBlocked(false, false);
+        sender.setBlocked(false, false);
         for (int index = 0; index < 31; index++) {
             assertThat(receiver.take().message()[0]).isEqualTo((byte) index);
         }
@@ -332,12 +347,12 @@ class PeerNetworkTest {
         TestNode partitioned = startNode(1, null);
         TestNode other = startNode(2, null);
         partitioned.connectTo(other);
-        partitioned.partition.setBlocked(true, false);
+        partitioned.setBlocked(true, false);
         other.send(1, Service.WORLD, new byte[] {1});
         partitioned.send(2, Service.WORLD, new byte[] {2});
         assertThat(other.take().message()).containsExactly(2);
         assertThat(partitioned.received.poll(200, TimeUnit.MILLISECONDS)).isNull();
-        partitioned.partition.setBlocked(false, false);
+        partitioned.setBlocked(false, false);
         assertThat(partitioned.take().message()).containsExactly(1);
     }
 
@@ -348,8 +363,8 @@ class PeerNetworkTest {
         TestNode sender = startNode(1, tls);
         TestNode receiver = startNode(2, tls);
         startNode(3, tls);
-        sender.partition.setLinkFaults(List.of(2), 0);
-        receiver.partition.setLinkFaults(List.of(1), 0);
+        sender.setLinkFaults(List.of(2), 0);
+        receiver.setLinkFaults(List.of(1), 0);
 
         await().until(() -> {
             sender.send(2, Service.MIRROR, new byte[] {1});
@@ -360,7 +375,7 @@ class PeerNetworkTest {
         assertThat(received.threadName()).startsWith("gateway");
         assertThat(sender.getLinkCounters()).containsEntry("relayedLinks", 1L);
 
-        sender.partition.setLinkFaults(List.of(), 0);
+        sender.setLinkFaults(List.of(), 0);
         await().untilAsserted(() -> assertThat(sender.getLinkCounters()).containsEntry("relayedLinks", 0L));
     }
 
@@ -370,14 +385,15 @@ class PeerNetworkTest {
         TestNode receiver = startNode(2, null);
         sender.send(2, Service.WORLD, new byte[0]);
         receiver.take();
-        sender.partition.setLinkFaults(List.of(), 80);
+        sender.setLinkFaults(List.of(), 80);
         long sentBytes = sender.counters.peerBytesSent.sum();
         long startNs = System.nanoTime();
 
         sender.send(2, Service.WORLD, new byte[] {1});
         await().pollInterval(1, TimeUnit.MILLISECONDS).until(() -> sender.counters.peerBytesSent.sum() > sentBytes);
+        sender.waitForThreads();
         sender.send(2, Service.WORLD, new byte[] {2});
-        sender.partition.setLinkFaults(List.of(), 0);
+        sender.setLinkFaults(List.of(), 0);
         sender.send(2, Service.WORLD, new byte[] {3});
 
         for (int expected = 1; expected <= 3; expected++) {
