@@ -3,7 +3,34 @@
 ## Problem
 
 A gateway took about 32 µs per session-tick, where its sockets need 6 to 11. Half of the rest lay between the socket and the view: Netty, the datagram protocol, AES-GCM, inputs,
-timeouts and voice. That part allocated 4 kB per session-tick. The aim was half of 7b2b9d14's CPU time over UDP, and 65% over WebSockets. **Neither is reached**: over UDP the session threads need about 80%.
+timeouts and voice. That part allocated 4 kB per session-tick. The aim was half of 7b2b9d14's CPU time over UDP, and 65% over WebSockets. **Neither is reached**: over UDP a gateway needs about 80%, and over WebSockets as much as before.
+
+## Result
+
+`short-steady-field.json`, cut to 76 s, with 5,400 avatars, five nodes, two gateways, TLS and UDP. The servers had 10 CPUs of an otherwise idle EPYC virtual machine, whose host was shared.
+The commits ran alternately. Figures are µs of CPU time per avatar-tick in seconds 56 to 72. cebebc92 also has the group streams, the cell subscriptions and the I/O threads.
+
+| Commit | Gateways | Session threads | Their kernel time | Nodes | Worst-window p99, ms | Verdict | Wait for the host's CPUs, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7b2b9d14 | 46.5 | 32.4 | 11.2 | 17.3 | 3,729 | Void | 1,574 |
+| cebebc92 | 25.2 | 22.7 | 9.5 | 10.6 | 83 | Void | 264 |
+| 7b2b9d14 | 29.4 | 26.7 | 9.1 | 8.0 | 78 | Pass | 48 |
+| cebebc92 | 23.8 | 21.4 | 8.9 | 9.2 | 73 | Void | 43 |
+| 7b2b9d14 | 27.4 | 24.8 | 8.5 | 7.5 | 75 | Pass | 8 |
+| cebebc92 | 27.3 | 24.3 | 10.4 | 11.5 | 103 | Fail | 164 |
+
+Only the middle pair had equal conditions. In all three runs of cebebc92, some inputs took over 500 ms while the crowd logged in: 7,688, 65 and 435. The cause is not known.
+
+Other loads, with both versions side by side on four CPUs of the Xeon below, 400 sessions on one thread each. The figures are the session thread's, from one run:
+
+| Load | 7b2b9d14 | 3693cd68 | Ratio |
+| --- | --- | --- | --- |
+| Field, UDP | 26.8 | 19.6 | 0.73 |
+| Towns, UDP | 24.6 | 17.7 | 0.72 |
+| Field, WebSocket | 33.0 | 32.7 | 0.99 |
+| Half of each group of 50 speaking, UDP; the CPUs were saturated, and p99 was 7 s | 47.8 | 34.3 | 0.72 |
+
+So voice cost 1.75 times the plain field in that overloaded run. Before `UDP_SEGMENT`, 1,000 sessions that kept up took 31.5, which is 1.5 times the 21.0 of 1,500 without that voice.
 
 ## Method
 
@@ -11,7 +38,7 @@ A real gateway with TLS, five nodes and the dancers of `short-steady-field.json`
 Totals are thread CPU time. Parts come from async-profiler's samples, which add up to 4 to 7% less.
 
 The machine's speed drifted by more than most steps gain, so a step's gain is that of its own parts, and the kernel and the views serve as controls. Each figure is one run.
-Most runs missed deadlines while the crowd logged in, on both versions, so they measure only CPU time. Runs whose bots did not keep up in the measured 14 s were discarded.
+Most runs missed deadlines while the crowd logged in, on both versions, so they measure only CPU time.
 
 ## Steps
 
@@ -22,13 +49,13 @@ Most runs missed deadlines while the crowd logged in, on both versions, so they 
 | One OpenSSL context per thread, which takes the key with each packet | Cipher | 2.6, 3.0 | 1.8 to 2.1 |
 | The same, since a connection has no cipher objects | Prefetching connections | 1.6, 2.1 | 0.9 to 1.1 |
 | Segments from a pool | Protocol, sending | 0.65, 0.64 | 0.9 to 1.1: **a loss** |
-| `recvmmsg` and `sendmmsg` through the FFM API | Netty, and its JNI code | 2.0 + 0.9 | 0.5 to 0.7 |
+| `recvmmsg` and `sendmmsg` through the FFM API | Socket code outside the kernel | 2.0 | 0.5 to 0.7 |
 | Check times in an array | Timeout sweep | 0.4 to 0.75 | 0.07 |
 | Listeners read a log at frame time | Voice, with 3% speaking | 0.43 to 0.56 | 0.23, 0.36 |
 | Fewer clock readings | Inputs | 1.0 to 1.3 | 0.83, 0.87 |
-| `UDP_SEGMENT` for a client's consecutive datagrams | | Not measured by itself | |
+| `UDP_SEGMENT` for a client's consecutive datagrams | Kernel, sending, with heavy voice; not measured apart from `sendmmsg` | 11.8 | 8.2 |
 | All | Session threads | 26.0, 28.6 | 21.0, 21.7 |
-| All | Bytes allocated | 4,250 | 200 |
+| All | Bytes allocated; the first figure is from an earlier profile on the EPYC | 4,250 | 200 |
 
 The pool is slower than allocation, because a new object's memory is sequential and prefetched, while a pooled buffer is cold. It stays because it saves the collector 900 bytes per frame.
 The remaining allocation is 75 bytes for an input's reader and records, 80 for selection, and voice.
@@ -72,7 +99,7 @@ two gateways on a large machine do not choose the same few.
 
 Half of 24.2 would leave 4 µs beside the kernel and the cipher, and the field's views alone take 6.6. No method of the rest takes more than 0.3 µs.
 
-Over WebSockets, 1,500 sessions took 30 µs: the kernel 10.5, the TLS engine 5.3, views 7.8, and Netty's pipeline and the frame codec 3.4. That was before a WebSocket's writer and engine were prefetched.
+Over WebSockets, 1,500 sessions took 30 µs: the kernel 10.5, the TLS engine 5.3, views 7.8, and Netty's pipeline and the frame codec 3.4. Prefetching a WebSocket's writer and engine then gained nothing measurable.
 
 ## What failed, and what was not built
 
@@ -85,3 +112,8 @@ Over WebSockets, 1,500 sessions took 30 µs: the kernel 10.5, the TLS engine 5.3
 | A TLS 1.3 record layer over the thread's OpenSSL context | Not built. It would save an estimated 4 µs over WebSockets, but needs the engine's traffic secrets, key updates and alerts in our own code |
 
 A late thread already sends the versions of several ticks in one frame. On the field that frame needs several datagrams, which `UDP_SEGMENT` now passes through the kernel together.
+
+## Faults
+
+300 avatars on three gateways, of which one at a time was partitioned, partitioned one way, delayed, paused and killed: no violation on either transport. The WebSocket run passed; the UDP run was void, since its bots fell behind.
+One run of `flash-mob.json` over the lossy link (75 ms, 1%), with 8% steal, failed narrowly: its worst-window p99 was 175.1 ms against 175, and in the first 16 s one input took 583 ms and one login 1,135. It was not repeated, nor run on 7b2b9d14.
