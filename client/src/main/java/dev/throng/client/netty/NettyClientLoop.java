@@ -14,6 +14,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.SslContext;
+import io.netty.resolver.AddressResolver;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
@@ -30,6 +31,10 @@ final class NettyClientLoop implements ClientLoop, Connector {
     private final TimerQueue timers;
     private final Connector connector;
     private final ReadBacklog backlog;
+
+    /** Netty refuses to return it once the loop is shutting down, when a UDP offer can still arrive. */
+    private final AddressResolver<InetSocketAddress> resolver;
+
     private byte[] messageBuffer = new byte[16 << 10];
 
     NettyClientLoop(
@@ -42,6 +47,7 @@ final class NettyClientLoop implements ClientLoop, Connector {
         this.eventLoop = eventLoop;
         this.bootstrap = bootstrap;
         this.sslContext = sslContext;
+        resolver = BackgroundResolver.SYSTEM.getResolver(eventLoop);
         timers = new TimerQueue(eventLoop);
         backlog.setTimers(timers);
         connector = transport == ClientTransport.UDP ? new DatagramConnector(this, this, this::openUdpSocket) : this;
@@ -80,9 +86,7 @@ final class NettyClientLoop implements ClientLoop, Connector {
 
     private DatagramSockets.Socket openUdpSocket(String host, int port, DatagramSockets.Receiver receiver) {
         return ResolvingUdpSocket.openSocket(
-                BackgroundResolver.SYSTEM
-                        .getResolver(eventLoop)
-                        .resolve(InetSocketAddress.createUnresolved(host, port)),
+                resolver.resolve(InetSocketAddress.createUnresolved(host, port)),
                 address -> openResolvedUdpSocket(address, port, receiver));
     }
 
