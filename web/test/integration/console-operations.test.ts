@@ -9,7 +9,8 @@ test("the console drains a server, and reports failures that precede it and that
   context.after(() => browser.close());
   const cluster = await LocalCluster.start(context, "--nodes", "5", "--gateways", "2");
   const errors: Error[] = [];
-  const gatewayIds = (await cluster.getApi().fetchCluster()).gateways.map(({ world }) => world.node.nodeId);
+  const { gateways, unreachableGateways } = await cluster.getApi().fetchCluster();
+  const gatewayIds = [...gateways.map(({ world }) => world.node), ...unreachableGateways].map(({ nodeId }) => nodeId);
   const viewerUrl = await cluster.createViewerUrl(1, { x: 0, y: 0 });
   await cluster.killNode(5);
   await waitUntil("the failure is recorded", async () => (await cluster.getApi().fetchCluster()).events.length > 0);

@@ -7,6 +7,7 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { AdminApi } from "../../src/common/cluster-api.js";
 import { listShards, type Shard } from "../../src/common/regions.js";
+import { waitUntil } from "./wait.js";
 
 export const REPOSITORY_ROOT = fileURLToPath(new URL("../../..", import.meta.url));
 export const runCommand = promisify(execFile);
@@ -28,7 +29,12 @@ export class LocalCluster {
     });
     const { stdout } = await runCommand(LAUNCHER, ["cluster", "up", "--state-directory", directory, ...options]);
     const adminToken = (await readFile(join(directory, "credentials", "admin.token"), "utf8")).trim();
-    const { nodes } = await new AdminApi(/^Viewer: +(\S+)/m.exec(stdout)![1]!, adminToken).fetchCluster();
+    const api = new AdminApi(/^Viewer: +(\S+)/m.exec(stdout)![1]!, adminToken);
+    // Cold servers on a busy machine can miss the timeouts of the first report.
+    const { nodes } = await waitUntil("every server reports", async () => {
+      const report = await api.fetchCluster().catch(() => undefined);
+      return report?.unreachableNodes.length === 0 && report.unreachableGateways.length === 0 && report;
+    });
     return new LocalCluster(
       directory,
       adminToken,
