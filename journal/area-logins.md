@@ -39,3 +39,13 @@ With the chosen rule the largest mirror in the surge is 91,000 (mean 72,100). Af
 - Standbys are still drawn from all gateways. A failed gateway's area is then mirrored by up to 64 others until it returns.
 - Affinity decays as avatars travel. Only new logins and resumes restore it.
 - A group that stands on the border of two tiles can be divided between two gateways.
+
+## Real processes
+
+`./throng run scenarios/headliner-ramp.json --scale 0.04 --nodes 8 --gateways 6 --tls --node-capacity 4000` at 86069ca4, with 18,405 bots that log in at random gateways. No run had a refusal, or a violation of P1 or P2.
+
+| Seed | Verdict | Worst-window p99, ms | Steal, s | Largest mirror before the surge |
+| --- | --- | --- | --- | --- |
+| 64537 | Pass | 97.5 | 2 | 4,878 |
+| 82543 | Void | 1,712 | 145 | 4,676 |
+| 57073 | Void: a stall of 1 s at 276 s, which hit the bots too. Its cause is unknown | 609 | 5 | 4,788 |
