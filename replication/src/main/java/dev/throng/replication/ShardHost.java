@@ -1,5 +1,6 @@
 package dev.throng.replication;
 
+import java.util.function.IntFunction;
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
@@ -19,9 +20,10 @@ public interface ShardHost extends Component {
      * Creates the missing replicas of {@code definitions}, which name this run or an earlier one on this disk. Call it before the first
      * poll or message. The host sends and receives nothing until they are fsynced and {@code onStored} has returned.
      *
+     * @param snapshots returns a shard's first state, which must be the same on every member, or no chunks for the initial state
      * @param onStored must durably prevent this call in all later runs, in which a missing replica may have lost acknowledged entries
      */
-    void createInitialShards(List<ShardDefinition> definitions, Runnable onStored);
+    void createInitialShards(List<ShardDefinition> definitions, IntFunction<List<byte[]>> snapshots, Runnable onStored);
 
     /**
      * Sets whether the disk is a copy whose original may be running elsewhere. Its replicas then take part in a recovery election only

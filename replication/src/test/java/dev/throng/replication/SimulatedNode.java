@@ -89,7 +89,7 @@ final class SimulatedNode {
                 });
         io = host.createIoComponent(() -> worldDueNs = Math.min(worldDueNs, clock.nanoTime() + WAKE_DELAY_NS));
         if (!initialDefinitions.isEmpty()) {
-            host.createInitialShards(initialDefinitions, () -> initialDefinitions = List.of());
+            host.createInitialShards(initialDefinitions, _ -> List.of(), () -> initialDefinitions = List.of());
         }
         pollHost();
     }

@@ -1,5 +1,6 @@
 package dev.throng.server;
 
+import java.util.List;
 import dev.throng.gateway.stream.StreamPublisher;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeEnvironment;
@@ -99,7 +100,7 @@ final class NodeRole implements ServerRole {
                             options.createWorldTiming(),
                             SpillFile.open(options.getDataDirectory()));
                     if (data.getIdentity().canCreateInitialShards(definition)) {
-                        created.createInitialShards(data.getIdentity()::markInitialShardsStored);
+                        created.createInitialShards(_ -> List.of(), data.getIdentity()::markInitialShardsStored);
                     }
                     transport.startReplicationIo(created.createReplicationIo(transport.getLoop()::requestCycle));
                     return created;

@@ -171,7 +171,7 @@ final class WarmUpServer implements AutoCloseable {
                             VersionedRules.createWithoutJar(),
                             WorldTiming.DEFAULT,
                             BlobStore.HEAP);
-                    created.createInitialShards(() -> {});
+                    created.createInitialShards(_ -> List.of(), () -> {});
                     transport.startReplicationIo(created.createReplicationIo(transport.getLoop()::requestCycle));
                     return created;
                 },

@@ -1,5 +1,7 @@
 package dev.throng.world;
 
+import dev.throng.world.backup.BackupCuts;
+import java.util.function.IntFunction;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.ClusterDefinition;
@@ -150,7 +152,10 @@ public final class WorldNode implements Component {
         long hostDeadlineNs = host.poll();
         if (!started) {
             started = true;
-            layout.listDefinitions(context.getNodeId()).forEach(host::createShard);
+            // A restored shard must never start empty.
+            if (context.getCluster().restoredShardIds().isEmpty()) {
+                layout.listDefinitions(context.getNodeId()).forEach(host::createShard);
+            }
             hostDeadlineNs = host.poll();
         }
         long logicalNs = clock.getTimeNs();
@@ -201,8 +206,7 @@ public final class WorldNode implements Component {
     }
 
     /** Creates this founder's initial replicas, also after a restart. See {@link ShardHost#createInitialShards}. */
-    public void createInitialShards(Runnable onStored) {
-        host.createInitialShards(layout.listDefinitions(context.getNodeId()), onStored);
+    public void createInitialShards(IntFunction<List<byte[]>> snapshots, Runnable onStored) { host.createInitialShards(layout.listDefinitions(context.getNodeId()), snapshots, onStored);
     }
 
     /** See {@link ShardHost#createIoComponent}. */
@@ -267,6 +271,11 @@ public final class WorldNode implements Component {
      */
     public void grantItem(long avatarId, long itemId, CompletableFuture<GrantResult> result) {
         itemGrants.add(avatarId, itemId, result);
+    }
+
+    /** Any thread may call it. */
+    public BackupCuts getBackupCuts() {
+        return context.getBackupCuts();
     }
 
     public AvatarClient getAvatarClient() {
@@ -343,6 +352,7 @@ public final class WorldNode implements Component {
         itemGrants.onTick();
         settingsClient.onTick();
         avatarClient.onTick();
+        context.getBackupCuts().removeExpiredCuts();
         context.getRulesVerifier().reportDifferences();
     }
 

@@ -1,5 +1,6 @@
 package dev.throng.protocol.node;
 
+import java.util.stream.IntStream;
 import dev.throng.protocol.game.Ids;
 import java.util.Comparator;
 import java.util.List;
@@ -11,9 +12,11 @@ import java.util.stream.Stream;
  * @param clusterId random, and new for each restore, since a restored world repeats the terms, versions and epochs of the one that it replaces
  * @param ancestorIds the worlds from whose backups this one descends, oldest first
  * @param restoreTimeMs orders the restores of one world: Unix time, but later than every restore known to the creator. 0 for a new world
+ * @param layoutNodeCount the founder count that fixed the initial shards, or 0 if it is that of {@code founders}
+ * @param restoredShardIds the shards that {@code founders} create from an online backup, or none if they create empty ones
  */
 public record ClusterDefinition(
-        long clusterId, List<NodeDescriptor> founders, List<Long> ancestorIds, long restoreTimeMs) {
+        long clusterId, List<NodeDescriptor> founders, List<Long> ancestorIds, long restoreTimeMs, int layoutNodeCount, List<Integer> restoredShardIds) {
 
     private static final int NODES_PER_HOME = 8;
     private static final int MAX_HOME_COUNT = 64;
@@ -26,7 +29,7 @@ public record ClusterDefinition(
 
     /** Creates the definition of a new world. */
     public ClusterDefinition(long clusterId, List<NodeDescriptor> founders) {
-        this(clusterId, founders, List.of(), 0);
+        this(clusterId, founders, List.of(), 0, 0, List.of());
     }
 
     /** Returns the definition of a world that is restored from a backup of this one. */
@@ -35,7 +38,12 @@ public record ClusterDefinition(
                 newClusterId,
                 founders,
                 Stream.concat(ancestorIds.stream(), Stream.of(clusterId)).toList(),
-                Math.max(timeMs, restoreTimeMs + 1));
+                Math.max(timeMs, restoreTimeMs + 1), layoutNodeCount, restoredShardIds);
+    }
+
+    /** Returns this world on {@code newFounders}, which create {@code shardIds} from an online backup. */
+    public ClusterDefinition withFounders(List<NodeDescriptor> newFounders, List<Integer> shardIds) {
+        return new ClusterDefinition(clusterId, newFounders, ancestorIds, restoreTimeMs, countLayoutNodes(), shardIds);
     }
 
     /** Returns whether both are histories of one world, and this one comes from the later restore. */
@@ -67,18 +75,26 @@ public record ClusterDefinition(
 
     /** Returns the number of initial home shards. */
     public int getHomeCount() {
-        return computeMinHomeCount(founders.size());
+        return computeMinHomeCount(countLayoutNodes());
     }
 
     /** Returns the initial home shard at {@code index}. Homes start on the last founders, which lead no initial region. */
     public int getHomeShardId(int index) {
-        return ShardIds.of(founders.get(founders.size() - 1 - index).nodeId(), ShardIds.HOME_SLOT);
+        return ShardIds.of(getLayoutNodeId(countLayoutNodes() - 1 - index), ShardIds.HOME_SLOT);
     }
 
-    /** Returns the region of each founder. */
+    /** Returns the region of each founder of the original world. */
     public List<Integer> listInitialRegionIds() {
-        return founders.stream()
-                .map(founder -> ShardIds.of(founder.nodeId(), ShardIds.INITIAL_REGION_SLOT))
+        return IntStream.range(0, countLayoutNodes())
+                .mapToObj(index -> ShardIds.of(getLayoutNodeId(index), ShardIds.INITIAL_REGION_SLOT))
                 .toList();
+    }
+
+    private int countLayoutNodes() {
+        return layoutNodeCount == 0 ? founders.size() : layoutNodeCount;
+    }
+
+    private int getLayoutNodeId(int index) {
+        return layoutNodeCount == 0 ? founders.get(index).nodeId() : index + 1;
     }
 }

@@ -8,9 +8,10 @@ import java.util.stream.Stream;
  * One version of the cluster's settings. The first home shard commits each version once, so a version has one value for ever.
  *
  * @param changeIds identify the requests that created this version and its latest predecessors, newest first
+ * @param backupVersion the latest version that started a backup, or 0. A backup holds each shard's state before it adopted that version
  */
-public record VersionedSettings(long version, List<Long> changeIds, Settings values) {
-    public static final VersionedSettings INITIAL = new VersionedSettings(0, List.of(), Settings.DEFAULT);
+public record VersionedSettings(long version, List<Long> changeIds, Settings values, long backupVersion) {
+    public static final VersionedSettings INITIAL = new VersionedSettings(0, List.of(), Settings.DEFAULT, 0);
 
     public static final RecordCodec<VersionedSettings> CODEC = RecordCodec.of(VersionedSettings.class);
 
@@ -22,7 +23,13 @@ public record VersionedSettings(long version, List<Long> changeIds, Settings val
                 Stream.concat(Stream.of(changeId), changeIds.stream())
                         .limit(MAX_CHANGE_ID_COUNT)
                         .toList(),
-                newValues);
+                newValues, backupVersion);
+    }
+
+    /** Returns the next version, which has the same values and starts a backup. */
+    public VersionedSettings createBackupMarker(long changeId) {
+        VersionedSettings successor = createSuccessor(changeId, values);
+        return new VersionedSettings(successor.version, successor.changeIds, values, successor.version);
     }
 
     public boolean isNewerThan(VersionedSettings other) {

@@ -24,6 +24,9 @@ public final class Channels {
     /** {@code targetShardId} has committed every message up to {@code sequence}. */
     public record Acknowledgement(int targetShardId, long sequence) {}
 
+    /** How far the two channels between this shard and {@code peerShardId} have advanced. */
+    public record Sequences(int peerShardId, long sentSequence, long acknowledgedSequence, long receivedSequence) {}
+
     static final class Channel {
         final ArrayDeque<byte[]> outbox = new ArrayDeque<>(2);
         long acknowledgedSequence;
@@ -125,6 +128,13 @@ public final class Channels {
     /** Returns the shards with which this one has ever exchanged a message. */
     public Set<Integer> getPeerShardIds() {
         return Collections.unmodifiableSet(channels.keySet());
+    }
+
+    public List<Sequences> listSequences() {
+        List<Sequences> sequences = new ArrayList<>();
+        channels.forEach((peerShardId, channel) -> sequences.add(new Sequences(
+                peerShardId, channel.acknowledgedSequence + channel.outbox.size(), channel.acknowledgedSequence, channel.receivedSequence)));
+        return sequences;
     }
 
     public int countOutboxMessages() {

@@ -1,5 +1,7 @@
 package dev.throng.replication.raft;
 
+import java.util.HashMap;
+import java.util.function.IntFunction;
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
@@ -37,6 +39,7 @@ public final class RaftHost implements ShardHost {
     private final SnapshotReceiver snapshotReceiver;
     private final Set<Integer> hostedShardIds = new HashSet<>();
     private final Map<Integer, ShardDefinition> pendingDefinitions = new LinkedHashMap<>();
+    private final Map<Integer, List<byte[]>> firstSnapshots = new HashMap<>();
     private final SequencedSet<RaftReplica> backgroundQueue = new LinkedHashSet<>();
     private boolean backgroundWorkAllowed = true;
     private boolean recovered;
@@ -77,11 +80,12 @@ public final class RaftHost implements ShardHost {
     }
 
     @Override
-    public void createInitialShards(List<ShardDefinition> definitions, Runnable onStored) {
+    public void createInitialShards(List<ShardDefinition> definitions, IntFunction<List<byte[]>> snapshots, Runnable onStored) {
         if (recovered) {
             throw new IllegalStateException("createInitialShards must precede the first poll and message");
         }
         definitions.forEach(definition -> pendingDefinitions.put(definition.shardId(), definition));
+        definitions.forEach(definition -> firstSnapshots.put(definition.shardId(), snapshots.apply(definition.shardId())));
         onInitialShardsStored = onStored;
     }
 
@@ -252,13 +256,16 @@ public final class RaftHost implements ShardHost {
     }
 
     private void createReplica(ShardDefinition definition) {
+        List<byte[]> chunks = Objects.requireNonNullElse(firstSnapshots.remove(definition.shardId()), List.of());
         if (hostedShardIds.contains(definition.shardId())) {
             return;
         }
         List<Membership.Member> members = definition.members().stream()
                 .map(member -> new Membership.Member(member.nodeId(), member.bootNonce(), true))
                 .toList();
-        var initial = new Snapshot(0, 0, new Membership(0, 0, members, 0, false), List.of());
+        // A snapshot counts as one committed entry, so a member that lacks it gets it from the leader and never starts empty.
+        int index = chunks.isEmpty() ? 0 : 1;
+        var initial = new Snapshot(index, index, new Membership(0, 0, members, 0, false), chunks);
         addReplica(new ReplicaStore(definition.shardId(), context.wal, initial, 1), initial)
                 .startNewShard(initial);
     }

@@ -1,5 +1,6 @@
 package dev.throng.simulation.cluster;
 
+import org.jspecify.annotations.Nullable;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
@@ -38,12 +39,19 @@ public final class SimulatedCluster {
     private final Map<String, Long> stoppedProcessCounters = new TreeMap<>();
     private final Set<Integer> advertisedShardIds = new TreeSet<>();
     private final ClusterDefinition definition;
+    private final @Nullable SimulatedBackup backup;
 
     /** Starts the founding nodes, each at a random time within {@link #MAX_REGISTRY_DELAY_NS}. */
     public SimulatedCluster(EventLoop loop, ClusterProfile profile, SplittableRandom random) {
+        this(loop, profile, random, null);
+    }
+
+    /** Starts a world that is restored from {@code backup}, or a new one without it. */
+    public SimulatedCluster(EventLoop loop, ClusterProfile profile, SplittableRandom random, @Nullable SimulatedBackup backup) {
+        this.backup = backup;
         this.loop = loop;
         this.profile = profile;
-        singleOwnership = new SingleOwnership(ClusterDefinition.computeMinHomeCount(profile.nodeCount()));
+        
         this.random = random;
         peerNetwork = new PeerNetwork(loop, random.split(), profile.peerLatency());
         clientNetwork = new ClientNetwork(loop, random.split(), profile.clientLatency());
@@ -54,7 +62,9 @@ public final class SimulatedCluster {
             founders.add(descriptor);
             loop.scheduleAfter(random.nextLong(MAX_REGISTRY_DELAY_NS), () -> node.start(descriptor));
         }
-        definition = new ClusterDefinition(random.nextLong(), founders);
+        long clusterId = random.nextLong();
+        definition = backup == null ? new ClusterDefinition(clusterId, founders) : backup.createDefinition(clusterId, founders);
+        singleOwnership = new SingleOwnership(definition.getHomeCount());
         for (int index = 0; index < profile.gatewayCount(); index++) {
             loop.scheduleAfter(random.nextLong(MAX_REGISTRY_DELAY_NS), addGateway()::start);
         }
@@ -231,6 +241,10 @@ public final class SimulatedCluster {
 
     LogAgreement getLogAgreement() {
         return logAgreement;
+    }
+
+    @Nullable SimulatedBackup findBackup() {
+        return backup;
     }
 
     ClusterDefinition getDefinition() {

@@ -1,5 +1,6 @@
 package dev.throng.simulation.cluster;
 
+import dev.throng.simulation.invariant.LogAgreement;
 import dev.throng.gateway.EmbeddedGateway;
 import dev.throng.gateway.Gateway;
 import dev.throng.gateway.GatewayOptions;
@@ -205,6 +206,10 @@ public final class SimulatedProcess {
                 VersionedRules.createWithoutJar(),
                 cluster.getProfile().worldTiming(),
                 BlobStore.HEAP);
+        SimulatedBackup backup = cluster.findBackup();
+        if (backup != null && cluster.getDefinition().founders().contains(descriptor)) {
+            created.createInitialShards(shardId -> LogAgreement.addEntryCount(backup.getChunks(shardId), 0), () -> {});
+        }
         startComponent(false, created, created.getDirectory(), router);
         Component io =
                 created.createReplicationIo(() -> getComponent(false).thread.requestPoll(0));

@@ -30,6 +30,13 @@ public final class LogAgreement {
                 replica -> observeMachine(replica.getShardId(), machines.createStateMachine(replica)));
     }
 
+    /** Returns a snapshot as an observed state machine expects it. */
+    public static List<byte[]> addEntryCount(List<byte[]> snapshot, int appliedCount) {
+        List<byte[]> chunks = new ArrayList<>(snapshot);
+        chunks.add(ByteBuffer.allocate(Integer.BYTES).putInt(appliedCount).array());
+        return chunks;
+    }
+
     StateMachine observeMachine(int shardId, StateMachine machine) {
         return new ObservedMachine(shardId, shards.computeIfAbsent(shardId, _ -> new ShardHistory()), machine);
     }
@@ -61,10 +68,8 @@ public final class LogAgreement {
 
         @Override
         public List<byte[]> takeSnapshot() {
-            List<byte[]> chunks = new ArrayList<>(super.takeSnapshot());
-            chunks.add(ByteBuffer.allocate(Integer.BYTES).putInt(appliedCount).array());
-            return chunks;
-        }
+            return addEntryCount(super.takeSnapshot(), appliedCount);
+}
 
         @Override
         public void restoreSnapshot(List<byte[]> chunks) {

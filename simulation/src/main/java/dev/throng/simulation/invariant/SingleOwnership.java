@@ -1,5 +1,7 @@
 package dev.throng.simulation.invariant;
 
+import dev.throng.protocol.game.Ids;
+import java.util.stream.Stream;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.HomeRange;
 import dev.throng.protocol.node.PublishedEntity;
@@ -45,6 +47,11 @@ public final class SingleOwnership {
     /** Returns the number of completed handoffs from one region to another, without logins and logouts. */
     public long getHandoffCount() {
         return handoffCount;
+    }
+
+    /** Returns the avatars that some region has published. */
+    public List<Long> listAvatarIds() {
+        return entities.keySet().stream().filter(Ids::isAvatar).toList();
     }
 
     /** Returns streams that report to this invariant. */
@@ -199,6 +206,8 @@ public final class SingleOwnership {
 
         @Override
         public void importFrames(long frameNumber, List<byte[]> chunks) {
+            // A region of a restored world starts after frames that no replica here has published.
+            frameHashes.computeIfAbsent(regionId, _ -> new LongArrayList(new long[(int) frameNumber + 1], (int) frameNumber, LongArrayList.DEFAULT_NULL_VALUE));
             stream.importFrames(frameNumber, chunks);
         }
 

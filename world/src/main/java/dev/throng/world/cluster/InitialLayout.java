@@ -34,8 +34,6 @@ public final class InitialLayout {
     /** Returns the initial shards of which {@code nodeId} is a member. */
     public List<ShardDefinition> listDefinitions(int nodeId) {
         var placement = new ReplicaPlacement(cluster.founders());
-        Set<Integer> homeIds = new HashSet<>();
-        IntStream.range(0, cluster.getHomeCount()).forEach(index -> homeIds.add(cluster.getHomeShardId(index)));
         List<ShardDefinition> definitions = new ArrayList<>();
         for (NodeDescriptor founder : cluster.founders()) {
             List<ShardDefinition.Member> members = placement.chooseMembers(founder.nodeId());
@@ -44,13 +42,24 @@ public final class InitialLayout {
                         .formatted(members.size(), ReplicaPlacement.REPLICA_COUNT));
             }
             if (members.stream().anyMatch(member -> member.nodeId() == nodeId)) {
-                IntStream.rangeClosed(ShardIds.HOME_SLOT, ShardIds.INITIAL_REGION_SLOT)
-                        .map(slot -> ShardIds.of(founder.nodeId(), slot))
-                        .filter(shardId -> !ShardIds.isHome(shardId) || homeIds.contains(shardId))
-                        .forEach(shardId -> definitions.add(new ShardDefinition(shardId, members)));
-            }
+                listShardIds(founder).forEach(shardId -> definitions.add(new ShardDefinition(shardId, members)));
+}
         }
         return definitions;
+    }
+
+    /** Returns the shards that {@code founder} leads first. In a restored world it also stands in for origins that are no founders. */
+    private IntStream listShardIds(NodeDescriptor founder) {
+        if (!cluster.restoredShardIds().isEmpty()) {
+            return cluster.restoredShardIds().stream()
+                    .mapToInt(Integer::intValue)
+                    .filter(shardId -> (ShardIds.getOriginNodeId(shardId) - 1) % cluster.founders().size() + 1 == founder.nodeId());
+        }
+        return IntStream.concat(
+                IntStream.range(0, cluster.getHomeCount())
+                        .map(cluster::getHomeShardId)
+                        .filter(shardId -> ShardIds.getOriginNodeId(shardId) == founder.nodeId()),
+                IntStream.of(ShardIds.of(founder.nodeId(), ShardIds.INITIAL_REGION_SLOT)));
     }
 
     /** Divides {@code subtree} equally among the founders from {@code firstIndex} up to {@code endIndex}. */

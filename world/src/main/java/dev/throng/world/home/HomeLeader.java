@@ -293,6 +293,10 @@ public final class HomeLeader implements ShardLeader {
             return;
         }
         int shardId = newest == null ? ShardIds.of(nodeId, ShardIds.FIRST_ADDED_SLOT) : newest.shardId() + 1;
+        // A backup can hold a region that was defined after this shard's cut.
+        while (context.getCluster().restoredShardIds().contains(shardId)) {
+            shardId++;
+        }
         List<ShardDefinition.Member> members = creator.createPlacement().chooseMembers(nodeId);
         if (ShardIds.getOriginNodeId(shardId) == nodeId
                 && members.size() == ReplicaPlacement.REPLICA_COUNT

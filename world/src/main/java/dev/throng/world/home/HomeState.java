@@ -113,10 +113,15 @@ public final class HomeState implements ShardState {
     /** Returns the answers for the shards whose messages this one has rejected. */
     public List<WorldMessage.ChannelRedirect> takeRedirects() {
         List<WorldMessage.ChannelRedirect> redirects = rejectedSourceIds.stream()
-                .map(sourceId -> new WorldMessage.ChannelRedirect(sourceId, split.createRedirect(sourceId)))
+                .map(sourceId -> new WorldMessage.ChannelRedirect(sourceId, settings.version(), split.createRedirect(sourceId)))
                 .toList();
         rejectedSourceIds.clear();
         return redirects;
+    }
+
+    @Override
+    public int findCopyTargetId() {
+        return split.findCopyTargetId();
     }
 
     public HomeRange getRange() {

@@ -136,16 +136,14 @@ public final class Leadership {
 
     public void onMessage(int senderNodeId, WorldMessage.ForShard message) {
         switch (message) {
-            case WorldMessage.ChannelBatch batch -> {
-                // The source repeats a batch that has overtaken the gossip of its settings.
-                if (settingsLeader.canAdoptVersion(batch.settingsVersion())) {
-                    pump.onBatch(batch.batch());
-                }
-            }
-            case WorldMessage.SettingsRequest request -> settingsLeader.onRequest(senderNodeId, request);
+            // The source repeats a message that has overtaken the gossip of its settings.
+            case WorldMessage.Ordered ordered when !settingsLeader.canAdoptVersion(ordered.settingsVersion()) ->
+                context.getMetrics().increment("messagesAheadOfSettings");
+            case WorldMessage.ChannelBatch batch -> pump.onBatch(batch.batch());
+case WorldMessage.SettingsRequest request -> settingsLeader.onRequest(senderNodeId, request);
             case WorldMessage.ChannelAcknowledgement acknowledgement ->
                 pump.onAcknowledgement(acknowledgement.acknowledgement(), context.nanoTime());
-            case WorldMessage.ChannelRedirect(int _, Command.Redirect redirect) ->
+            case WorldMessage.ChannelRedirect(int _, long _, Command.Redirect redirect) ->
                 redirectsByHomeId.put(redirect.received().targetShardId(), redirect);
             default -> leader.onMessage(senderNodeId, message);
         }
@@ -312,7 +310,7 @@ public final class Leadership {
 
         @Override
         public void sendAcknowledgement(int sourceShardId, Channels.Acknowledgement acknowledgement) {
-            context.sendToShard(new WorldMessage.ChannelAcknowledgement(sourceShardId, acknowledgement));
+            context.sendToShard(new WorldMessage.ChannelAcknowledgement(sourceShardId, state.getSettings().version(), acknowledgement));
         }
     }
 }

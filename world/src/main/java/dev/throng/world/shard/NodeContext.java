@@ -1,5 +1,6 @@
 package dev.throng.world.shard;
 
+import dev.throng.world.backup.BackupCuts;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
@@ -23,6 +24,7 @@ public final class NodeContext {
     private final SlownessDetector slowness;
     private final RulesEvaluator rulesEvaluator;
     private final RulesVerifier rulesVerifier;
+    private final BackupCuts backupCuts;
 
     public NodeContext(
             NodeEnvironment environment, NodeDescriptor node, ClusterDefinition cluster, WorldTiming timing) {
@@ -44,6 +46,7 @@ public final class NodeContext {
         this.capacityMeter = new CapacityMeter(node.capacity());
         this.rulesEvaluator = rulesEvaluator;
         this.rulesVerifier = new RulesVerifier(rulesEvaluator, metrics);
+        this.backupCuts = new BackupCuts(environment.clock());
         this.slowness = new SlownessDetector(this);
     }
 
@@ -78,6 +81,10 @@ public final class NodeContext {
 
     public RulesVerifier getRulesVerifier() {
         return rulesVerifier;
+    }
+
+    public BackupCuts getBackupCuts() {
+        return backupCuts;
     }
 
     public long nanoTime() {

@@ -1,5 +1,6 @@
 package dev.throng.world.shard;
 
+import java.util.stream.Stream;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.RecordCodec;
@@ -104,6 +105,16 @@ public final class Outbox implements MessageSender {
 
     public Channels getChannels() {
         return channels;
+    }
+
+    /** Returns the shards that can hold something of this one's, or will. A home shard that a split created counts once it has a range. */
+    List<Integer> listDependentShardIds() {
+        return Stream.concat(
+                        Stream.concat(channels.getPeerShardIds().stream(), heldMessages.stream().map(HeldMessage::targetShardId))
+                                .filter(peerId -> ShardIds.getAddedHomeIndex(peerId) == 0),
+                        listAddedHomeIds().stream())
+                .distinct()
+                .toList();
     }
 
     int countMessages() {

@@ -1,5 +1,7 @@
 package dev.throng.world.shard;
 
+import dev.throng.world.backup.ShardCut;
+import java.util.ArrayList;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.WorldStatus;
@@ -190,9 +192,22 @@ public final class ShardReplica implements StateMachine {
         for (Command command : entry.commands()) {
             if (command instanceof Command.AdoptSettings adopt
                     && adopt.settings().isNewerThan(state.getSettings())) {
+                // The leader leaves the snapshot to its followers, whose entries no tick waits for.
+                if (leadership == null && adopt.settings().backupVersion() > state.getSettings().version()) {
+                    context.getBackupCuts().addCut(state.getSettings().version(), adopt.settings().version(), takeCut());
+                }
                 state.setSettings(adopt.settings());
             }
         }
+    }
+
+    private ShardCut takeCut() {
+        List<Integer> requiredIds = new ArrayList<>(outbox.listDependentShardIds());
+        if (state.findCopyTargetId() != 0) {
+            requiredIds.add(state.findCopyTargetId());
+        }
+        return new ShardCut(
+                new ShardCut.Header(replica.getShardId(), requiredIds, outbox.getChannels().listSequences()), takeSnapshot());
     }
 
     private List<byte[]> writeState(ByteWriter writer) {

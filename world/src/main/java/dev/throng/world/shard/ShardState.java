@@ -40,6 +40,11 @@ public interface ShardState {
         return false;
     }
 
+    /** Returns the shard to which a home shard is copying rows, or 0. */
+    default int findCopyTargetId() {
+        return 0;
+    }
+
     /** Returns a hash of everything that {@link #write} writes, which replicas compare. */
     long computeHash();
 

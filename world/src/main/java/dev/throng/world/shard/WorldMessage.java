@@ -25,6 +25,14 @@ public sealed interface WorldMessage {
         int shardId();
     }
 
+    /**
+     * A message whose receiver commits something that depends on the sender's state. The receiver must run under the sender's
+     * {@code settingsVersion} first, so that no entity returns to older settings and no backup holds an effect without its cause.
+     */
+    sealed interface Ordered extends ForShard {
+        long settingsVersion();
+    }
+
     /** A message of the gossip protocol. */
     sealed interface ForGossip extends WorldMessage {}
 
@@ -59,9 +67,8 @@ public sealed interface WorldMessage {
     record SyncReply(long requestId, long bootNonce, long batchNumber, List<Advertisement> advertisements)
             implements ForGossip {}
 
-    /** {@code settingsVersion} is the source's. The target must run under it first, so that no entity returns to older settings. */
     @Tag(2)
-    record ChannelBatch(int shardId, long settingsVersion, Channels.Batch batch) implements ForShard {}
+    record ChannelBatch(int shardId, long settingsVersion, Channels.Batch batch) implements Ordered {}
 
     /** Reads the settings. {@code proposals} is empty, or has a version to commit first if it is the next one. */
     @Tag(160)
@@ -77,11 +84,11 @@ public sealed interface WorldMessage {
     record AvatarReply(long callId, AvatarReport report) implements WorldMessage {}
 
     @Tag(3)
-    record ChannelAcknowledgement(int shardId, Channels.Acknowledgement acknowledgement) implements ForShard {}
+    record ChannelAcknowledgement(int shardId, long settingsVersion, Channels.Acknowledgement acknowledgement) implements Ordered {}
 
     /** Asks the source of a rejected channel message to commit {@code redirect}. */
     @Tag(31)
-    record ChannelRedirect(int shardId, Command.Redirect redirect) implements ForShard {}
+    record ChannelRedirect(int shardId, long settingsVersion, Command.Redirect redirect) implements Ordered {}
 
     /** Input records that reached the source of a handoff after it had proposed the release. */
     @Tag(30)
@@ -126,8 +133,7 @@ public sealed interface WorldMessage {
      * @param regionId holds the group's reservation; it is 0 for a straggler, who needs a reservation of its own
      */
     @Tag(7)
-    record AdmissionReply(int shardId, long avatarId, long sessionId, boolean admitted, Roster roster, int regionId)
-            implements ForShard {}
+    record AdmissionReply(int shardId, long settingsVersion, long avatarId, long sessionId, boolean admitted, Roster roster, int regionId) implements Ordered {}
 
     /** Asks a node to take leaves into {@code regionId}, provided that its load with their {@code demand} is at most {@code maxLoad}. */
     @Tag(8)

@@ -73,7 +73,7 @@ class InitialStateRetryTest {
                         false,
                         challenge));
         leader.onMessage(
-                1, new WorldMessage.AdmissionReply(homeId, AVATAR_ID, SESSION_ID, true, PARTY, ShardIds.of(1, 1)));
+                1, new WorldMessage.AdmissionReply(homeId, 0, AVATAR_ID, SESSION_ID, true, PARTY, ShardIds.of(1, 1)));
         leader.onCommitted();
         List<Command> commands = new ArrayList<>();
         leader.collect(commands, new ArrayList<>());
