@@ -1,12 +1,12 @@
 package dev.throng.replication;
 
-import java.util.function.IntFunction;
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.NodeEnvironment;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /** All replicas of one node, with their shared write-ahead log. It receives {@code Service.REPLICATION}. */
 public interface ShardHost extends Component {

@@ -1,6 +1,5 @@
 package dev.throng.server;
 
-import java.util.List;
 import dev.throng.gateway.stream.StreamPublisher;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeEnvironment;
@@ -24,6 +23,7 @@ import dev.throng.world.shard.VersionedRules;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 
 /** Starts a node: its data directory and rules, the world component and, by default, an embedded gateway. */

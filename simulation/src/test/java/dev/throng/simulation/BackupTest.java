@@ -1,30 +1,32 @@
 package dev.throng.simulation;
 
-import java.util.stream.LongStream;
-import dev.throng.simulation.runtime.EventLoop;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.throng.world.WorldNode;
-import java.util.Collections;
-import org.jspecify.annotations.Nullable;
-import dev.throng.protocol.settings.VersionedSettings;
-import java.util.concurrent.TimeUnit;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.SplittableRandom;
-import dev.throng.protocol.game.Ids;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.Comparator;
-import dev.throng.protocol.node.WorldStatus;
-import dev.throng.simulation.cluster.SimulatedProcess;
-import java.util.concurrent.CompletableFuture;
-import dev.throng.simulation.cluster.SimulatedBackup;
-import dev.throng.simulation.cluster.ClusterProfile;
-import dev.throng.world.admin.AvatarReport;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.settings.VersionedSettings;
+import dev.throng.simulation.cluster.ClusterProfile;
+import dev.throng.simulation.cluster.SimulatedBackup;
 import dev.throng.simulation.cluster.SimulatedCluster;
 import dev.throng.simulation.cluster.SimulatedNode;
+import dev.throng.simulation.cluster.SimulatedProcess;
+import dev.throng.simulation.runtime.EventLoop;
+import dev.throng.world.WorldNode;
+import dev.throng.world.admin.AvatarReport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /**
  * Takes one backup after another during the campaign's workloads and faults. {@link dev.throng.world.backup.CutAssembly} checks the
  * channels of each, and the one with the most messages in flight is restored on another node count.
@@ -72,7 +74,8 @@ class BackupTest {
         int nodeCount = spec.cluster().nodeCount() > 6 ? 5 : 8;
         var restored = new SimulatedCluster(
                 new EventLoop(),
-                ClusterProfile.createDataCentre(nodeCount, spec.cluster().nodeCapacity()).withWorldTiming(spec.cluster().worldTiming()),
+                ClusterProfile.createDataCentre(nodeCount, spec.cluster().nodeCapacity())
+                        .withWorldTiming(spec.cluster().worldTiming()),
                 new SplittableRandom(seed),
                 busiest.backup);
         settleWorld(restored);
@@ -102,8 +105,10 @@ class BackupTest {
             var committed = new CompletableFuture<VersionedSettings>();
             world.getSettingsClient().proposeSettings(marker, committed);
             // A node with outdated settings proposes a version that exists, whose backup can precede avatarIds.
-            boolean current = worlds.stream().noneMatch(other -> other.getDirectory().getSettings().version() >= marker.version());
-            attempt = committed.thenApply(_ -> new Attempt(new SimulatedBackup(cluster, marker.version()), current ? avatarIds : List.of()));
+            boolean current = worlds.stream()
+                    .noneMatch(other -> other.getDirectory().getSettings().version() >= marker.version());
+            attempt = committed.thenApply(
+                    _ -> new Attempt(new SimulatedBackup(cluster, marker.version()), current ? avatarIds : List.of()));
             deadlineNs = cluster.getLoop().nanoTime() + BACKUP_TIMEOUT_NS;
         }
     }
@@ -120,23 +125,29 @@ class BackupTest {
         WorldNode world = listWorlds(cluster).getLast();
         VersionedSettings settings = world.getDirectory().getSettings();
         world.getSettingsClient()
-                .proposeSettings(settings.createSuccessor(2, settings.values().withGroundObjectLifetimeSeconds(1)), new CompletableFuture<>());
+                .proposeSettings(
+                        settings.createSuccessor(2, settings.values().withGroundObjectLifetimeSeconds(1)),
+                        new CompletableFuture<>());
         runForSeconds(cluster, 65);
 
         assertThat(cluster.listDegradedShards()).isEmpty();
-        assertThat(cluster.sumCounters().getOrDefault(WorldStatus.STATE_DIVERGENCES, 0L)).isZero();
+        assertThat(cluster.sumCounters().getOrDefault(WorldStatus.STATE_DIVERGENCES, 0L))
+                .isZero();
     }
 
     private void assertEachOnce(SimulatedCluster cluster, List<Long> requiredAvatarIds) {
         List<CompletableFuture<AvatarReport>> reports = new ArrayList<>();
-        for (long avatarId : Objects.requireNonNull(original).getSingleOwnership().listAvatarIds()) {
+        for (long avatarId :
+                Objects.requireNonNull(original).getSingleOwnership().listAvatarIds()) {
             reports.add(new CompletableFuture<>());
             listWorlds(cluster).getFirst().getAvatarClient().describeAvatar(avatarId, reports.getLast());
         }
         runForSeconds(cluster, 3);
 
         assertThat(reports).allMatch(CompletableFuture::isDone);
-        List<AvatarReport.Description> avatars = reports.stream().flatMap(report -> report.join().avatars().stream()).toList();
+        List<AvatarReport.Description> avatars = reports.stream()
+                .flatMap(report -> report.join().avatars().stream())
+                .toList();
         assertThat(avatars).isNotEmpty().noneMatch(AvatarReport.Description::online);
         assertThat(avatars).map(AvatarReport.Description::avatarId).containsAll(requiredAvatarIds);
         assertThat(cluster.listStatuses().stream().flatMap(status -> status.shards().stream()))
@@ -144,13 +155,17 @@ class BackupTest {
                 .allMatch(shard -> shard.avatarCount() == 0);
         assertThat(avatars.stream().flatMap(avatar -> avatar.itemIds().stream()).sorted())
                 .containsExactlyElementsOf(avatars.stream()
-                        .flatMap(avatar -> IntStream.range(0, Ids.STARTER_ITEM_COUNT).mapToObj(index -> Ids.getStarterItemId(avatar.avatarId(), index)))
+                        .flatMap(avatar -> IntStream.range(0, Ids.STARTER_ITEM_COUNT)
+                                .mapToObj(index -> Ids.getStarterItemId(avatar.avatarId(), index)))
                         .sorted()
                         .toList());
     }
 
     private static List<WorldNode> listWorlds(SimulatedCluster cluster) {
-        return cluster.getNodes().stream().flatMap(node -> node.findProcess().stream()).map(SimulatedProcess::getWorld).toList();
+        return cluster.getNodes().stream()
+                .flatMap(node -> node.findProcess().stream())
+                .map(SimulatedProcess::getWorld)
+                .toList();
     }
 
     private static void runForSeconds(SimulatedCluster cluster, int seconds) {

@@ -1,7 +1,5 @@
 package dev.throng.world;
 
-import dev.throng.world.backup.BackupCuts;
-import java.util.function.IntFunction;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.ClusterDefinition;
@@ -21,6 +19,7 @@ import dev.throng.replication.ShardHost;
 import dev.throng.replication.StateMachine;
 import dev.throng.replication.storage.BlobStore;
 import dev.throng.world.admin.AvatarClient;
+import dev.throng.world.backup.BackupCuts;
 import dev.throng.world.cluster.Advertiser;
 import dev.throng.world.cluster.Gossip;
 import dev.throng.world.cluster.InitialLayout;
@@ -51,6 +50,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /** The world component of one node: its replicas, the shards that it leads, gossip and the tick. */
 public final class WorldNode implements Component {
@@ -206,7 +206,8 @@ public final class WorldNode implements Component {
     }
 
     /** Creates this founder's initial replicas, also after a restart. See {@link ShardHost#createInitialShards}. */
-    public void createInitialShards(IntFunction<List<byte[]>> snapshots, Runnable onStored) { host.createInitialShards(layout.listDefinitions(context.getNodeId()), snapshots, onStored);
+    public void createInitialShards(IntFunction<List<byte[]>> snapshots, Runnable onStored) {
+        host.createInitialShards(layout.listDefinitions(context.getNodeId()), snapshots, onStored);
     }
 
     /** See {@link ShardHost#createIoComponent}. */

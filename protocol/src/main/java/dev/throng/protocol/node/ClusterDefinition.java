@@ -1,9 +1,9 @@
 package dev.throng.protocol.node;
 
-import java.util.stream.IntStream;
 import dev.throng.protocol.game.Ids;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -16,7 +16,12 @@ import java.util.stream.Stream;
  * @param restoredShardIds the shards that {@code founders} create from an online backup, or none if they create empty ones
  */
 public record ClusterDefinition(
-        long clusterId, List<NodeDescriptor> founders, List<Long> ancestorIds, long restoreTimeMs, int layoutNodeCount, List<Integer> restoredShardIds) {
+        long clusterId,
+        List<NodeDescriptor> founders,
+        List<Long> ancestorIds,
+        long restoreTimeMs,
+        int layoutNodeCount,
+        List<Integer> restoredShardIds) {
 
     private static final int NODES_PER_HOME = 8;
     private static final int MAX_HOME_COUNT = 64;
@@ -38,7 +43,9 @@ public record ClusterDefinition(
                 newClusterId,
                 founders,
                 Stream.concat(ancestorIds.stream(), Stream.of(clusterId)).toList(),
-                Math.max(timeMs, restoreTimeMs + 1), layoutNodeCount, restoredShardIds);
+                Math.max(timeMs, restoreTimeMs + 1),
+                layoutNodeCount,
+                restoredShardIds);
     }
 
     /** Returns this world on {@code newFounders}, which create {@code shardIds} from an online backup. */

@@ -23,7 +23,8 @@ public record VersionedSettings(long version, List<Long> changeIds, Settings val
                 Stream.concat(Stream.of(changeId), changeIds.stream())
                         .limit(MAX_CHANGE_ID_COUNT)
                         .toList(),
-                newValues, backupVersion);
+                newValues,
+                backupVersion);
     }
 
     /** Returns the next version, which has the same values and starts a backup. */

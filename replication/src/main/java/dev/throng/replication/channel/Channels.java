@@ -133,7 +133,10 @@ public final class Channels {
     public List<Sequences> listSequences() {
         List<Sequences> sequences = new ArrayList<>();
         channels.forEach((peerShardId, channel) -> sequences.add(new Sequences(
-                peerShardId, channel.acknowledgedSequence + channel.outbox.size(), channel.acknowledgedSequence, channel.receivedSequence)));
+                peerShardId,
+                channel.acknowledgedSequence + channel.outbox.size(),
+                channel.acknowledgedSequence,
+                channel.receivedSequence)));
         return sequences;
     }
 

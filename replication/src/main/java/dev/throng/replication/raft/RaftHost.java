@@ -1,7 +1,5 @@
 package dev.throng.replication.raft;
 
-import java.util.HashMap;
-import java.util.function.IntFunction;
 import dev.throng.protocol.node.Component;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
@@ -17,6 +15,7 @@ import dev.throng.replication.log.Snapshot;
 import dev.throng.replication.storage.Storage;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Routes messages to a node's replicas, creates and deletes them, and drives their shared log and heartbeat. */
@@ -80,12 +80,14 @@ public final class RaftHost implements ShardHost {
     }
 
     @Override
-    public void createInitialShards(List<ShardDefinition> definitions, IntFunction<List<byte[]>> snapshots, Runnable onStored) {
+    public void createInitialShards(
+            List<ShardDefinition> definitions, IntFunction<List<byte[]>> snapshots, Runnable onStored) {
         if (recovered) {
             throw new IllegalStateException("createInitialShards must precede the first poll and message");
         }
         definitions.forEach(definition -> pendingDefinitions.put(definition.shardId(), definition));
-        definitions.forEach(definition -> firstSnapshots.put(definition.shardId(), snapshots.apply(definition.shardId())));
+        definitions.forEach(
+                definition -> firstSnapshots.put(definition.shardId(), snapshots.apply(definition.shardId())));
         onInitialShardsStored = onStored;
     }
 
@@ -263,7 +265,8 @@ public final class RaftHost implements ShardHost {
         List<Membership.Member> members = definition.members().stream()
                 .map(member -> new Membership.Member(member.nodeId(), member.bootNonce(), true))
                 .toList();
-        // A snapshot counts as one committed entry, so a member that lacks it gets it from the leader and never starts empty.
+        // A snapshot counts as one committed entry, so a member that lacks it gets it from the leader and never starts
+        // empty.
         int index = chunks.isEmpty() ? 0 : 1;
         var initial = new Snapshot(index, index, new Membership(0, 0, members, 0, false), chunks);
         addReplica(new ReplicaStore(definition.shardId(), context.wal, initial, 1), initial)

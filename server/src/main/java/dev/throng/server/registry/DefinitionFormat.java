@@ -21,7 +21,9 @@ public final class DefinitionFormat {
             long clusterId,
             @Nullable List<NodeDescriptor> founders,
             @Nullable List<Long> ancestorIds,
-            long restoreTimeMs, int layoutNodeCount, @Nullable List<Integer> restoredShardIds) {}
+            long restoreTimeMs,
+            int layoutNodeCount,
+            @Nullable List<Integer> restoredShardIds) {}
 
     private record HashedFields(long clusterId, List<Long> ancestorIds, List<HashedFounder> founders) {}
 
@@ -35,7 +37,9 @@ public final class DefinitionFormat {
                 definition.clusterId(),
                 definition.founders(),
                 definition.ancestorIds(),
-                definition.restoreTimeMs(), definition.layoutNodeCount(), definition.restoredShardIds()));
+                definition.restoreTimeMs(),
+                definition.layoutNodeCount(),
+                definition.restoredShardIds()));
     }
 
     /** Decodes version 1 or 2. Messages call the document {@code name}. */
@@ -61,7 +65,9 @@ public final class DefinitionFormat {
                 document.clusterId,
                 founders,
                 Objects.requireNonNullElse(document.ancestorIds, List.of()),
-                document.restoreTimeMs, document.layoutNodeCount, Objects.requireNonNullElse(document.restoredShardIds, List.of()));
+                document.restoreTimeMs,
+                document.layoutNodeCount,
+                Objects.requireNonNullElse(document.restoredShardIds, List.of()));
     }
 
     /** Returns a hash, never 0, of the fields on which replicated state depends. Data directories store it. */

@@ -1,14 +1,15 @@
 package dev.throng.simulation.cluster;
 
-import dev.throng.protocol.node.NodeDescriptor;
-import dev.throng.world.backup.ShardCut;
-import dev.throng.world.backup.CutAssembly;
-import java.util.List;
-import java.util.Objects;
-import java.util.Map;
 import dev.throng.protocol.node.ClusterDefinition;
-import java.util.stream.Stream;
+import dev.throng.protocol.node.NodeDescriptor;
+import dev.throng.world.backup.CutAssembly;
+import dev.throng.world.backup.ShardCut;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+
 /** An online backup of a simulated cluster, collected as {@code throng backup} does. */
 public final class SimulatedBackup {
     private final SimulatedCluster cluster;
@@ -37,7 +38,9 @@ public final class SimulatedBackup {
     }
 
     ClusterDefinition createDefinition(long clusterId, List<NodeDescriptor> founders) {
-        return cluster.getDefinition().createRestored(clusterId, 0).withFounders(founders, List.copyOf(cutsByShardId.keySet()));
+        return cluster.getDefinition()
+                .createRestored(clusterId, 0)
+                .withFounders(founders, List.copyOf(cutsByShardId.keySet()));
     }
 
     List<byte[]> getChunks(int shardId) {
@@ -47,7 +50,8 @@ public final class SimulatedBackup {
     private void collectShard(int shardId) {
         cluster.listProcesses().stream()
                 .filter(process -> process.hasWorld() && !process.isPaused())
-                .flatMap(process -> Stream.ofNullable(process.getWorld().getBackupCuts().findCut(backupVersion, shardId)))
+                .flatMap(process ->
+                        Stream.ofNullable(process.getWorld().getBackupCuts().findCut(backupVersion, shardId)))
                 .findFirst()
                 .ifPresent(cut -> {
                     cutsByShardId.put(shardId, cut);

@@ -1,6 +1,5 @@
 package dev.throng.simulation.cluster;
 
-import org.jspecify.annotations.Nullable;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
@@ -20,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The servers and networks of one run. It also stands in for the ZooKeeper node registry. */
 public final class SimulatedCluster {
@@ -47,11 +47,12 @@ public final class SimulatedCluster {
     }
 
     /** Starts a world that is restored from {@code backup}, or a new one without it. */
-    public SimulatedCluster(EventLoop loop, ClusterProfile profile, SplittableRandom random, @Nullable SimulatedBackup backup) {
+    public SimulatedCluster(
+            EventLoop loop, ClusterProfile profile, SplittableRandom random, @Nullable SimulatedBackup backup) {
         this.backup = backup;
         this.loop = loop;
         this.profile = profile;
-        
+
         this.random = random;
         peerNetwork = new PeerNetwork(loop, random.split(), profile.peerLatency());
         clientNetwork = new ClientNetwork(loop, random.split(), profile.clientLatency());
@@ -63,7 +64,9 @@ public final class SimulatedCluster {
             loop.scheduleAfter(random.nextLong(MAX_REGISTRY_DELAY_NS), () -> node.start(descriptor));
         }
         long clusterId = random.nextLong();
-        definition = backup == null ? new ClusterDefinition(clusterId, founders) : backup.createDefinition(clusterId, founders);
+        definition = backup == null
+                ? new ClusterDefinition(clusterId, founders)
+                : backup.createDefinition(clusterId, founders);
         singleOwnership = new SingleOwnership(definition.getHomeCount());
         for (int index = 0; index < profile.gatewayCount(); index++) {
             loop.scheduleAfter(random.nextLong(MAX_REGISTRY_DELAY_NS), addGateway()::start);
@@ -243,7 +246,8 @@ public final class SimulatedCluster {
         return logAgreement;
     }
 
-    @Nullable SimulatedBackup findBackup() {
+    @Nullable
+    SimulatedBackup findBackup() {
         return backup;
     }
 

@@ -1,6 +1,5 @@
 package dev.throng.simulation.cluster;
 
-import dev.throng.simulation.invariant.LogAgreement;
 import dev.throng.gateway.EmbeddedGateway;
 import dev.throng.gateway.Gateway;
 import dev.throng.gateway.GatewayOptions;
@@ -22,6 +21,7 @@ import dev.throng.replication.ShardHost;
 import dev.throng.replication.ShardHosts;
 import dev.throng.replication.storage.BlobStore;
 import dev.throng.simulation.invariant.DurableCopies;
+import dev.throng.simulation.invariant.LogAgreement;
 import dev.throng.simulation.network.GatewayPort;
 import dev.throng.simulation.network.PeerNetwork;
 import dev.throng.simulation.runtime.DriftingClock;

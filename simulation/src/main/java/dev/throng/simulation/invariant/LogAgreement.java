@@ -69,7 +69,7 @@ public final class LogAgreement {
         @Override
         public List<byte[]> takeSnapshot() {
             return addEntryCount(super.takeSnapshot(), appliedCount);
-}
+        }
 
         @Override
         public void restoreSnapshot(List<byte[]> chunks) {

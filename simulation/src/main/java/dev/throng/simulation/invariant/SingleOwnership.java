@@ -1,7 +1,6 @@
 package dev.throng.simulation.invariant;
 
 import dev.throng.protocol.game.Ids;
-import java.util.stream.Stream;
 import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.HomeRange;
 import dev.throng.protocol.node.PublishedEntity;
@@ -14,6 +13,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
@@ -207,7 +207,10 @@ public final class SingleOwnership {
         @Override
         public void importFrames(long frameNumber, List<byte[]> chunks) {
             // A region of a restored world starts after frames that no replica here has published.
-            frameHashes.computeIfAbsent(regionId, _ -> new LongArrayList(new long[(int) frameNumber + 1], (int) frameNumber, LongArrayList.DEFAULT_NULL_VALUE));
+            frameHashes.computeIfAbsent(
+                    regionId,
+                    _ -> new LongArrayList(
+                            new long[(int) frameNumber + 1], (int) frameNumber, LongArrayList.DEFAULT_NULL_VALUE));
             stream.importFrames(frameNumber, chunks);
         }
 

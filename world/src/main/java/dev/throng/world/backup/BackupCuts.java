@@ -1,11 +1,12 @@
 package dev.throng.world.backup;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.time.Duration;
 import dev.throng.protocol.node.Clock;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** The latest cut of each replica on a node, kept in memory until a backup has had time to fetch it. It is thread-safe. */
 public final class BackupCuts {
     public static final Duration RETENTION = Duration.ofMinutes(30);
@@ -25,11 +26,14 @@ public final class BackupCuts {
     }
 
     public synchronized void addCut(long previousVersion, long adoptedVersion, ShardCut cut) {
-        cutsByShardId.put(cut.header().shardId(), new RetainedCut(previousVersion, adoptedVersion, cut, clock.nanoTime()));
+        cutsByShardId.put(
+                cut.header().shardId(), new RetainedCut(previousVersion, adoptedVersion, cut, clock.nanoTime()));
     }
 
     public synchronized List<Integer> listShardIds(long backupVersion) {
-        return cutsByShardId.keySet().stream().filter(shardId -> findCut(backupVersion, shardId) != null).toList();
+        return cutsByShardId.keySet().stream()
+                .filter(shardId -> findCut(backupVersion, shardId) != null)
+                .toList();
     }
 
     public synchronized @Nullable ShardCut findCut(long backupVersion, int shardId) {

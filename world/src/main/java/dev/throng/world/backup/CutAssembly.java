@@ -1,14 +1,15 @@
 package dev.throng.world.backup;
 
-import dev.throng.replication.channel.Channels;
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.Set;
-import java.util.Map;
 import dev.throng.protocol.node.ClusterDefinition;
+import dev.throng.replication.channel.Channels;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * Decides from the cuts themselves which shards a backup needs. Whatever a shard holds came over a chain of channels from an initial
  * shard, so the backup is whole once it has those and every shard that a collected one requires. No directory takes part.
@@ -30,7 +31,10 @@ public final class CutAssembly {
     /** Throws if the shard and an earlier one disagree on a channel, which would lose or repeat a message. */
     public void addShard(ShardCut.Header header) {
         int shardId = header.shardId();
-        channelsByShardId.put(shardId, header.channels().stream().collect(Collectors.toMap(Channels.Sequences::peerShardId, sequences -> sequences)));
+        channelsByShardId.put(
+                shardId,
+                header.channels().stream()
+                        .collect(Collectors.toMap(Channels.Sequences::peerShardId, sequences -> sequences)));
         missingShardIds.addAll(header.requiredShardIds());
         missingShardIds.removeAll(channelsByShardId.keySet());
         for (int peerId : channelsByShardId.keySet()) {
@@ -45,11 +49,18 @@ public final class CutAssembly {
         if (receivedSequence < source.acknowledgedSequence() || receivedSequence > source.sentSequence()) {
             throw new IllegalStateException(
                     "the cut is inconsistent: shardId=%d has receivedSequence=%d from shardId=%d, which retains sequences %d..%d"
-                            .formatted(targetId, receivedSequence, sourceId, source.acknowledgedSequence() + 1, source.sentSequence()));
+                            .formatted(
+                                    targetId,
+                                    receivedSequence,
+                                    sourceId,
+                                    source.acknowledgedSequence() + 1,
+                                    source.sentSequence()));
         }
     }
 
     private Channels.Sequences getSequences(int shardId, int peerId) {
-        return channelsByShardId.getOrDefault(shardId, Map.of()).getOrDefault(peerId, new Channels.Sequences(peerId, 0, 0, 0));
+        return channelsByShardId
+                .getOrDefault(shardId, Map.of())
+                .getOrDefault(peerId, new Channels.Sequences(peerId, 0, 0, 0));
     }
 }

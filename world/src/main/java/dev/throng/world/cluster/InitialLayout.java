@@ -9,10 +9,8 @@ import dev.throng.world.partition.Cut;
 import dev.throng.world.partition.TreeLeaf;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The shards of a new cluster, and its uniform pre-split. Every node derives the same from the definition. */
@@ -43,7 +41,7 @@ public final class InitialLayout {
             }
             if (members.stream().anyMatch(member -> member.nodeId() == nodeId)) {
                 listShardIds(founder).forEach(shardId -> definitions.add(new ShardDefinition(shardId, members)));
-}
+            }
         }
         return definitions;
     }
@@ -53,7 +51,10 @@ public final class InitialLayout {
         if (!cluster.restoredShardIds().isEmpty()) {
             return cluster.restoredShardIds().stream()
                     .mapToInt(Integer::intValue)
-                    .filter(shardId -> (ShardIds.getOriginNodeId(shardId) - 1) % cluster.founders().size() + 1 == founder.nodeId());
+                    .filter(shardId -> (ShardIds.getOriginNodeId(shardId) - 1)
+                                            % cluster.founders().size()
+                                    + 1
+                            == founder.nodeId());
         }
         return IntStream.concat(
                 IntStream.range(0, cluster.getHomeCount())

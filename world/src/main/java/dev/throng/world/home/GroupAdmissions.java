@@ -401,7 +401,9 @@ final class GroupAdmissions {
     }
 
     private void sendReply(AdmissionRequest request, boolean admitted, @Nullable Roster roster, int regionId) {
-        context.sendToShard(new WorldMessage.AdmissionReply(request.sourceShardId(), state.getSettings().version(),
+        context.sendToShard(new WorldMessage.AdmissionReply(
+                request.sourceShardId(),
+                state.getSettings().version(),
                 request.avatarId(),
                 request.sessionId(),
                 admitted,

@@ -113,7 +113,8 @@ public final class HomeState implements ShardState {
     /** Returns the answers for the shards whose messages this one has rejected. */
     public List<WorldMessage.ChannelRedirect> takeRedirects() {
         List<WorldMessage.ChannelRedirect> redirects = rejectedSourceIds.stream()
-                .map(sourceId -> new WorldMessage.ChannelRedirect(sourceId, settings.version(), split.createRedirect(sourceId)))
+                .map(sourceId ->
+                        new WorldMessage.ChannelRedirect(sourceId, settings.version(), split.createRedirect(sourceId)))
                 .toList();
         rejectedSourceIds.clear();
         return redirects;

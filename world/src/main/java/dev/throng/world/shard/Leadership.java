@@ -137,10 +137,11 @@ public final class Leadership {
     public void onMessage(int senderNodeId, WorldMessage.ForShard message) {
         switch (message) {
             // The source repeats a message that has overtaken the gossip of its settings.
-            case WorldMessage.Ordered ordered when !settingsLeader.canAdoptVersion(ordered.settingsVersion()) ->
+            case WorldMessage.Ordered ordered
+            when !settingsLeader.canAdoptVersion(ordered.settingsVersion()) ->
                 context.getMetrics().increment("messagesAheadOfSettings");
             case WorldMessage.ChannelBatch batch -> pump.onBatch(batch.batch());
-case WorldMessage.SettingsRequest request -> settingsLeader.onRequest(senderNodeId, request);
+            case WorldMessage.SettingsRequest request -> settingsLeader.onRequest(senderNodeId, request);
             case WorldMessage.ChannelAcknowledgement acknowledgement ->
                 pump.onAcknowledgement(acknowledgement.acknowledgement(), context.nanoTime());
             case WorldMessage.ChannelRedirect(int _, long _, Command.Redirect redirect) ->
@@ -310,7 +311,8 @@ case WorldMessage.SettingsRequest request -> settingsLeader.onRequest(senderNode
 
         @Override
         public void sendAcknowledgement(int sourceShardId, Channels.Acknowledgement acknowledgement) {
-            context.sendToShard(new WorldMessage.ChannelAcknowledgement(sourceShardId, state.getSettings().version(), acknowledgement));
+            context.sendToShard(new WorldMessage.ChannelAcknowledgement(
+                    sourceShardId, state.getSettings().version(), acknowledgement));
         }
     }
 }

@@ -1,6 +1,5 @@
 package dev.throng.world.shard;
 
-import dev.throng.world.backup.BackupCuts;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.NodeDescriptor;
@@ -8,6 +7,7 @@ import dev.throng.protocol.node.NodeEnvironment;
 import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.WorldNotice;
 import dev.throng.protocol.telemetry.StageRecorder;
+import dev.throng.world.backup.BackupCuts;
 import dev.throng.world.cluster.SlownessDetector;
 import java.util.Collection;
 import java.util.random.RandomGenerator;

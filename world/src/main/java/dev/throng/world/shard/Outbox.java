@@ -1,6 +1,5 @@
 package dev.throng.world.shard;
 
-import java.util.stream.Stream;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.codec.RecordCodec;
@@ -13,6 +12,7 @@ import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.entity.MessageSender;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A shard's typed access to its channels. It routes to home shards by a replicated {@link HomeMap}, which changes only together with
@@ -110,7 +110,9 @@ public final class Outbox implements MessageSender {
     /** Returns the shards that can hold something of this one's, or will. A home shard that a split created counts once it has a range. */
     List<Integer> listDependentShardIds() {
         return Stream.concat(
-                        Stream.concat(channels.getPeerShardIds().stream(), heldMessages.stream().map(HeldMessage::targetShardId))
+                        Stream.concat(
+                                        channels.getPeerShardIds().stream(),
+                                        heldMessages.stream().map(HeldMessage::targetShardId))
                                 .filter(peerId -> ShardIds.getAddedHomeIndex(peerId) == 0),
                         listAddedHomeIds().stream())
                 .distinct()

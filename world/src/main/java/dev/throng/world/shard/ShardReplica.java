@@ -1,7 +1,5 @@
 package dev.throng.world.shard;
 
-import dev.throng.world.backup.ShardCut;
-import java.util.ArrayList;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.WorldStatus;
@@ -12,10 +10,12 @@ import dev.throng.replication.channel.Channels;
 import dev.throng.replication.storage.BlobStore;
 import dev.throng.world.admin.AvatarCall;
 import dev.throng.world.admin.AvatarReport;
+import dev.throng.world.backup.ShardCut;
 import dev.throng.world.cluster.ReplicaPlacement;
 import dev.throng.world.entity.RulesCall;
 import dev.throng.world.entity.RulesOutcome;
 import dev.throng.world.migration.LegacyShard;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -193,8 +193,14 @@ public final class ShardReplica implements StateMachine {
             if (command instanceof Command.AdoptSettings adopt
                     && adopt.settings().isNewerThan(state.getSettings())) {
                 // The leader leaves the snapshot to its followers, whose entries no tick waits for.
-                if (leadership == null && adopt.settings().backupVersion() > state.getSettings().version()) {
-                    context.getBackupCuts().addCut(state.getSettings().version(), adopt.settings().version(), takeCut());
+                if (leadership == null
+                        && adopt.settings().backupVersion()
+                                > state.getSettings().version()) {
+                    context.getBackupCuts()
+                            .addCut(
+                                    state.getSettings().version(),
+                                    adopt.settings().version(),
+                                    takeCut());
                 }
                 state.setSettings(adopt.settings());
             }
@@ -207,7 +213,9 @@ public final class ShardReplica implements StateMachine {
             requiredIds.add(state.findCopyTargetId());
         }
         return new ShardCut(
-                new ShardCut.Header(replica.getShardId(), requiredIds, outbox.getChannels().listSequences()), takeSnapshot());
+                new ShardCut.Header(
+                        replica.getShardId(), requiredIds, outbox.getChannels().listSequences()),
+                takeSnapshot());
     }
 
     private List<byte[]> writeState(ByteWriter writer) {

@@ -84,7 +84,8 @@ public sealed interface WorldMessage {
     record AvatarReply(long callId, AvatarReport report) implements WorldMessage {}
 
     @Tag(3)
-    record ChannelAcknowledgement(int shardId, long settingsVersion, Channels.Acknowledgement acknowledgement) implements Ordered {}
+    record ChannelAcknowledgement(int shardId, long settingsVersion, Channels.Acknowledgement acknowledgement)
+            implements Ordered {}
 
     /** Asks the source of a rejected channel message to commit {@code redirect}. */
     @Tag(31)
@@ -133,7 +134,15 @@ public sealed interface WorldMessage {
      * @param regionId holds the group's reservation; it is 0 for a straggler, who needs a reservation of its own
      */
     @Tag(7)
-    record AdmissionReply(int shardId, long settingsVersion, long avatarId, long sessionId, boolean admitted, Roster roster, int regionId) implements Ordered {}
+    record AdmissionReply(
+            int shardId,
+            long settingsVersion,
+            long avatarId,
+            long sessionId,
+            boolean admitted,
+            Roster roster,
+            int regionId)
+            implements Ordered {}
 
     /** Asks a node to take leaves into {@code regionId}, provided that its load with their {@code demand} is at most {@code maxLoad}. */
     @Tag(8)
