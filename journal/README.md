@@ -66,7 +66,7 @@ One file for each design decision, with the options that were tried and their nu
 - [The WebSocket's TLS path](tls-path.md)
 - [Encrypted UDP for native clients](udp.md)
 - [The gateway process](gateway-process.md)
-- [Leases for gateways, and three rendezvous hosts](gateway-membership.md)
+- [Leases for gateways, and where they meet for voice](gateway-membership.md)
 - [Gateway health, balancing and capacity](gateway-health.md)
 - [Losing and restarting gateways under load](gateway-loss.md)
 - [Slow gateways](slow-gateways.md)

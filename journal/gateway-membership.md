@@ -1,4 +1,4 @@
-# Leases for gateways, and three rendezvous hosts
+# Leases for gateways, and where they meet for voice
 
 ## Problem
 
@@ -29,10 +29,15 @@ The probe behind `Pong` used to ask other gateways. The last of three gateways w
 | --- | --- | --- |
 | One rendezvous host | 850 ms | 2,050 ms |
 | Three hosts, without the delay of a resumed speaker | 50 ms | at most 100 ms |
-| **Three hosts** | 25 ms | at most 100 ms |
+| Three hosts | 25 ms | at most 100 ms |
+| **The group's home shard** | 25 ms | at most 100 ms |
 
 With one host, a member that moves to a gateway that is new to its group stays unknown until the host's failure is detected. Three hosts triple the
 presence traffic, but need no detection.
+
+Three hosts lost at full size. With several hundred groups, each gateway sent a presence message to each of the 143 others in the same millisecond of every second. Each also cost a link
+acknowledgement and two of TCP: about 570 packets a second each way (calculated), although nearly no group spanned gateways. The home shard already knew each group's gateways from
+their subscriptions to its stream, so it now lists them, and the hosts are deleted. The cost: a member that moves while its home shard fails over is unheard until that ends.
 
 Batches made a new reordering possible: a migrating speaker's old and new gateway send in the same tick, and a client drops the frame that arrives out of order.
 The new gateway now holds that speaker's frames for one further batch.

@@ -33,13 +33,14 @@ record ClusterContext(
             Runnable wake) {
         var link = new ClusterLink(environment.transport(), directory);
         var mirror = new Mirror(environment, directory, counters, wake);
+        var groups = new GroupSubscriptions(environment, directory);
         return new ClusterContext(
                 new TaskQueue(wake),
                 link,
                 mirror,
                 new InputBatcher(environment, new InputTargets(mirror), counters),
-                new VoiceRelay(environment, directory, link, counters),
-                new GroupSubscriptions(environment, directory),
+new VoiceRelay(environment, directory, groups, counters),
+                groups,
                 new StandbyCandidates(descriptor, directory, environment.clock().nanoTime()),
                 new ClusterHealth(descriptor, environment.transport(), directory),
                 new LatenessMonitor(environment.clock().nanoTime()),

@@ -2,12 +2,11 @@ package dev.throng.gateway;
 
 import dev.throng.protocol.node.Directory;
 import dev.throng.protocol.node.GatewayRequest;
-import dev.throng.protocol.node.Service;
 import dev.throng.protocol.node.Transport;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
-/** A gateway's requests to shard leaders and its messages to other gateways. It runs on the cluster thread. */
+/** A gateway's requests to shard leaders. It runs on the cluster thread. */
 final class ClusterLink {
     private final Transport transport;
     private final Directory directory;
@@ -20,10 +19,6 @@ final class ClusterLink {
 
     void sendRequest(GatewayRequest request) {
         request.sendToLeader(transport, directory);
-    }
-
-    void sendToPeer(int nodeId, PeerMessage message) {
-        transport.send(nodeId, Service.SESSION, PeerMessage.CODEC.encode(message));
     }
 
     /** Asks the avatar's home shard for its region, in one request per home shard at the next {@link #flush}. */

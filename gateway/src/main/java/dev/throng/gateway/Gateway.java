@@ -37,7 +37,6 @@ public final class Gateway implements Component {
     private final Counters counters = new Counters();
     private final SharedState shared;
     private final ClusterContext context;
-    private final GroupRendezvous rendezvous;
     private final GatewayAdvertiser advertiser;
     private final DirectoryFeed feed;
     private final SessionBalancer balancer;
@@ -76,7 +75,6 @@ public final class Gateway implements Component {
         directory = new Directory(cluster, environment.clock());
         shared = new SharedState(cluster, options, verifier);
         context = ClusterContext.create(environment, descriptor, directory, counters, wake);
-        rendezvous = new GroupRendezvous(context.link());
         advertiser = new GatewayAdvertiser(descriptor, directory, shared);
         feed = new DirectoryFeed(environment, directory, advertiser, embedded);
         balancer = new SessionBalancer(descriptor.nodeId(), options.sessionCapacity(), environment.random());
@@ -119,7 +117,7 @@ public final class Gateway implements Component {
     public void onMessage(int senderNodeId, Service service, byte[] message) {
         switch (service) {
             case WORLD_NOTICE -> onNotice(senderNodeId, WorldNotice.CODEC.decode(message));
-            case SESSION -> onPeerMessage(senderNodeId, PeerMessage.CODEC.decode(message));
+            case SESSION -> context.voice().onBatch(message);
             case MIRROR -> context.mirror().onStreamMessage(senderNodeId, message);
             default -> throw new IllegalArgumentException("service=%s is not for the gateway".formatted(service));
         }
@@ -152,7 +150,6 @@ public final class Gateway implements Component {
                         .refresh(selectPool(directory.listGateways()), selectPool(directory.listAvailableGateways()));
             }
             context.voice().refresh(nowNs);
-            rendezvous.expireEntries(nowNs);
         }
         context.link().flush();
         dueNs = Math.min(dueNs, context.groups().poll(nowNs));
@@ -243,7 +240,11 @@ public final class Gateway implements Component {
                 context.mirror().onLocated(located);
                 avatars.notifySessions(located.avatarId(), session -> session.onLocated(located));
             }
-            case WorldNotice.GroupUpdates batch -> context.groups().onUpdates(batch);
+            case WorldNotice.GroupUpdates batch -> {
+                if (context.groups().onUpdates(batch)) {
+                    batch.gateways().forEach(context.voice()::setGateways);
+                }
+            }
             case WorldNotice.LoggedOut logout -> context.mirror().onLoggedOut(logout);
             case WorldNotice.LoginChallenged challenged ->
                 avatars.notifySessions(challenged.avatarId(), session -> session.onLoginChallenged(challenged));
@@ -297,16 +298,6 @@ public final class Gateway implements Component {
             }
         } else {
             directory.update(advertisement);
-        }
-    }
-
-    private void onPeerMessage(int senderNodeId, PeerMessage message) {
-        switch (message) {
-            case PeerMessage.Presence presence ->
-                rendezvous.onPresence(
-                        senderNodeId, presence, environment.clock().nanoTime());
-            case PeerMessage.Placements placements -> placements.placements().forEach(context.voice()::onPlacement);
-            case PeerMessage.VoiceBatch batch -> context.voice().onBatch(batch);
         }
     }
 }

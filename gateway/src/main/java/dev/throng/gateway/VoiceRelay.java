@@ -1,26 +1,28 @@
 package dev.throng.gateway;
 
+import dev.throng.gateway.group.GroupSubscriptions;
 import dev.throng.gateway.metrics.Counter;
 import dev.throng.gateway.metrics.Counters;
 import dev.throng.gateway.mirror.TickPhase;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Limits;
-import dev.throng.protocol.node.Advertisement;
 import dev.throng.protocol.node.Directory;
+import dev.throng.protocol.node.GroupUpdate;
 import dev.throng.protocol.node.NodeEnvironment;
+import dev.throng.protocol.node.Service;
+import dev.throng.protocol.node.WorldNotice;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Relays voice frames to a group's {@link VoiceLog} here, and to the other gateways that have members, in one batch per gateway and tick. It
- * learns those from the group's {@link RendezvousHosts}. Recent frames are replayed to a session or gateway that has just
+ * learns those from the group's home shard. Recent frames are replayed to a session or gateway that has just
  * appeared, which covers the moment in which a migrating member is known nowhere.
  */
 final class VoiceRelay {
@@ -29,29 +31,35 @@ final class VoiceRelay {
     /** Batches leave this long before the tick, and so arrive before its view frames are built. */
     private static final long LEAD_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    private static final long UNLISTED_PEER_RETENTION_NS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Holds a group's subscription past its last member, so the gateway that a speaker has left learns where to replay them. */
+    private static final Consumer<GroupUpdate> SUBSCRIBER = _ -> {};
+
     private record HeldFrames(long releaseNs, List<VoiceFrame> frames) {}
 
     private static final class Group {
         final VoiceLog log = new VoiceLog();
         final Long2LongHashMap peerExpiriesNs = new Long2LongHashMap(Long.MIN_VALUE);
         int memberCount;
+
+        /** Until then, a frame of the member that left last can be replayed. */
+        long replayEndNs = Long.MIN_VALUE;
     }
 
     private final NodeEnvironment environment;
     private final Directory directory;
-    private final ClusterLink link;
+    private final GroupSubscriptions subscriptions;
     private final Counters counters;
     private final Long2ObjectHashMap<Group> groups = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<HeldFrames> heldFramesBySpeakerId = new Long2ObjectHashMap<>();
     private final Int2ObjectHashMap<ByteWriter> batchesByGatewayId = new Int2ObjectHashMap<>();
-    private final Map<Integer, List<Long>> queuedPresence = new LinkedHashMap<>();
-    private RendezvousHosts hosts = new RendezvousHosts(List.of());
     private long batchDueNs = Long.MIN_VALUE;
 
-    VoiceRelay(NodeEnvironment environment, Directory directory, ClusterLink link, Counters counters) {
+    VoiceRelay(NodeEnvironment environment, Directory directory, GroupSubscriptions subscriptions, Counters counters) {
+        this.subscriptions = subscriptions;
         this.environment = environment;
         this.directory = directory;
-        this.link = link;
         this.counters = counters;
     }
 
@@ -59,7 +67,7 @@ final class VoiceRelay {
     void addMember(long groupId, SessionVoice member, boolean replay) {
         Group group = getGroup(groupId);
         if (++group.memberCount == 1) {
-            queuePresence(groupId);
+            subscriptions.readStream(groupId, GroupSubscriptions.HEAD, SUBSCRIBER);
         }
         member.startListening(
                 groupId,
@@ -68,7 +76,9 @@ final class VoiceRelay {
     }
 
     void removeMember(long groupId) {
-        getGroup(groupId).memberCount--;
+        Group group = getGroup(groupId);
+        group.memberCount--;
+        group.replayEndNs = environment.clock().nanoTime() + 2 * REPLAY_WINDOW_NS;
     }
 
     /** Delays a resumed speaker's frames until its previous gateway's last batch has left, since clients drop reordered frames. */
@@ -86,22 +96,26 @@ final class VoiceRelay {
         }
     }
 
-    void onBatch(PeerMessage.VoiceBatch batch) {
+    /** {@code batch} has the records of {@link VoiceFrame#write}. */
+    void onBatch(byte[] batch) {
         long nowNs = environment.clock().nanoTime();
-        for (var reader = new ByteReader(batch.frames()); reader.hasRemaining(); ) {
+        for (var reader = new ByteReader(batch); reader.hasRemaining(); ) {
             VoiceFrame frame = VoiceFrame.read(reader);
             getGroup(frame.groupId()).log.addFrame(frame, false, nowNs);
         }
     }
 
-    /** Adds peers. They are removed only by expiry, because a new rendezvous starts with a partial list. */
-    void onPlacement(PeerMessage.Placement placement) {
+    /** Replaces the group's peers. One that is no longer listed is kept for a time, since a new home leader starts with a partial list. */
+    void setGateways(WorldNotice.GroupGateways gateways) {
         long nowNs = environment.clock().nanoTime();
-        Group group = getGroup(placement.groupId());
-        for (int gatewayId : placement.nodeIds()) {
+        Group group = groups.get(gateways.groupId());
+        if (group == null) {
+            return;
+        }
+        group.peerExpiriesNs.replaceAllLong((_, expiryNs) -> Math.min(expiryNs, nowNs + UNLISTED_PEER_RETENTION_NS));
+        for (int gatewayId : gateways.gatewayNodeIds()) {
             if (gatewayId != environment.nodeId()
-                    && group.peerExpiriesNs.put(gatewayId, nowNs + GroupRendezvous.EXPIRY_NS)
-                            == group.peerExpiriesNs.missingValue()) {
+                    && group.peerExpiriesNs.put(gatewayId, Long.MAX_VALUE) == group.peerExpiriesNs.missingValue()) {
                 for (long sequence = findReplayStart(group, nowNs); sequence < group.log.getEndSequence(); sequence++) {
                     if (group.log.findEntry(sequence) instanceof VoiceLog.Entry recent && recent.local()) {
                         queueFrame(gatewayId, recent.frame());
@@ -111,33 +125,25 @@ final class VoiceRelay {
         }
     }
 
-    /** Expires old state and renews every presence. Call it once a second. */
+    /** Expires old state. Call it once a second. */
     void refresh(long nowNs) {
-        hosts = new RendezvousHosts(directory.listGateways().stream()
-                .map(Advertisement.Gateway::descriptor)
-                .filter(gateway -> directory.isGatewayLive(gateway.nodeId()))
-                .toList());
         batchesByGatewayId
                 .keySet()
                 .removeIfInt(gatewayId ->
                         batchesByGatewayId.get(gatewayId).size() == 0 && !directory.isGatewayLive(gatewayId));
-        groups.values().removeIf(group -> {
+        groups.entrySet().removeIf(entry -> {
+            Group group = entry.getValue();
             group.peerExpiriesNs.values().removeIfLong(expiryNs -> nowNs >= expiryNs);
-            return group.log.tryReleaseFrames(nowNs) && group.memberCount == 0;
-        });
-        groups.forEachLong((groupId, group) -> {
-            if (group.memberCount > 0) {
-                queuePresence(groupId);
+            boolean unused = group.memberCount == 0 && nowNs >= group.replayEndNs;
+            if (unused) {
+                subscriptions.removeReader(entry.getKey(), SUBSCRIBER);
             }
+            return group.log.tryReleaseFrames(nowNs) && unused;
         });
     }
 
     /** Sends what is due, and returns when to call again. {@code tickTimeNs} is the time of any tick. */
     long poll(long nowNs, long tickTimeNs) {
-        if (!queuedPresence.isEmpty()) {
-            queuedPresence.forEach((hostId, groupIds) -> link.sendToPeer(hostId, new PeerMessage.Presence(groupIds)));
-            queuedPresence.clear();
-        }
         if (nowNs >= batchDueNs) {
             // tickTimeNs varies with the region that was heard last, which must not cause a second batch in this tick.
             batchDueNs = TickPhase.findNextTimeNs(tickTimeNs - LEAD_NS, nowNs + Limits.TICK_NS / 2);
@@ -159,7 +165,7 @@ final class VoiceRelay {
 
     private void sendBatch(int gatewayId, ByteWriter batch) {
         if (batch.size() > 0) {
-            link.sendToPeer(gatewayId, new PeerMessage.VoiceBatch(batch.toByteArray()));
+            environment.transport().send(gatewayId, Service.SESSION, batch.toByteArray());
             counters.increment(Counter.VOICE_BATCHES);
             batch.clear();
         }
@@ -177,12 +183,6 @@ final class VoiceRelay {
 
     private static long findReplayStart(Group group, long nowNs) {
         return group.log.findSequenceSince(nowNs - REPLAY_WINDOW_NS);
-    }
-
-    private void queuePresence(long groupId) {
-        for (int hostId : hosts.selectHostIds(groupId)) {
-            queuedPresence.computeIfAbsent(hostId, _ -> new ArrayList<>()).add(groupId);
-        }
     }
 
     private Group getGroup(long groupId) {

@@ -21,17 +21,6 @@ class FailureDomainsTest {
         assertThat(listFailoverIds("aaab")).containsExactly(2, 4, 3);
     }
 
-    @Test
-    void hostsEachGroupsVoiceInThreeZones() {
-        List<NodeDescriptor> servers = createServers("aaaabbc");
-        var hosts = new RendezvousHosts(servers);
-        for (long groupId = 1; groupId <= 50; groupId++) {
-            assertThat(IntStream.of(hosts.selectHostIds(groupId))
-                            .mapToObj(nodeId -> servers.get(nodeId - 1).zone()))
-                    .containsExactlyInAnyOrder("a", "b", "c");
-        }
-    }
-
     private static List<Integer> listFailoverIds(String zones) {
         List<NodeDescriptor> servers = createServers(zones);
         return FailureDomains.interleaveOtherDomains(servers, servers.getFirst()).stream()

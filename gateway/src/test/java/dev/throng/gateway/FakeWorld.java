@@ -80,6 +80,7 @@ final class FakeWorld {
     private static final int SUSPICION_TICKS = 40;
     private final Map<Integer, Advertisement.Node> lastNodeAdvertisements = new TreeMap<>();
     private final Map<Integer, Advertisement.Gateway> gateways = new TreeMap<>();
+    private final Map<Integer, Long> leaseIdsByGatewayId = new LinkedHashMap<>();
     private final Map<Long, Long> batchCountsByLeaseId = new HashMap<>();
     private long tickCount;
 
@@ -145,7 +146,7 @@ final class FakeWorld {
         }
     }
 
-    /** No stream has an event, and every member counts as online. */
+    /** No stream has an event, every member counts as online, and every gateway with a lease as a subscriber. */
     private void answerGroupReads(Shard home, int gatewayId, GatewayRequest.SubscribeGroups request) {
         List<GroupUpdate> updates = new ArrayList<>();
         for (GatewayRequest.GroupRead read : request.reads()) {
@@ -158,8 +159,15 @@ final class FakeWorld {
             var head = new GroupUpdate.Head(0, new Roster(read.groupId(), 1, memberIds), memberIds, 0, 0);
             updates.add(new GroupUpdate(head, 0, 0, List.of(), true));
         }
-        long batchNumber = batchCountsByLeaseId.merge(request.leaseId(), 1L, Long::sum) - 1;
-        sendNotice(home, gatewayId, new WorldNotice.GroupUpdates(homeId, request.leaseId(), batchNumber, updates));
+        leaseIdsByGatewayId.put(gatewayId, request.leaseId());
+        List<WorldNotice.GroupGateways> gateways = request.reads().stream()
+                .map(read -> new WorldNotice.GroupGateways(read.groupId(), List.copyOf(leaseIdsByGatewayId.keySet())))
+                .toList();
+        leaseIdsByGatewayId.forEach((targetId, leaseId) -> {
+            long batchNumber = batchCountsByLeaseId.merge(leaseId, 1L, Long::sum) - 1;
+            List<GroupUpdate> sent = targetId == gatewayId ? updates : List.of();
+            sendNotice(home, targetId, new WorldNotice.GroupUpdates(homeId, leaseId, batchNumber, sent, gateways));
+        });
     }
 
     private void onLogin(int gatewayId, Shard home, GatewayRequest.Login login) {

@@ -9,6 +9,7 @@ import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
+import dev.throng.protocol.node.WorldStatus;
 import dev.throng.simulation.cluster.ClusterProfile;
 import dev.throng.simulation.cluster.SimulatedCluster;
 import dev.throng.simulation.cluster.SimulatedNode;
@@ -24,7 +25,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Each group spans three of five dedicated gateways, and every gateway hosts the rendezvous of some groups. */
+/** Each group spans three of five dedicated gateways. */
 class GatewayVoiceTest {
     private static final int GATEWAY_COUNT = 5;
     private static final int GROUP_COUNT = 15;
@@ -113,11 +114,38 @@ class GatewayVoiceTest {
     }
 
     @Test
-    void resumesWithoutWaitingForDetectionOfTwoKilledRendezvousHosts() {
+    void resumesWithoutWaitingForDetectionOfTwoKilledGateways() {
         cluster.getGateways().subList(0, 2).forEach(gateway -> gateway.stop(false));
         runSeconds(6);
 
         assertDelivery(4, 200);
+    }
+
+    /** The moved members wait for the home shard's next leader, which starts without any subscription. */
+    @Test
+    void resumesWithinFailoverDeadlineWhenGatewayAndHomeLeaderAreKilled() {
+        stopHomeLeader();
+        cluster.getGateways().getFirst().stop(false);
+        runSeconds(6);
+
+        assertDelivery(20, 500);
+    }
+
+    @Test
+    void losesNoFrameWhenHomeLeaderIsKilled() {
+        stopHomeLeader();
+        runSeconds(12);
+
+        assertThat(speakers).allMatch(listener -> listener.maxIntervalNs == FRAME_INTERVAL_NS);
+        assertDelivery(1, 500);
+    }
+
+    private void stopHomeLeader() {
+        WorldStatus leader = cluster.listStatuses().stream()
+                .filter(status -> status.shards().stream().anyMatch(WorldStatus.ShardStatus::home))
+                .findFirst()
+                .orElseThrow();
+        cluster.getNodes().get(leader.node().nodeId() - 1).stop(false);
     }
 
     private void assertDelivery(int maxIntervalFrames, long maxLatencyMs) {

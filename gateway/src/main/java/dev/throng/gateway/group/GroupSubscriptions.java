@@ -97,14 +97,15 @@ public final class GroupSubscriptions {
         }
     }
 
-    public void onUpdates(WorldNotice.GroupUpdates batch) {
+    /** Returns whether the batch is the next one of a current lease. */
+    public boolean onUpdates(WorldNotice.GroupUpdates batch) {
         Lease lease = leasesByShardId.get(batch.shardId());
         if (lease == null || lease.leaseId != batch.leaseId()) {
-            return;
+            return false;
         }
         if (batch.batchNumber() != lease.batchCount++) {
             restartLease(lease);
-            return;
+            return false;
         }
         for (GroupUpdate update : batch.updates()) {
             long groupId = update.getGroupId();
@@ -124,6 +125,7 @@ public final class GroupSubscriptions {
             lease.retryIntervalNs = MIN_RETRY_INTERVAL_NS;
             lease.dueNs = lease.requestedNs + RENEWAL_INTERVAL_NS;
         }
+        return true;
     }
 
     /** Call it with the shards that have a new leader, or that a split has added. */

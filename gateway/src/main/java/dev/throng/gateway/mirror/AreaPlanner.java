@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Turns the viewers' positions and the regions' advertisements into subscriptions. A gateway subscribes to each region whose crowd or
@@ -81,6 +82,16 @@ final class AreaPlanner {
         }
     }
 
+    void demandNearbyAvatars(int viewerTile, LongHashSet avatarIds, long runningNs) {
+        var viewerTiles = new BitSet();
+        viewerTiles.set(viewerTile);
+        for (Advertisement.Shard shard : listRegionsNear(viewerTiles)) {
+            if (isVisible(shard, viewerTiles)) {
+                avatarIds.forEachLong(avatarId -> subscriptions.demandEntity(avatarId, shard.shardId(), runningNs));
+            }
+        }
+    }
+
     void planRegion(Advertisement.Shard shard) {
         grid.setAreas(shard.shardId(), listViewerAreas(shard));
         planSubscription(shard);
@@ -125,7 +136,7 @@ final class AreaPlanner {
     }
 
     private void planSubscription(Advertisement.Shard shard) {
-        boolean inArea = listViewerAreas(shard).stream().anyMatch(area -> Tiles.intersects(tiles, area));
+        boolean inArea = isVisible(shard, tiles);
         Subscription subscription =
                 inArea ? subscriptions.subscribe(shard.shardId()) : subscriptions.find(shard.shardId());
         if (subscription != null) {
@@ -140,6 +151,10 @@ final class AreaPlanner {
                 .stream()
                 .map(regionId -> Objects.requireNonNull(directory.findShard(regionId)))
                 .toList();
+    }
+
+    private static boolean isVisible(Advertisement.Shard shard, BitSet viewerTiles) {
+        return listViewerAreas(shard).stream().anyMatch(area -> Tiles.intersects(viewerTiles, area));
     }
 
     private static List<Rectangle> listViewerAreas(Advertisement.Shard shard) {

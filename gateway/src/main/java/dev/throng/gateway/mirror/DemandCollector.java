@@ -69,6 +69,14 @@ public final class DemandCollector {
         urgent |= firstRequest;
     }
 
+    /** Asks each region whose crowd a viewer at {@code viewerPosition} can see for the avatar, in case it has or gets it. */
+    public void addNearbyAvatar(long avatarId, long viewerPosition, boolean firstRequest) {
+        demand.nearbyAvatarIdsByTile
+                .computeIfAbsent(Tiles.findTile(viewerPosition), _ -> new LongHashSet())
+                .add(avatarId);
+        urgent |= firstRequest;
+    }
+
     public void addRequest(GatewayRequest request) {
         urgent |= demand.requests.add(request);
     }

@@ -273,6 +273,8 @@ public final class Mirror {
         planner.addViewers(demand.viewerCells, runningNs);
         demand.entityIdsByRegionId.forEachInt((regionId, entityIds) ->
                 entityIds.forEachLong(entityId -> subscriptions.demandEntity(entityId, regionId, runningNs)));
+        demand.nearbyAvatarIdsByTile.forEachInt(
+                (tile, avatarIds) -> planner.demandNearbyAvatars(tile, avatarIds, runningNs));
         demand.regionIds.forEachInt(regionId -> subscriptions.demandRegion(regionId, runningNs));
         for (StreamRequest.Fetch fetch : demand.fetchesByRegionId.values()) {
             Subscription subscription = subscriptions.find(fetch.regionId());

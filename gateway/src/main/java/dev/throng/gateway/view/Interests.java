@@ -52,6 +52,9 @@ final class Interests {
 
     private final Set<Long> pinnedIds = new LinkedHashSet<>(0);
 
+    /** The pins that were offline or out of range at the latest selection. */
+    private final Set<Long> distantPinIds = new HashSet<>(0);
+
     /** The members and trade partners that were not in the world at the latest selection, or have left it since. */
     private final LongHashSet absentIds = new LongHashSet();
 
@@ -225,6 +228,7 @@ final class Interests {
     void setPinned(long pinnedId, boolean pinned) {
         if (!pinned) {
             changed |= pinnedIds.remove(pinnedId);
+            distantPinIds.remove(pinnedId);
         } else if (pinnedIds.size() < SessionLimits.MAX_PIN_COUNT && Ids.isAvatar(pinnedId)) {
             changed |= pinnedIds.add(pinnedId);
         }
@@ -291,6 +295,9 @@ final class Interests {
 
     /** Asks where the absent avatars are, and makes a selection due once one has appeared. */
     void searchAbsentAvatars(boolean urgent) {
+        if (!distantPinIds.isEmpty()) {
+            distantPinIds.forEach(pinnedId -> searchPin(pinnedId, urgent));
+        }
         if (!absentIds.isEmpty()) {
             absentIds.forEachLong(absentId -> {
                 if (mayBeOnline(absentId)) {
@@ -305,7 +312,6 @@ final class Interests {
     private boolean mayBeOnline(long entityId) {
         return onlineMemberIds == null
                 || onlineMemberIds.contains(entityId)
-                || pinnedIds.contains(entityId)
                 || findTradeStartMs(entityId) != Long.MAX_VALUE;
     }
 
@@ -330,10 +336,28 @@ final class Interests {
         }
     }
 
-    /** A pinned avatar is followed at any distance, since nothing else shows when it comes within range. */
     private void addIfInPinRange(IntArrayList handles, long entityId, long ownPosition, boolean firstRequest) {
         int handle = readAvatar(entityId);
-        boolean inRange = PackedPosition.isWithin(context.snapshot.position, ownPosition, PIN_RANGE);
-        addIfInWorld(inRange ? handles : new IntArrayList(), entityId, handle, firstRequest);
+        if (isInPinRange(ownPosition)) {
+            handles.addInt(handle);
+            context.regions.followEntity(context.snapshot);
+            distantPinIds.remove(entityId);
+        } else {
+            distantPinIds.add(entityId);
+            context.demand.addNearbyAvatar(entityId, ownPosition, firstRequest);
+        }
+    }
+
+    /** Only the regions around the viewer are asked, so a pin elsewhere in the world costs no subscription and no lookup. */
+    private void searchPin(long entityId, boolean urgent) {
+        readAvatar(entityId);
+        changed |= isInPinRange(viewerPosition);
+        context.demand.addNearbyAvatar(entityId, viewerPosition, urgent);
+    }
+
+    /** The context's snapshot holds the avatar. */
+    private boolean isInPinRange(long ownPosition) {
+        return context.snapshot.isInWorld()
+                && PackedPosition.isWithin(context.snapshot.position, ownPosition, PIN_RANGE);
     }
 }

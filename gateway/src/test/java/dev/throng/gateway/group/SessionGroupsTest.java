@@ -225,7 +225,7 @@ class SessionGroupsTest {
 
     private void sendBatch(List<GroupUpdate> updates) {
         long batchNumber = batchCountsByLeaseId.merge(leaseId, 1L, Long::sum) - 1;
-        var batch = new WorldNotice.GroupUpdates(homeId, leaseId, batchNumber, updates);
+        var batch = new WorldNotice.GroupUpdates(homeId, leaseId, batchNumber, updates, List.of());
         if (random.nextDouble() >= lossRate) {
             tasks.add(() -> subscriptions.onUpdates(batch));
         }

@@ -9,6 +9,7 @@ import dev.throng.gateway.view.fixture.FakeRegion;
 import dev.throng.gateway.view.fixture.FakeWorld;
 import dev.throng.protocol.client.Tier;
 import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.Rectangle;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -146,7 +147,25 @@ class CellSubscriptionTest {
 
     /** A home shard learns of a handoff late, so it can name a region that the avatar has left. */
     @Test
-    void findsPinnedAvatarThroughTheDeparturesOfItsFormerRegion() {
+    void findsMemberThroughTheDeparturesOfItsFormerRegion() {
+        createWorld(1);
+        FakeEntity member = world.addEntity(2, BORDER_X - 1_000, Y + MIDDLE_DISTANCE);
+        FakeEntity viewer = world.addEntity(1, BORDER_X - 1_000, Y);
+        viewer.roster = new Roster(7, 2, List.of(1L, 2L));
+        member.roster = viewer.roster;
+        world.runFor(500);
+        member.x += 2_000;
+        world.runFor(300);
+        member.setLocatedRegionId(west.regionId);
+
+        CheckedClient client = world.connectClient(viewer, GATEWAY_ID);
+        world.runFor(400);
+
+        assertCurrent(client, member);
+    }
+
+    @Test
+    void findsPinnedAvatarThatHasJustChangedItsRegion() {
         createWorld(1);
         FakeEntity pinned = world.addEntity(2, BORDER_X - 1_000, Y + MIDDLE_DISTANCE);
         CheckedClient client = connectAndSettle(world.addEntity(1, BORDER_X - 1_000, Y));
@@ -157,6 +176,23 @@ class CellSubscriptionTest {
 
         client.view.setPinned(pinned.id(), true);
         world.runFor(400);
+
+        assertCurrent(client, pinned);
+    }
+
+    /** The pin lands outside the viewer's cells, in its own region or in another. */
+    @ParameterizedTest
+    @ValueSource(ints = {BORDER_X - 20_000, BORDER_X + 20_000})
+    void subscribesToNoRegionForDistantPinButShowsItWhenItComesWithinRange(int arrivalX) {
+        createWorld(1);
+        FakeEntity pinned = world.addEntity(2, 20 * BORDER_X, Y);
+        CheckedClient client = connectAndSettle(world.addEntity(1, BORDER_X - 1_000, Y));
+        client.view.setPinned(pinned.id(), true);
+        world.runFor(5_000);
+        assertThat(gateway.getCounter("streamSubscriptions")).isOne();
+
+        pinned.addEvent(new EntityEvent.Teleported(1, 0, arrivalX - pinned.x, 0, 0));
+        world.runFor(1_000);
 
         assertCurrent(client, pinned);
     }

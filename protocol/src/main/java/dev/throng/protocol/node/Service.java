@@ -13,7 +13,7 @@ public enum Service {
     WORLD_NOTICE,
     /** Messages from {@link RegionStreams} for the gateway's mirror. */
     MIRROR,
-    /** Messages between the sessions of gateways, such as voice. */
+    /** A batch of voice frames, between gateways. */
     SESSION,
     /** A {@link DirectoryRequest}. */
     DIRECTORY;

@@ -16,7 +16,7 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * The leader's side of the gateways' subscriptions to group streams. A gateway holds one lease for all its groups, and the batches of a
- * lease are numbered, so a group causes work only when it changes.
+ * lease are numbered, so a group causes work only when it changes. It also introduces a group's gateways to each other, for their voice.
  */
 final class GroupPublisher {
     private static final long LEASE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
@@ -32,6 +32,7 @@ final class GroupPublisher {
         final Long2LongHashMap sequencesByGroupId = new Long2LongHashMap(NOT_SUBSCRIBED);
 
         final List<GroupUpdate> unsentUpdates = new ArrayList<>();
+        final Set<Long> groupIdsWithUnsentGateways = new LinkedHashSet<>();
         long batchCount;
         long renewedNs;
 
@@ -47,6 +48,8 @@ final class GroupPublisher {
     private final Map<Long, List<Lease>> leasesByGroupId = new HashMap<>();
     /** The subscribed groups that the current entry has changed. */
     private final Set<Long> changedGroupIds = new LinkedHashSet<>();
+    /** The leases that have something to send. */
+    private final Set<Lease> updatedLeases = new LinkedHashSet<>();
 
     GroupPublisher(NodeContext context, HomeState state) {
         this.context = context;
@@ -69,6 +72,7 @@ final class GroupPublisher {
             leasesByGatewayId.put(gatewayNodeId, lease);
         }
         lease.renewedNs = context.nanoTime();
+        updatedLeases.add(lease);
         for (long groupId : request.unsubscribedGroupIds()) {
             if (lease.sequencesByGroupId.remove(groupId) != NOT_SUBSCRIBED) {
                 removeSubscriber(groupId, lease);
@@ -80,20 +84,20 @@ final class GroupPublisher {
                     leasesByGroupId
                             .computeIfAbsent(read.groupId(), _ -> new ArrayList<>(1))
                             .add(lease);
+                    announceGateways(read.groupId());
                 }
+                lease.groupIdsWithUnsentGateways.add(read.groupId());
                 addUpdate(lease, state.getGroups().readStream(read.groupId(), read.afterSequence(), true));
             }
         }
-        sendBatch(lease);
+        sendBatches();
     }
 
     /** Call it after each commit. The gateway learns of a split by gossip, and reads the moved groups from the child. */
     void publishChanges() {
-        Set<Lease> updatedLeases = new LinkedHashSet<>();
         for (long groupId : changedGroupIds) {
             GroupUpdate update = null;
-            for (Lease lease :
-                    state.ownsId(groupId) ? leasesByGroupId.getOrDefault(groupId, List.of()) : List.<Lease>of()) {
+            for (Lease lease : listLeases(groupId)) {
                 long sequence = lease.sequencesByGroupId.get(groupId);
                 if (update == null || update.afterSequence() != sequence) {
                     update = state.getGroups().readStream(groupId, sequence, false);
@@ -103,7 +107,7 @@ final class GroupPublisher {
             }
         }
         changedGroupIds.clear();
-        updatedLeases.forEach(this::sendBatch);
+        sendBatches();
     }
 
     void removeExpiredLeases() {
@@ -115,6 +119,7 @@ final class GroupPublisher {
             }
             return expired;
         });
+        sendBatches();
     }
 
     void close() {
@@ -129,16 +134,39 @@ final class GroupPublisher {
         lease.unsentUpdates.add(update);
     }
 
+    private void announceGateways(long groupId) {
+        for (Lease lease : listLeases(groupId)) {
+            lease.groupIdsWithUnsentGateways.add(groupId);
+            updatedLeases.add(lease);
+        }
+    }
+
+    private List<Lease> listLeases(long groupId) {
+        return state.ownsId(groupId) ? leasesByGroupId.getOrDefault(groupId, List.of()) : List.of();
+    }
+
+    private void sendBatches() {
+        updatedLeases.forEach(this::sendBatch);
+        updatedLeases.clear();
+    }
+
     private void sendBatch(Lease lease) {
+        List<WorldNotice.GroupGateways> gateways = lease.groupIdsWithUnsentGateways.stream()
+                .map(groupId -> new WorldNotice.GroupGateways(
+                        groupId,
+                        listLeases(groupId).stream().map(other -> other.gatewayNodeId).toList()))
+                .toList();
         context.sendToGateway(
                 lease.gatewayNodeId,
                 new WorldNotice.GroupUpdates(
-                        state.getShardId(), lease.leaseId, lease.batchCount++, lease.unsentUpdates));
+                        state.getShardId(), lease.leaseId, lease.batchCount++, lease.unsentUpdates, gateways));
+        lease.groupIdsWithUnsentGateways.clear();
         lease.unsentUpdates.clear();
     }
 
     private void removeSubscriptions(Lease lease) {
         lease.sequencesByGroupId.forEachLong((groupId, _) -> removeSubscriber(groupId, lease));
+        updatedLeases.remove(lease);
     }
 
     private void removeSubscriber(long groupId, Lease lease) {
@@ -146,5 +174,6 @@ final class GroupPublisher {
             leases.remove(lease);
             return leases.isEmpty() ? null : leases;
         });
+        announceGateways(groupId);
     }
 }
