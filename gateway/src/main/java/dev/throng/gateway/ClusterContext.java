@@ -39,7 +39,7 @@ record ClusterContext(
                 link,
                 mirror,
                 new InputBatcher(environment, new InputTargets(mirror), counters),
-new VoiceRelay(environment, directory, groups, counters),
+                new VoiceRelay(environment, directory, groups, counters),
                 groups,
                 new StandbyCandidates(descriptor, directory, environment.clock().nanoTime()),
                 new ClusterHealth(descriptor, environment.transport(), directory),

@@ -102,7 +102,8 @@ public sealed interface WorldNotice {
 
     /** A home shard's updates for a lease of {@link GatewayRequest.SubscribeGroups}. {@code batchNumber} counts them from 0. */
     @Tag(100)
-    record GroupUpdates(int shardId, long leaseId, long batchNumber, List<GroupUpdate> updates, List<GroupGateways> gateways)
+    record GroupUpdates(
+            int shardId, long leaseId, long batchNumber, List<GroupUpdate> updates, List<GroupGateways> gateways)
             implements WorldNotice {}
 
     /** The gateways that subscribe to a group. It answers each read, and follows each change. */

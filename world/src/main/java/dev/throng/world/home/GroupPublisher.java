@@ -154,7 +154,9 @@ final class GroupPublisher {
         List<WorldNotice.GroupGateways> gateways = lease.groupIdsWithUnsentGateways.stream()
                 .map(groupId -> new WorldNotice.GroupGateways(
                         groupId,
-                        listLeases(groupId).stream().map(other -> other.gatewayNodeId).toList()))
+                        listLeases(groupId).stream()
+                                .map(other -> other.gatewayNodeId)
+                                .toList()))
                 .toList();
         context.sendToGateway(
                 lease.gatewayNodeId,
