@@ -28,6 +28,7 @@ import picocli.CommandLine.Command;
             DecommissionCommand.class,
             GrantCommand.class,
             SettingsCommand.class,
+            FeedCommand.class,
             AvatarCommands.class,
             BackupCommand.class,
             RestoreCommand.class,

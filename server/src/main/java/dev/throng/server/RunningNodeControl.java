@@ -17,6 +17,8 @@ import dev.throng.server.registry.Coordination;
 import dev.throng.world.GrantResult;
 import dev.throng.world.admin.AvatarCommand;
 import dev.throng.world.admin.AvatarReport;
+import dev.throng.world.feed.FeedPage;
+import dev.throng.world.feed.FeedQuery;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -143,6 +145,12 @@ record RunningNodeControl(
                 .callWorld(
                         SETTINGS_OWNER,
                         (world, result) -> world.getSettingsClient().proposeSettings(proposal, result));
+    }
+
+    @Override
+    public FeedPage readFeed(FeedQuery query) {
+        return requireStarted()
+                .callWorld("the feed", (world, result) -> world.getFeedClient().readPage(query, result));
     }
 
     @Override

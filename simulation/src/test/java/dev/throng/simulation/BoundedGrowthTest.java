@@ -9,6 +9,7 @@ import dev.throng.loadtest.scenario.Population;
 import dev.throng.loadtest.scenario.Scenario;
 import dev.throng.loadtest.scenario.Step;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.protocol.settings.Settings;
 import dev.throng.replication.storage.MemoryStorage;
 import dev.throng.simulation.cluster.ClusterProfile;
 import dev.throng.simulation.cluster.SimulatedCluster;
@@ -27,6 +28,10 @@ class BoundedGrowthTest {
     private static final int DURATION_SECONDS = 3 * WINDOW_SECONDS;
     private static final int FAULT_PERIOD_SECONDS = 20;
     private static final double MAX_GROWTH = 1.25;
+
+    /** The default exceeds the run, so the feed could not level off. */
+    private static final int FEED_RETENTION_SECONDS = 10;
+
     private static final String DISK_BYTES = "diskBytes";
     private static final String CHECKPOINT_BYTES = "checkpointBytes";
     private static final List<String> GAUGE_NAMES = List.of(
@@ -46,7 +51,15 @@ class BoundedGrowthTest {
         var spec = new SimulationSpec(
                 createScenario(), ClusterProfile.createDataCentre(6, 16), RandomFaults.Profile.NONE, false, 1);
 
-        SeedResult result = Simulation.runSpec(spec, cluster -> samples.add(sampleGauges(cluster)));
+        SeedResult result = Simulation.runSpec(spec, cluster -> {
+            if (samples.isEmpty()) {
+                StudioCluster.proposeFirstSettings(
+                        cluster,
+                        Settings.DEFAULT.withFeedRetention(
+                                FEED_RETENTION_SECONDS, Settings.DEFAULT.feedRetentionBytes()));
+            }
+            samples.add(sampleGauges(cluster));
+        });
 
         assertThat(result.failures()).isEmpty();
         assertThat(result.handoffCount()).isGreaterThan(1_000);

@@ -16,6 +16,7 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.protocol.settings.Settings;
 import dev.throng.protocol.settings.VersionedSettings;
+import dev.throng.rules.GameRules;
 import dev.throng.simulation.cluster.ClusterProfile;
 import dev.throng.simulation.cluster.SimulatedCluster;
 import dev.throng.simulation.cluster.SimulatedNode;
@@ -113,9 +114,18 @@ final class StudioCluster {
         runForMs(5_000);
     }
 
+    StudioCluster(GameRules rules) {
+        cluster.setRules(rules);
+        runForMs(5_000);
+    }
+
     /** Raises the rate of chat beyond what any client can send, for tests of its delivery. It takes effect once the cluster runs. */
     static void removeChatLimit(SimulatedCluster cluster) {
-        Settings values = Settings.DEFAULT.withChatRate(Settings.MAX_CHATS_PER_MINUTE, Settings.MAX_CHAT_BURST);
+        proposeFirstSettings(
+                cluster, Settings.DEFAULT.withChatRate(Settings.MAX_CHATS_PER_MINUTE, Settings.MAX_CHAT_BURST));
+    }
+
+    static void proposeFirstSettings(SimulatedCluster cluster, Settings values) {
         cluster.getNodes()
                 .getFirst()
                 .findProcess()

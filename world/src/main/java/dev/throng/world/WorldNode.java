@@ -26,6 +26,7 @@ import dev.throng.world.cluster.InitialLayout;
 import dev.throng.world.cluster.LogicalClock;
 import dev.throng.world.cluster.NodeLifecycle;
 import dev.throng.world.cluster.ShardAvailability;
+import dev.throng.world.feed.FeedClient;
 import dev.throng.world.home.HomeLeader;
 import dev.throng.world.home.HomeState;
 import dev.throng.world.partition.Partitioner;
@@ -67,6 +68,7 @@ public final class WorldNode implements Component {
     private final ItemGrants itemGrants;
     private final SettingsClient settingsClient;
     private final AvatarClient avatarClient;
+    private final FeedClient feedClient;
     private final Map<Integer, Leadership> leaderships = new TreeMap<>();
     private final Set<ShardReplica> newShards = new LinkedHashSet<>();
     private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
@@ -102,6 +104,7 @@ public final class WorldNode implements Component {
         this.itemGrants = new ItemGrants(context);
         this.settingsClient = new SettingsClient(context);
         this.avatarClient = new AvatarClient(context);
+        this.feedClient = new FeedClient(context);
         this.backgroundWindow = new BackgroundWindow(context.nanoTime());
         this.lastTickNs = context.nanoTime() - Limits.TICK_NS;
         this.pollDueNs = context.nanoTime();
@@ -279,6 +282,10 @@ public final class WorldNode implements Component {
         return context.getBackupCuts();
     }
 
+    public FeedClient getFeedClient() {
+        return feedClient;
+    }
+
     public AvatarClient getAvatarClient() {
         return avatarClient;
     }
@@ -354,11 +361,20 @@ public final class WorldNode implements Component {
         settingsClient.onTick();
         avatarClient.onTick();
         context.getBackupCuts().removeExpiredCuts();
+        feedClient.onTick();
         context.getRulesVerifier().reportDifferences();
     }
 
     private void onWorldMessage(int senderNodeId, WorldMessage message) {
         switch (message) {
+            case WorldMessage.FeedRequest request ->
+                runInBackground(() -> {
+                    Leadership leadership = leaderships.get(request.shardId());
+                    if (leadership != null) {
+                        leadership.answerFeedRequest(senderNodeId, request);
+                    }
+                });
+            case WorldMessage.FeedReply reply -> feedClient.onReply(reply);
             case WorldMessage.ForShard forShard -> {
                 Leadership leadership = leaderships.get(forShard.shardId());
                 if (leadership != null) {

@@ -45,6 +45,7 @@ public final class AdminApi {
         Map<String, AdminServer.Route> routes = new HashMap<>(new SettingsRoutes(node, waiting).createRoutes());
         routes.putAll(new AvatarRoutes(node, waiting).createRoutes());
         routes.putAll(new HealthRoutes(node).createRoutes());
+        routes.put("POST " + FeedRoutes.PATH, new FeedRoutes(node));
         routes.put("GET /metrics", _ -> getMetrics().scrape());
         routes.put("GET /api/status", _ -> Response.ofJson(node.getStatus()));
         routes.put("GET /api/cluster", _ -> clusterStatus.get().status());

@@ -90,6 +90,11 @@ public final class AdminClient implements AutoCloseable {
         return sendChange(address, "PATCH", SettingsRoutes.PATH, patch);
     }
 
+    /** Returns a page of the feed. An invalid request throws {@link UsageException}. */
+    public JsonNode readFeed(String address, Map<String, Object> request) throws IOException {
+        return sendChange(address, "POST", FeedRoutes.PATH, Json.MAPPER.writeValueAsBytes(request));
+    }
+
     public JsonNode fetchAvatar(String address, long avatarId) throws IOException {
         return Json.MAPPER.readTree(send(createRequest(address, AvatarRoutes.PATH_PREFIX + avatarId)));
     }

@@ -7,6 +7,8 @@ import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.world.GrantResult;
 import dev.throng.world.admin.AvatarCommand;
 import dev.throng.world.admin.AvatarReport;
+import dev.throng.world.feed.FeedPage;
+import dev.throng.world.feed.FeedQuery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,8 @@ public interface NodeControl {
 
     /** Commits {@code proposal} if it is the next version, and returns the settings after that. */
     VersionedSettings proposeSettings(VersionedSettings proposal);
+
+    FeedPage readFeed(FeedQuery query);
 
     AvatarReport describeAvatar(long avatarId);
 

@@ -23,6 +23,8 @@ import dev.throng.world.GrantResult;
 import dev.throng.world.admin.AvatarCommand;
 import dev.throng.world.admin.AvatarReport;
 import dev.throng.world.admin.CommandStatus;
+import dev.throng.world.feed.FeedPage;
+import dev.throng.world.feed.FeedQuery;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -173,6 +175,11 @@ class AdminApiTest {
         public VersionedSettings proposeSettings(VersionedSettings proposal) {
             calls.add("proposeSettings");
             return proposal;
+        }
+
+        @Override
+        public FeedPage readFeed(FeedQuery query) {
+            throw new UnsupportedOperationException();
         }
 
         @Override

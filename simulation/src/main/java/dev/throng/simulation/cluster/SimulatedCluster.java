@@ -3,6 +3,7 @@ package dev.throng.simulation.cluster;
 import dev.throng.protocol.node.ClusterDefinition;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.protocol.node.WorldStatus;
+import dev.throng.rules.GameRules;
 import dev.throng.simulation.invariant.DurableCopies;
 import dev.throng.simulation.invariant.LogAgreement;
 import dev.throng.simulation.invariant.SingleOwnership;
@@ -10,6 +11,8 @@ import dev.throng.simulation.network.ClientNetwork;
 import dev.throng.simulation.network.PeerNetwork;
 import dev.throng.simulation.runtime.EventLoop;
 import dev.throng.world.cluster.ReplicaPlacement;
+import dev.throng.world.shard.RulesEvaluator;
+import dev.throng.world.shard.VersionedRules;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -40,6 +43,7 @@ public final class SimulatedCluster {
     private final Set<Integer> advertisedShardIds = new TreeSet<>();
     private final ClusterDefinition definition;
     private final @Nullable SimulatedBackup backup;
+    private VersionedRules rules = VersionedRules.createWithoutJar();
 
     /** Starts the founding nodes, each at a random time within {@link #MAX_REGISTRY_DELAY_NS}. */
     public SimulatedCluster(EventLoop loop, ClusterProfile profile, SplittableRandom random) {
@@ -212,6 +216,15 @@ public final class SimulatedCluster {
                 .filter(shard -> !shard.home()
                         && (shard.avatarCount() > 0 || !shard.area().isEmpty()))
                 .toList();
+    }
+
+    /** Gives game rules to the nodes that start later. They run on the calling thread, and must not fail. */
+    public void setRules(GameRules gameRules) {
+        rules = new VersionedRules(1, RulesEvaluator.createSynchronous(gameRules), _ -> gameRules);
+    }
+
+    VersionedRules getRules() {
+        return rules;
     }
 
     public EventLoop getLoop() {

@@ -28,7 +28,6 @@ import dev.throng.simulation.runtime.DriftingClock;
 import dev.throng.simulation.runtime.SimulatedThread;
 import dev.throng.world.WorldNode;
 import dev.throng.world.cluster.DirectoryTopology;
-import dev.throng.world.shard.VersionedRules;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -156,7 +155,7 @@ public final class SimulatedProcess {
         return descriptor;
     }
 
-    boolean hasWorld() {
+    public boolean hasWorld() {
         return world != null;
     }
 
@@ -203,7 +202,7 @@ public final class SimulatedProcess {
                 cluster.getDefinition(),
                 cluster.getLogAgreement().observeHosts(hosts),
                 cluster.getSingleOwnership().observeStreams(new StreamPublisher(environment)),
-                VersionedRules.createWithoutJar(),
+                cluster.getRules(),
                 cluster.getProfile().worldTiming(),
                 BlobStore.HEAP);
         SimulatedBackup backup = cluster.findBackup();

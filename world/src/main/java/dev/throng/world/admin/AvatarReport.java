@@ -20,6 +20,7 @@ public record AvatarReport(CommandStatus status, long commandCount, List<Descrip
      * @param position where it stands, or last stood
      * @param roles all of its roles, {@code commandRoles} among them
      * @param itemIds the first {@link #MAX_LISTED_ITEM_COUNT} of its {@code itemCount} items
+     * @param feedOrder at least the order of the move that brought each of those items, and less than that of its next move
      */
     public record Description(
             long avatarId,
@@ -32,5 +33,6 @@ public record AvatarReport(CommandStatus status, long commandCount, List<Descrip
             boolean banned,
             String banReason,
             int itemCount,
-            List<Long> itemIds) {}
+            List<Long> itemIds,
+            long feedOrder) {}
 }

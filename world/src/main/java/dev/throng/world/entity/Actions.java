@@ -5,6 +5,7 @@ import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.node.InputRecords;
 import dev.throng.rules.GameRules;
+import dev.throng.world.feed.FeedEvent;
 
 /** Applies the action of an avatar's latest input. */
 public final class Actions {
@@ -103,6 +104,7 @@ public final class Actions {
             return memberships.sendChat(speaker, chat.text());
         }
         speaker.emit(new EntityEvent.Chatted(speaker.lastInputSequence(), 0, chat.text()));
+        sender.recordEvent(new FeedEvent.Chat(speaker.id, 0, chat.text()));
         return ActionStatus.OK;
     }
 
@@ -112,6 +114,7 @@ public final class Actions {
         }
         var object = new GroundObject(host.allocateId(), itemId, actor.id);
         host.addObject(object);
+        sender.recordEvent(new FeedEvent.Drop(actor.id, object.id, itemId));
         object.move(actor.x(), actor.y(), actor.z());
         return ActionStatus.OK;
     }

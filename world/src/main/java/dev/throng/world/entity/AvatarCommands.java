@@ -6,6 +6,7 @@ import dev.throng.world.admin.AvatarCall;
 import dev.throng.world.admin.AvatarCommand;
 import dev.throng.world.admin.AvatarReport;
 import dev.throng.world.admin.CommandStatus;
+import dev.throng.world.feed.FeedEvent;
 import dev.throng.world.shard.StateHash;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -15,10 +16,12 @@ import org.jspecify.annotations.Nullable;
 /** Applies operators' commands. The avatar itself remembers their outcomes, so a repeated one has no effect wherever it finds the avatar. */
 public final class AvatarCommands {
     private final Memberships memberships;
+    private final MessageSender sender;
     private BiConsumer<AvatarCall, AvatarReport> reportListener = (_, _) -> {};
     private Consumer<Avatar> releaser = _ -> {};
 
-    AvatarCommands(Memberships memberships) {
+    AvatarCommands(Memberships memberships, MessageSender sender) {
+        this.sender = sender;
         this.memberships = memberships;
     }
 
@@ -76,7 +79,10 @@ public final class AvatarCommands {
             case AvatarCommand.Unban _ -> avatar.setPermissions(permissions.withBan(false, ""), avatar.performer());
             case AvatarCommand.RemoveFromGroup _ -> memberships.removeFromGroup(avatar);
             case AvatarCommand.RevokeItem revoke -> {
-                return avatar.removeItem(revoke.itemId()) ? CommandStatus.OK : CommandStatus.ITEM_NOT_OWNED;
+                if (!avatar.removeItem(revoke.itemId())) {
+                    return CommandStatus.ITEM_NOT_OWNED;
+                }
+                sender.recordEvent(new FeedEvent.Revocation(avatar.id, revoke.itemId()));
             }
         }
         return CommandStatus.OK;
@@ -90,7 +96,7 @@ public final class AvatarCommands {
         avatar.terminateSession();
     }
 
-    private static AvatarReport.Description describeAvatar(Avatar avatar) {
+    private AvatarReport.Description describeAvatar(Avatar avatar) {
         Permissions permissions = avatar.getPermissions();
         List<Long> itemIds = avatar.listItemIds();
         return new AvatarReport.Description(
@@ -104,6 +110,7 @@ public final class AvatarCommands {
                 permissions.banned(),
                 permissions.banReason(),
                 itemIds.size(),
-                itemIds.subList(0, Math.min(itemIds.size(), AvatarReport.MAX_LISTED_ITEM_COUNT)));
+                itemIds.subList(0, Math.min(itemIds.size(), AvatarReport.MAX_LISTED_ITEM_COUNT)),
+                sender.getFeedOrder());
     }
 }

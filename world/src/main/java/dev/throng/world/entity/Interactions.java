@@ -4,6 +4,7 @@ import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.FrameReference;
+import dev.throng.world.feed.FeedEvent;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a message to its entity: online in a region, offline in a home shard, or missing. */
@@ -18,7 +19,7 @@ public final class Interactions {
         this.sender = sender;
         this.trades = new Trades(sender);
         this.memberships = new Memberships(sender);
-        this.commands = new AvatarCommands(memberships);
+        this.commands = new AvatarCommands(memberships, sender);
     }
 
     public Trades getTrades() {
@@ -96,10 +97,16 @@ public final class Interactions {
             case EntityMessage.ItemReturn returned ->
                 requireAvatar(entity, message).addItem(returned.itemId());
             case EntityMessage.AdminCall admin -> commands.applyCall((Avatar) entity, admin.call());
-            case EntityMessage.GrantOffer offer ->
-                sender.sendGrantOutcome(
-                        offer.itemId(), requireAvatar(entity, message).tryAddGrantedItem(offer.itemId()));
+            case EntityMessage.GrantOffer offer -> applyGrant(requireAvatar(entity, message), offer.itemId());
         }
+    }
+
+    private void applyGrant(Avatar avatar, long itemId) {
+        boolean accepted = avatar.tryAddGrantedItem(itemId);
+        if (accepted) {
+            sender.recordEvent(new FeedEvent.Grant(avatar.id, itemId));
+        }
+        sender.sendGrantOutcome(itemId, accepted);
     }
 
     private ActionStatus applyRequest(Entity target, EntityMessage.Request request) {
@@ -123,6 +130,7 @@ public final class Interactions {
                     return ActionStatus.OUT_OF_REACH;
                 }
                 target.markDeparted(new FrameReference(0, 0));
+                sender.recordEvent(new FeedEvent.Pickup(origin.actorId(), target.id, target.itemId()));
             }
             case EntityMessage.Invite invite -> {
                 return memberships.onInvite((Avatar) target, invite);

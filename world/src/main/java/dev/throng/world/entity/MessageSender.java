@@ -1,5 +1,7 @@
 package dev.throng.world.entity;
 
+import dev.throng.world.feed.FeedEvent;
+
 /** Puts messages into the channels of the shard that is applying an entry. */
 public interface MessageSender {
 
@@ -9,4 +11,10 @@ public interface MessageSender {
     void sendToGroup(GroupMessage message);
 
     void sendGrantOutcome(long itemId, boolean accepted);
+
+    /** Appends {@code event} to the shard's feed. */
+    void recordEvent(FeedEvent event);
+
+    /** Returns an order that no earlier event of the feed exceeds, and that every later one does. */
+    long getFeedOrder();
 }

@@ -5,6 +5,7 @@ import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.game.Trade;
+import dev.throng.world.feed.FeedEvent;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,7 @@ public final class Trades {
             return ActionStatus.ITEM_NOT_OWNED;
         }
         receiver.addItem(open.trade.itemId());
+        sender.recordEvent(new FeedEvent.Trade(action.offererId(), receiver.id, open.trade.itemId(), action.itemId()));
         closeAtReceiver(receiver, open, ActionStatus.OK, action.itemId());
         return ActionStatus.OK;
     }

@@ -2,6 +2,7 @@ package dev.throng.world.home;
 
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
+import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Identity;
 import dev.throng.protocol.game.Position;
@@ -25,6 +26,7 @@ import dev.throng.world.entity.Memberships;
 import dev.throng.world.entity.Permissions;
 import dev.throng.world.entity.RulesCall;
 import dev.throng.world.entity.RulesOutcome;
+import dev.throng.world.feed.FeedEvent;
 import dev.throng.world.shard.ChannelMessage;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
@@ -202,7 +204,7 @@ public final class HomeState implements ShardState {
                     changeGroup(forget.groupId(), () -> verdicts.forget(forget.groupId()));
                 case Command.StartGrant start -> grants.startGrant(start);
                 case Command.DefineShard define -> defineShard(define.definition());
-                case Command.AdoptSettings _ -> {}
+                case Command.AdoptSettings _, Command.AdvanceFeedOrder _ -> {}
                 case Command.CallAvatar(AvatarCall call) ->
                     outbox.sendToEntity(call.avatarId(), 0, new EntityMessage.AdminCall(call));
                 case Command.Redirect redirect -> split.applyRedirect(redirect);
@@ -452,6 +454,9 @@ public final class HomeState implements ShardState {
     private void applyGroupMessage(int sourceShardId, GroupMessage message) {
         if (message instanceof GroupMessage.Chat chat) {
             var reply = new EntityMessage.ChatReply(chat.sequence(), streams.appendChat(chat));
+            if (reply.status() == ActionStatus.OK) {
+                outbox.recordEvent(new FeedEvent.Chat(chat.avatarId(), chat.groupId(), chat.text()));
+            }
             outbox.sendToEntity(chat.avatarId(), ShardIds.isHome(sourceShardId) ? 0 : sourceShardId, reply);
             return;
         }
@@ -531,6 +536,7 @@ public final class HomeState implements ShardState {
                 interactions.getAccess().findSpawn(spawn, avatar.listRoles(), savedPosition), spawn));
 
         interactions.getMemberships().reportPresence(avatar, true);
+        outbox.recordEvent(new FeedEvent.Login(avatarId));
         outbox.send(regionId, new ChannelMessage.Handoff(0, reservationKey, avatar.encodeForHandoff()));
         locations.put(new Location(avatarId, regionId, avatar.ownershipEpoch() + 1, List.of()));
     }
@@ -555,6 +561,7 @@ public final class HomeState implements ShardState {
         }
         offlineAvatars.put(avatar);
         interactions.getMemberships().reportPresence(avatar, false);
+        outbox.recordEvent(new FeedEvent.Logout(avatar.id()));
         location.parked.forEach(this::route);
     }
 
@@ -601,6 +608,10 @@ public final class HomeState implements ShardState {
 
     private Avatar removeOrCreateAvatar(long avatarId) {
         Avatar avatar = offlineAvatars.remove(avatarId);
-        return avatar != null ? avatar : Avatar.create(avatarId, new byte[0]);
+        if (avatar != null) {
+            return avatar;
+        }
+        outbox.recordEvent(new FeedEvent.AvatarCreated(avatarId));
+        return Avatar.create(avatarId, new byte[0]);
     }
 }

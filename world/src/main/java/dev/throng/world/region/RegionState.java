@@ -27,6 +27,7 @@ import dev.throng.world.entity.Interactions;
 import dev.throng.world.entity.Movements;
 import dev.throng.world.entity.RulesCall;
 import dev.throng.world.entity.RulesOutcome;
+import dev.throng.world.feed.FeedEvent;
 import dev.throng.world.shard.ChannelMessage;
 import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
@@ -346,6 +347,7 @@ public final class RegionState implements ShardState {
         long lifetimeMs = TimeUnit.SECONDS.toMillis(getSettings().values().groundObjectLifetimeSeconds());
         for (GroundObject object : objectExpiries.listExpiredObjects(nowMs - lifetimeMs)) {
             object.markDeparted(new FrameReference(0, 0));
+            outbox.recordEvent(new FeedEvent.Expiry(object.getDropperId(), object.id(), object.itemId()));
             actionHost.deliverMessage(object.getDropperId(), 0, new EntityMessage.ItemReturn(object.itemId()));
             observer.count("objectsReturned");
         }
@@ -353,7 +355,7 @@ public final class RegionState implements ShardState {
 
     private void applyCommand(Command.ForRegion command) {
         switch (command) {
-            case Command.AdoptSettings _, Command.ReplaceSession _ -> {}
+            case Command.AdoptSettings _, Command.AdvanceFeedOrder _, Command.ReplaceSession _ -> {}
             case Command.Release release ->
                 release.entityIds()
                         .forEach(id -> release(entities.find(id), release.target(), release.reservationKey()));
@@ -388,6 +390,10 @@ public final class RegionState implements ShardState {
         if (!calls.isEmpty() && calls.getFirst().actor().sequence() == command.sequence()) {
             outcomeListener.accept(calls.getFirst().withState(avatar.customState()), command.outcome());
             avatar.completeRulesCall(command.outcome());
+            if (command.outcome().kind() == RulesOutcome.Kind.ACCEPTED) {
+                outbox.recordEvent(
+                        new FeedEvent.CustomAction(avatar.id(), calls.getFirst().payload(), avatar.customState()));
+            }
             observer.onRulesCallsChanged(avatar);
         }
     }

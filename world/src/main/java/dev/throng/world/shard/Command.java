@@ -103,6 +103,10 @@ public sealed interface Command {
     @Tag(160)
     record AdoptSettings(VersionedSettings settings) implements ForRegion, ForHome {}
 
+    /** Raises the feed's Lamport clock to that of the sources of the entry's messages, before they apply. */
+    @Tag(170)
+    record AdvanceFeedOrder(long order) implements ForRegion, ForHome {}
+
     /** Puts an operator's call into the channels, which lead to the avatar wherever it is. */
     @Tag(161)
     record CallAvatar(AvatarCall call) implements ForHome {}

@@ -8,6 +8,8 @@ import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.Replica;
 import dev.throng.replication.channel.ChannelPump;
 import dev.throng.replication.channel.Channels;
+import dev.throng.world.feed.FeedLog;
+import dev.throng.world.feed.FeedSlice;
 import dev.throng.world.settings.SettingsLeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -70,6 +72,9 @@ public final class Leadership {
     /** The hash of the current state for the next entry, or 0. */
     private long stateHash;
 
+    /** The greatest Lamport clock that has come with a batch. */
+    private long receivedFeedOrder;
+
     private long advertisementCount;
 
     private final ReplicaHealth health;
@@ -90,7 +95,8 @@ public final class Leadership {
         this.outbox = outbox;
         this.state = state;
         this.leader = leader;
-        this.pump = new ChannelPump(replica.getShardId(), outbox.getChannels(), new DirectoryLink(context, state));
+        this.pump = new ChannelPump(
+                replica.getShardId(), outbox.getChannels(), new DirectoryLink(context, state, outbox.getFeed()));
         this.settingsLeader = new SettingsLeader(context, state);
         this.home = ShardIds.isHome(replica.getShardId());
         this.startNs = context.nanoTime();
@@ -140,7 +146,10 @@ public final class Leadership {
             case WorldMessage.Ordered ordered
             when !settingsLeader.canAdoptVersion(ordered.settingsVersion()) ->
                 context.getMetrics().increment("messagesAheadOfSettings");
-            case WorldMessage.ChannelBatch batch -> pump.onBatch(batch.batch());
+            case WorldMessage.ChannelBatch batch -> {
+                receivedFeedOrder = Math.max(receivedFeedOrder, batch.feedOrder());
+                pump.onBatch(batch.batch());
+            }
             case WorldMessage.SettingsRequest request -> settingsLeader.onRequest(senderNodeId, request);
             case WorldMessage.ChannelAcknowledgement acknowledgement ->
                 pump.onAcknowledgement(acknowledgement.acknowledgement(), context.nanoTime());
@@ -148,6 +157,12 @@ public final class Leadership {
                 redirectsByHomeId.put(redirect.received().targetShardId(), redirect);
             default -> leader.onMessage(senderNodeId, message);
         }
+    }
+
+    /** Any applied event is committed, so a deposed leader's answer is right too. */
+    public void answerFeedRequest(int senderNodeId, WorldMessage.FeedRequest request) {
+        FeedSlice slice = outbox.getFeed().readSlice(getShardId(), request.afterSequence(), request.maxBytes());
+        context.sendToNode(senderNodeId, new WorldMessage.FeedReply(request.requestId(), slice));
     }
 
     public void onRequest(int gatewayNodeId, GatewayRequest request) {
@@ -274,6 +289,9 @@ public final class Leadership {
             leader.collectInputs(inputs);
         }
         List<Channels.Batch> batches = pump.takeBatches();
+        if (!batches.isEmpty() && receivedFeedOrder > outbox.getFeed().getOrder()) {
+            commands.add(new Command.AdvanceFeedOrder(receivedFeedOrder));
+        }
         // The batches can install avatars, whose timers must not count the time for which the region was empty.
         int maxElapsedMs = leader.isEmptyRegion() && !batches.isEmpty() ? Limits.TICK_MS : MAX_ELAPSED_MS;
         byte[] entry = new Entry(
@@ -297,7 +315,7 @@ public final class Leadership {
         }
     }
 
-    private record DirectoryLink(NodeContext context, ShardState state) implements ChannelPump.Link {
+    private record DirectoryLink(NodeContext context, ShardState state, FeedLog feed) implements ChannelPump.Link {
         @Override
         public int findLeaderNodeId(int shardId) {
             return context.getDirectory().findLeaderNodeId(shardId);
@@ -306,7 +324,7 @@ public final class Leadership {
         @Override
         public void sendBatch(int targetShardId, Channels.Batch batch) {
             context.sendToShard(new WorldMessage.ChannelBatch(
-                    targetShardId, state.getSettings().version(), batch));
+                    targetShardId, state.getSettings().version(), feed.getOrder(), batch));
         }
 
         @Override

@@ -10,6 +10,8 @@ import dev.throng.replication.channel.Channels;
 import dev.throng.world.entity.EntityMessage;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.entity.MessageSender;
+import dev.throng.world.feed.FeedEvent;
+import dev.throng.world.feed.FeedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -29,6 +31,7 @@ public final class Outbox implements MessageSender {
     private final int shardId;
     private final ClusterDefinition cluster;
     private final Channels channels = new Channels();
+    private final FeedLog feed = new FeedLog();
     private HomeMap homeMap;
     private List<Integer> suspendedTargetIds = List.of();
     private List<HeldMessage> heldMessages = new ArrayList<>();
@@ -101,6 +104,21 @@ public final class Outbox implements MessageSender {
     @Override
     public void sendGrantOutcome(long itemId, boolean accepted) {
         send(findHomeShardId(itemId), new ChannelMessage.GrantOutcome(itemId, accepted));
+    }
+
+    @Override
+    public void recordEvent(FeedEvent event) {
+        feed.appendEvent(event);
+    }
+
+    @Override
+    public long getFeedOrder() {
+        return feed.getOrder();
+    }
+
+    /** Returns the feed, which {@link #write} omits. */
+    public FeedLog getFeed() {
+        return feed;
     }
 
     public Channels getChannels() {

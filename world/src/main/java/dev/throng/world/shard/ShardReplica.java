@@ -4,6 +4,7 @@ import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.node.WorldStatus;
 import dev.throng.protocol.settings.VersionedSettings;
+import dev.throng.replication.LazyChunks;
 import dev.throng.replication.Replica;
 import dev.throng.replication.StateMachine;
 import dev.throng.replication.channel.Channels;
@@ -112,7 +113,8 @@ public final class ShardReplica implements StateMachine {
             reportDivergence();
         }
 
-        adoptSettings(entry);
+        applyLeadingCommands(entry);
+        outbox.getFeed().advanceTime(entry.elapsedMs(), state.getSettings().values());
         Channels channels = outbox.getChannels();
         entry.acknowledgements().forEach(channels::acknowledge);
         for (Channels.Batch batch : entry.batches()) {
@@ -188,7 +190,8 @@ public final class ShardReplica implements StateMachine {
         state.close();
     }
 
-    private void adoptSettings(Entry entry) {
+    /** Applies the commands that precede the entry's messages. */
+    private void applyLeadingCommands(Entry entry) {
         for (Command command : entry.commands()) {
             if (command instanceof Command.AdoptSettings adopt
                     && adopt.settings().isNewerThan(state.getSettings())) {
@@ -203,6 +206,8 @@ public final class ShardReplica implements StateMachine {
                                     takeCut());
                 }
                 state.setSettings(adopt.settings());
+            } else if (command instanceof Command.AdvanceFeedOrder advance) {
+                outbox.getFeed().advanceOrder(advance.order());
             }
         }
     }
@@ -225,14 +230,14 @@ public final class ShardReplica implements StateMachine {
             VersionedSettings.CODEC.write(writer, state.getSettings());
         }
         outbox.write(writer);
-        return state.write(writer);
+        return LazyChunks.concatenateLists(outbox.getFeed().write(writer), state.write(writer));
     }
 
     private void readState(ByteReader reader, List<byte[]> chunks) {
         state.setSettings(
                 reader.readBounded(1) == 1 ? VersionedSettings.CODEC.read(reader) : VersionedSettings.INITIAL);
         outbox.read(reader);
-        state.read(reader, chunks);
+        state.read(reader, outbox.getFeed().read(reader, chunks));
     }
 
     private LegacyShard getLegacyShard() {

@@ -15,6 +15,7 @@ public final class StateHash {
     static long hashShard(Outbox outbox, ShardState state) {
         return state.computeHash() * 31
                 + new StateHash().hashEncoding(outbox::write)
+                + outbox.getFeed().computeHash()
                 + state.getSettings().version(); // A version has only one value.
     }
 

@@ -14,6 +14,7 @@ import dev.throng.replication.channel.Channels;
 import dev.throng.world.admin.AvatarCall;
 import dev.throng.world.admin.AvatarReport;
 import dev.throng.world.entity.GroupMessage;
+import dev.throng.world.feed.FeedSlice;
 import java.util.List;
 
 /** A message between world components. Any may be lost, so each request is repeated until it is answered. */
@@ -67,8 +68,9 @@ public sealed interface WorldMessage {
     record SyncReply(long requestId, long bootNonce, long batchNumber, List<Advertisement> advertisements)
             implements ForGossip {}
 
+    /** {@code feedOrder} is the source's Lamport clock, which the target's events exceed once it has applied the batch. */
     @Tag(2)
-    record ChannelBatch(int shardId, long settingsVersion, Channels.Batch batch) implements Ordered {}
+    record ChannelBatch(int shardId, long settingsVersion, long feedOrder, Channels.Batch batch) implements Ordered {}
 
     /** Reads the settings. {@code proposals} is empty, or has a version to commit first if it is the next one. */
     @Tag(160)
@@ -76,6 +78,12 @@ public sealed interface WorldMessage {
 
     @Tag(161)
     record SettingsReply(long requestId, VersionedSettings settings) implements WorldMessage {}
+
+    @Tag(170)
+    record FeedRequest(int shardId, long requestId, long afterSequence, int maxBytes) implements ForShard {}
+
+    @Tag(171)
+    record FeedReply(long requestId, FeedSlice slice) implements WorldMessage {}
 
     @Tag(162)
     record AvatarRequest(int shardId, AvatarCall call) implements ForShard {}

@@ -41,6 +41,7 @@ class SettingsAdoptionTest {
         var batch = new WorldMessage.ChannelBatch(
                 REGION_ID,
                 settings.version(),
+                0,
                 new Channels.Batch(129, 1, List.of(ChannelMessage.CODEC.encode(new ChannelMessage.ObjectRemoved(1)))));
 
         leadership.onMessage(2, batch);
