@@ -17,7 +17,7 @@ SELECTION_LEAD_SECONDS = 2
 DISK_COPY_AGE_SECONDS = 5
 RESTART_TIMEOUT_SECONDS = 120
 SUPPORTED_ACTIONS = "kill wipe rollback pause slowCpu slowNetwork cutLink partition partitionOneWay clockSkew drain".split()
-SUPPORTED_TARGETS = "busiest busiestAndReplica gateway coordinator random".split()
+SUPPORTED_TARGETS = "busiest busiestAndReplica gateway allGateways coordinator random zone".split()
 
 
 class Server:
@@ -54,6 +54,7 @@ def publish_statuses(faults: list[Json], layout: Layout, admin: AdminClient, sta
             regions = sorted((shard for shard in status["world"]["shards"] if not shard["home"]), key=lambda shard: -shard["avatarCount"])
             statuses.append({
                 "id": status["world"]["node"]["nodeId"],
+                "zone": status["world"]["node"]["zone"],
                 "isNode": status in cluster["nodes"],
                 "avatarCount": sum(region["avatarCount"] for region in regions),
                 "sessionCount": status["sessionCount"],
@@ -66,6 +67,10 @@ def publish_statuses(faults: list[Json], layout: Layout, admin: AdminClient, sta
 def select_targets(fault: Json, statuses: list[Json], excluded_ids: set[int], generator: random.Random) -> list[int]:
     nodes = sorted((s for s in statuses if s["isNode"] and s["id"] not in excluded_ids), key=lambda s: -s["avatarCount"])
     gateways = sorted((s for s in statuses if not s["isNode"] and s["id"] not in excluded_ids), key=lambda s: -s["sessionCount"])
+    if fault["target"] == "zone":
+        return [server["id"] for server in nodes + gateways if server["zone"] == nodes[0]["zone"]]
+    if fault["target"] == "allGateways":
+        return [gateway["id"] for gateway in gateways]
     ranked_ids = {
         "busiest": [node["id"] for node in nodes],
         "busiestAndReplica": [nodes[0]["id"], *nodes[0]["replicaIds"]],

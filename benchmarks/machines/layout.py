@@ -4,7 +4,7 @@ import json
 import ssl
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO, Any
 from urllib.request import Request, urlopen
@@ -21,12 +21,13 @@ Json = dict[str, Any]
 
 @dataclass(frozen=True)
 class Layout:
-    """Host names by role. A host in both `gateways` and `bots` divides its CPUs, and its bots log in at its gateway."""
+    """Host names by role, and zone names by host. A host in both `gateways` and `bots` divides its CPUs, and its bots log in at its gateway."""
 
     nodes: list[str]
     gateways: list[str]
     bots: list[str]
     coordinator: str
+    zones: dict[str, str] = field(default_factory=dict)
 
     @staticmethod
     def read(path: Path) -> "Layout":

@@ -121,6 +121,8 @@ class Player:
         raise RuntimeError(f"the bots exited with status={self.bots.wait()} before event={last_event_name}; see bots.log")
 
     def record_samples(self, start: int) -> None:
+        # Reading /proc takes tens of milliseconds, and must not preempt a server's thread. The policy applies to this thread alone.
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
         sampler = Sampler(self.admin, self.server and self.host)
         while "played" not in self.plan:
             time.sleep(SAMPLE_SECONDS - (time.time() - start) % SAMPLE_SECONDS)
@@ -145,6 +147,7 @@ class Player:
         return pin_command(self.server_cpus, [
             options.throng, *role_arguments, "--tls", f"--node-id={server_id}", f"--host={self.host}", f"--bind-host={options.bind_host}",
             f"--failure-domain={self.host}", f"--credentials={options.credentials}", f"--fault-injection={str(bool(self.faults)).lower()}",
+            *([f"--zone={layout.zones[self.host]}"] if layout.zones else []),
             "--ensemble=" + ",".join(f"{host}:{ZOOKEEPER_PORT}" for host in layout.nodes[:ENSEMBLE_SIZE]),
         ])
 
