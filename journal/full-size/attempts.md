@@ -8,6 +8,7 @@ Every attempt since the [baseline](baseline.md), with the question that it was t
 | With cell subscriptions and I/O threads, what is the bottleneck at a quarter of the size? | 28 nodes, 30 gateways |
 | What limits the redesign at full size? Do gateway machines gain from a CPU offline, or from a fourth session thread? | 110 nodes, 144 gateways |
 | What fails when `headliner.json` logs in 104 sessions a second on each cold gateway? | 28 nodes, 36 gateways |
+| Are a machine's stalls its own, or caused by polling on its CPUs, and can a test before the run predict them? | 40 machines of 8 CPUs, without the product |
 
 ## Rehearsals with three gateways
 
