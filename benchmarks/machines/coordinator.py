@@ -6,6 +6,7 @@ import subprocess
 import tarfile
 import time
 from collections import Counter, defaultdict
+from dataclasses import asdict
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from io import BytesIO
 from pathlib import Path
@@ -13,7 +14,7 @@ from threading import Event, Lock, Thread
 
 from faults import merge_faults, publish_statuses
 from layout import COORDINATOR_PORT, AdminClient, Json, Layout
-from speed import compute_weights
+from speed import compute_weights, select_machines
 from summarize import find_percentile, print_phases
 
 # Machines report once a second, and the bots need a further second.
@@ -123,8 +124,12 @@ class Coordinator:
         return subprocess.call([self.options.throng, "check", *histories, f"--faults={faults_path}", f"--report={self.directory / 'report.json'}"])
 
     def play_scenario(self, faults: list[Json], stopped: Event) -> None:
-        self.wait_for_hosts("speed", stopped)
-        self.plan["weights"] = compute_weights([self.state_by_host[host]["speed"] for host in self.layout.bots])
+        self.wait_for_hosts("measurement", stopped)
+        measurements = {host: state["measurement"] for host, state in self.state_by_host.items()}
+        self.layout = select_machines(self.layout, {host: measurement["tailMs"] for host, measurement in measurements.items()}, self.options.spare_fraction)
+        print("Spare machines, which are no longer needed:", *sorted(measurements.keys() - self.layout.list_playing_hosts()) or ["none"])
+        self.plan["layout"] = asdict(self.layout)
+        self.plan["weights"] = compute_weights([measurements[host]["speed"] for host in self.layout.bots])
         print("Weights of the bots' machines:", *sorted(self.plan["weights"]), flush=True)
         self.wait_for_hosts("ready", stopped)
         self.plan["start"] = start = int(time.time()) + ANNOUNCEMENT_SECONDS

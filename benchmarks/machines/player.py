@@ -15,7 +15,7 @@ from typing import Any
 from faults import Server, inject_faults
 from layout import ADMIN_PORT, CLIENT_PORT, ENSEMBLE_SIZE, ZOOKEEPER_PORT, AdminClient, Json, Layout, call_coordinator
 from sampler import Sampler
-from speed import measure_speed
+from speed import measure_machine
 
 SAMPLE_SECONDS = 5
 READY_TIMEOUT_SECONDS = 600
@@ -35,14 +35,13 @@ class Player:
         self.stopped = Event()
         self.server: Server | None = None
         self.bots: subprocess.Popen[str] | None = None
-        self.server_cpus = self.bot_cpus = cpus = sorted(os.sched_getaffinity(0))
-        if self.host in layout.gateways and self.host in layout.bots:
-            self.server_cpus, self.bot_cpus = cpus[: options.shared_gateway_cpus], cpus[options.shared_gateway_cpus :]
+        self.server_cpus: list[int] = []
+        self.bot_cpus: list[int] = []
 
     def play_part(self) -> None:
         """Exchanges a report for the plan once a second, until the coordinator has finished."""
-        self.state["speed"] = speed = measure_speed()
-        self.events.append({"event": "machine", "speed": round(speed), "role": "node" if self.host in self.layout.nodes else "gateway"})
+        self.state["measurement"] = measurement = measure_machine()
+        self.events.append({"event": "machine", "role": "node" if self.host in self.layout.nodes else "gateway"} | measurement)
         Thread(target=self.run_steps, daemon=True).start()
         try:
             while "finished" not in self.plan:
@@ -71,6 +70,10 @@ class Player:
 
     def run_steps(self) -> None:
         try:
+            self.layout = Layout(**self.wait_for_plan("layout"))
+            if self.host not in self.layout.list_playing_hosts():
+                return
+            self.prepare_machine()
             self.start_processes()
             self.state["ready"] = True
             self.play_scenario(self.wait_for_plan("start"))
@@ -85,6 +88,13 @@ class Player:
         except Exception as error:
             traceback.print_exc()
             self.state["error"] = repr(error)
+
+    def prepare_machine(self) -> None:
+        if self.options.setup_command:
+            subprocess.run(self.options.setup_command, shell=True, check=True)
+        self.server_cpus = self.bot_cpus = cpus = sorted(os.sched_getaffinity(0))
+        if self.host in self.layout.gateways and self.host in self.layout.bots:
+            self.server_cpus, self.bot_cpus = cpus[: self.options.shared_gateway_cpus], cpus[self.options.shared_gateway_cpus :]
 
     def start_processes(self) -> None:
         weights = self.wait_for_plan("weights")

@@ -18,6 +18,8 @@ from layout import Layout
 from player import Player
 from summarize import parse_bounds
 
+MAX_SPARE_FRACTION = 0.2
+
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -34,6 +36,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--transport", default="udp")
     parser.add_argument("--round-trip-ms", default="0")
     parser.add_argument("--shared-gateway-cpus", type=int, default=4, help="a gateway's CPU count on a machine with bots")
+    parser.add_argument("--spare-fraction", type=float, default=0, help=f"the share of each role's machines that the test leaves out, at most {MAX_SPARE_FRACTION}")
+    parser.add_argument("--setup-command", help="a shell command that each machine runs after its test, such as tune_virtual_machine.sh")
     parser.add_argument("--phases", type=parse_bounds, help="the seconds that bound the table's phases, such as 0,140,330. Default: the whole run")
     return parser.parse_args()
 
@@ -47,6 +51,8 @@ def main() -> int:
     for fault in faults:
         if fault["action"] not in SUPPORTED_ACTIONS or fault["target"] not in SUPPORTED_TARGETS:
             sys.exit(f"action={fault['action']} with target={fault['target']} is supported only by 'throng run'")
+    if not 0 <= options.spare_fraction <= MAX_SPARE_FRACTION:
+        sys.exit(f"--spare-fraction={options.spare_fraction} must be in 0..{MAX_SPARE_FRACTION}")
     if layout.coordinator in layout.list_playing_hosts():
         sys.exit(f"coordinator={layout.coordinator} must have no other role")
     options.work_directory.mkdir(parents=True)

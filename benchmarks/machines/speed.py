@@ -1,36 +1,61 @@
-"""Measures a machine's speed, and derives the share of the bots that it plays."""
+"""Measures how long a machine takes for a tick's burst of work, and derives which machines play and their shares of the bots."""
 
 import os
 import socket
 import statistics
 import time
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
+from functools import partial
 
-MEASUREMENT_SECONDS = 3
+from layout import Json, Layout
+
+TICK_SECONDS = 0.05
+MEASUREMENT_SECONDS = 20
 DATAGRAM = bytes(800)
+
+# They take about a quarter of a tick, so a CPU has to wake for each burst, which a busy host delays.
+DATAGRAMS_PER_BURST = 2500
+TAIL_FRACTION = 0.05
 
 # Fixed costs do not shrink with the bots, and a fast machine's network is no faster.
 MIN_WEIGHT, MAX_WEIGHT = 0.4, 1.1
 
 
-def count_round_trips(cpu: int) -> float:
+def time_bursts(start: float, cpu: int) -> list[float]:
+    """Returns the seconds from each tick to the end of its burst."""
     os.sched_setaffinity(0, {cpu})
+    durations = []
     with socket.socket(type=socket.SOCK_DGRAM) as endpoint:
         endpoint.bind(("127.0.0.1", 0))
         endpoint.connect(endpoint.getsockname())
-        count, end = 0, time.monotonic() + MEASUREMENT_SECONDS
-        while time.monotonic() < end:
-            endpoint.send(DATAGRAM)
-            endpoint.recv(len(DATAGRAM))
-            count += 1
-    return count / MEASUREMENT_SECONDS
+        for tick in range(round(MEASUREMENT_SECONDS / TICK_SECONDS)):
+            due = start + tick * TICK_SECONDS
+            time.sleep(max(0, due - time.monotonic()))
+            for _ in range(DATAGRAMS_PER_BURST):
+                endpoint.send(DATAGRAM)
+                endpoint.recv(len(DATAGRAM))
+            durations.append(time.monotonic() - due)
+    return durations
 
 
-def measure_speed() -> float:
-    """Returns the loopback datagrams per second of one CPU while all are busy, which is most of a session's cost."""
+def measure_machine() -> Json:
+    """Returns `speed`, the loopback datagrams per second in the median burst, and `tailMs`, the mean of the longest bursts."""
     cpus = sorted(os.sched_getaffinity(0))
     with ProcessPoolExecutor(len(cpus)) as executor:
-        return statistics.mean(executor.map(count_round_trips, cpus))
+        durations = sorted(sum(executor.map(partial(time_bursts, time.monotonic() + 1), cpus), []))
+    tail = durations[-round(len(durations) * TAIL_FRACTION) :]
+    return {"speed": round(DATAGRAMS_PER_BURST / statistics.median(durations)), "tailMs": round(1000 * statistics.fmean(tail), 1)}
+
+
+def select_machines(layout: Layout, tail_ms_by_host: dict[str, float], spare_fraction: float) -> Layout:
+    """Leaves out `spare_fraction` of each role's machines, those with the longest bursts."""
+
+    def select_hosts(hosts: list[str]) -> list[str]:
+        spare_hosts = sorted(hosts, key=tail_ms_by_host.__getitem__, reverse=True)[: int(len(hosts) * spare_fraction)]
+        return [host for host in hosts if host not in spare_hosts]
+
+    return replace(layout, nodes=select_hosts(layout.nodes), gateways=select_hosts(layout.gateways), bots=select_hosts(layout.bots))
 
 
 def compute_weights(speeds: list[float]) -> list[float]:

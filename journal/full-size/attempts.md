@@ -119,3 +119,21 @@ The run cost 324 core-hours with its start, and the quarter 64.
 - The standbys' handshakes followed from 30 to 60 s, 160 a second on each gateway. The median machine's p99 was then 99 to 118 ms, and 85 ms afterwards. That overlaps the judged time, which starts at 40 s.
 - The exit changed the median machine's p99 by under 5 ms, and the field went from 17 nodes to 1. The largest mirror held 31,025 avatars.
 - Repartition moves were 85% of the avatars. The run cost 74 core-hours.
+
+## What stalls a machine
+
+Forty machines of 8 CPUs ran no product code, only a burst of 2,500 loopback datagrams every 50 ms on five CPUs, for 20 to 25 s with each setting in turn. The figure is a machine's p99 from a tick to the end of its burst, in ms.
+The median burst took 13 to 14 ms throughout. The test cost 20 core-hours.
+
+| Setting, in order | Median machine | 90th percentile | Worst | Worst without the slowest fifth of the first row | Steal in CPUs: median; most |
+| --- | --- | --- | --- | --- | --- |
+| No polling | 24 | 47 | 109 | 37 | 0.26; 1.89 |
+| Polling on 8 CPUs | 19 | 38 | 87 | 40 | 0.10; 1.26 |
+| On 7 | 17 | 31 | 66 | 31 | 0.03; 0.60 |
+| On 6 | 18 | 21 | 54 | 21 | 0.03; 0.42 |
+| On 8 | 19 | 25 | 72 | 23 | 0.09; 0.62 |
+| On 7 | 17 | 23 | 40 | 23 | 0.03; 0.42 |
+| On 6 | 18 | 23 | 45 | 25 | 0.03; 0.31 |
+
+The stalls belong to the host: the same four machines were among the worst for three minutes, with any setting. A test with busy CPUs misses them, because they delay a CPU's wake-up.
+Bursts without polling find them, so that is now the harness's test, and `--spare-fraction` leaves the worst out.
