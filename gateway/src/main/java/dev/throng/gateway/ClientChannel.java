@@ -384,7 +384,7 @@ final class ClientChannel implements ClientConnection.Handler {
                 prepared = true;
                 context.cluster()
                         .tasks()
-                        .execute(() -> context.cluster().migrations().admitMigration(this));
+                        .execute(() -> context.cluster().arrivals().admitMigration(this, claims.avatarId()));
             }
             case ClientMessage.Ping _ -> {
                 context.counters().increment(Counter.PINGS);

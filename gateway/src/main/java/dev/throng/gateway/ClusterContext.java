@@ -23,6 +23,7 @@ record ClusterContext(
         ClusterHealth health,
         LatenessMonitor lateness,
         MigrationPacer migrations,
+        MigrationArrivals arrivals,
         AreaBalancer areas) {
 
     static ClusterContext create(
@@ -45,6 +46,7 @@ record ClusterContext(
                 new ClusterHealth(descriptor, environment.transport(), directory),
                 new LatenessMonitor(environment.clock().nanoTime()),
                 new MigrationPacer(environment.clock()),
+                new MigrationArrivals(mirror),
                 new AreaBalancer(descriptor.nodeId(), environment.random()));
     }
 }

@@ -157,7 +157,7 @@ public final class Gateway implements Component {
         dueNs = Math.min(dueNs, context.mirror().poll());
         context.batcher().getTargets().refresh(nowNs);
         dueNs = Math.min(dueNs, context.health().poll(nowNs, getSessionCount() > 0));
-        dueNs = Math.min(dueNs, context.migrations().poll(nowNs, context.health(), context.lateness()));
+        dueNs = Math.min(dueNs, context.arrivals().poll(nowNs, context.health(), context.lateness(), context.migrations()));
         return Math.min(dueNs, refreshDueNs);
     }
 
@@ -238,6 +238,9 @@ public final class Gateway implements Component {
             }
             case WorldNotice.Located located -> {
                 context.mirror().onLocated(located);
+                if (located.regionId() == 0 && ShardIds.isHome(located.senderShardId())) {
+                    context.arrivals().onOffline(located.avatarId());
+                }
                 avatars.notifySessions(located.avatarId(), session -> session.onLocated(located));
             }
             case WorldNotice.GroupUpdates batch -> {

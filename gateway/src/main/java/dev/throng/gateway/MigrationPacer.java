@@ -2,16 +2,14 @@ package dev.throng.gateway;
 
 import dev.throng.protocol.client.Endpoint;
 import dev.throng.protocol.client.GatewayMessage;
-import dev.throng.protocol.game.Limits;
 import dev.throng.protocol.node.Clock;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Limits how fast sessions leave this gateway, to drain, shed or balance, and how fast they arrive from others. */
+/** Limits how fast sessions leave this gateway, to drain, shed or balance. */
 final class MigrationPacer {
     private static final int REDIRECTS_PER_SECOND = 500;
 
@@ -24,12 +22,6 @@ final class MigrationPacer {
     /** A gateway that runs only this often still reaches its rate. */
     private static final int BURSTS_PER_SECOND = 10;
 
-    private static final int ARRIVALS_PER_SECOND = 800;
-    private static final long ARRIVAL_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
-
-    /** Two whole groups can arrive without delay. */
-    private static final int BURST_ARRIVALS = 2 * Limits.MAX_GROUP_SIZE;
-
     /** A client that has not migrated by then is disconnected, and fails over. */
     private static final long DRAIN_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(4);
 
@@ -37,15 +29,12 @@ final class MigrationPacer {
     private TokenBucket redirectBudget;
     private volatile RedirectPlan plan = RedirectPlan.EMPTY;
     private volatile Queue<GatewayMessage.Redirect> plannedRedirects = new ConcurrentLinkedQueue<>();
-    private final TokenBucket arrivalBudget;
-    private final LinkedHashSet<ClientChannel> waitingArrivals = new LinkedHashSet<>();
     private volatile boolean draining;
     private volatile long drainStartNs;
 
     MigrationPacer(Clock clock) {
         this.clock = clock;
         redirectBudget = createRedirectBudget(0, clock.nanoTime());
-        arrivalBudget = new TokenBucket(ARRIVALS_PER_SECOND, BURST_ARRIVALS, clock.nanoTime());
     }
 
     synchronized void setDraining(boolean draining, int sessionCount) {
@@ -104,32 +93,5 @@ final class MigrationPacer {
     private static TokenBucket createRedirectBudget(int requiredRate, long nowNs) {
         int rate = Math.max(REDIRECTS_PER_SECOND, requiredRate);
         return new TokenBucket(rate, rate / BURSTS_PER_SECOND, nowNs);
-    }
-
-    /** Answers {@code Ready} in turn, if connected. The client stays on its old gateway meanwhile, so waiting delays no input. */
-    void admitMigration(ClientChannel channel) {
-        waitingArrivals.add(channel);
-    }
-
-    long poll(long nowNs, ClusterHealth health, LatenessMonitor lateness) {
-        if (health.isDisconnected(nowNs)) {
-            waitingArrivals.clear();
-        } else if (!waitingArrivals.isEmpty() && !health.isConfirmed(nowNs)) {
-            health.requestCheck();
-            return nowNs + ARRIVAL_POLL_INTERVAL_NS;
-        } else if (!waitingArrivals.isEmpty() && lateness.isDelayRising()) {
-            // This gateway may be about to shed, and a resume would cross its delay twice.
-            return nowNs + ARRIVAL_POLL_INTERVAL_NS;
-        }
-        while (!waitingArrivals.isEmpty()) {
-            if (!waitingArrivals.getFirst().isClosed() && !arrivalBudget.tryTake(1, nowNs)) {
-                return nowNs + ARRIVAL_POLL_INTERVAL_NS;
-            }
-            ClientChannel channel = waitingArrivals.removeFirst();
-            if (!draining && !isShedding()) {
-                channel.execute(channel::offerReady);
-            }
-        }
-        return Long.MAX_VALUE;
     }
 }

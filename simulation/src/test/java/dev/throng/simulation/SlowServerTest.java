@@ -25,6 +25,7 @@ class SlowServerTest {
         "1, WEBSOCKET, 460",
         "2, WEBSOCKET, 500",
         "3, WEBSOCKET, 500",
+        "20, WEBSOCKET, 500",
         "1, UDP, 500",
         "2, UDP, 500",
         "3, UDP, 500"

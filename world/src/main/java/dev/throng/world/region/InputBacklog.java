@@ -69,6 +69,9 @@ final class InputBacklog {
         batchReceived = true;
         InputRecords.readRecords(records, (avatarId, sessionEpoch, sequence, input, offset, length) -> {
             SessionInputs session = getSession(avatarId, sessionEpoch);
+            if (gatewayNodeId == 0) {
+                session.discardEarlierStay();
+            }
             if (session.isEmpty()) {
                 session.activeEntryNumber = entryNumber;
             }

@@ -63,6 +63,14 @@ final class SessionInputs {
         return records.isEmpty();
     }
 
+    /** Drops the records that arrived after the avatar had left, since their timeout would also drop those for its return. */
+    void discardEarlierStay() {
+        if (speculationCount > SPECULATIVE_ENTRY_COUNT) {
+            records.clear();
+            speculationCount = 0;
+        }
+    }
+
     /** Ignores a repeated sequence. Beyond the limit, the last record is dropped, and its gateway resends it. */
     void addRecord(InputRecord record) {
         int index = records.size();
