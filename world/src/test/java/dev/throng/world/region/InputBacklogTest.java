@@ -61,6 +61,19 @@ class InputBacklogTest {
     }
 
     @Test
+    void forwardedInputsOfAReturningAvatarOutliveThoseOfItsEarlierStay() {
+        addInputs(7, 9, 9);
+        for (int entryIndex = 0; entryIndex < 19; entryIndex++) {
+            commitEntry(7);
+        }
+        backlog.addBatch(0, encodeRecords(1, 7));
+
+        for (int entryIndex = 0; entryIndex < 4; entryIndex++) {
+            assertThat(commitEntry(7)).containsExactly(1L);
+        }
+    }
+
+    @Test
     void repeatsAndInputsAfterAGapStayOutOfTheLog() {
         addAvatar(7);
         addInputs(7, 3, 4);
