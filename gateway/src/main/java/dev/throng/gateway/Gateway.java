@@ -157,7 +157,8 @@ public final class Gateway implements Component {
         dueNs = Math.min(dueNs, context.mirror().poll());
         context.batcher().getTargets().refresh(nowNs);
         dueNs = Math.min(dueNs, context.health().poll(nowNs, getSessionCount() > 0));
-        dueNs = Math.min(dueNs, context.arrivals().poll(nowNs, context.health(), context.lateness(), context.migrations()));
+        dueNs = Math.min(
+                dueNs, context.arrivals().poll(nowNs, context.health(), context.lateness(), context.migrations()));
         return Math.min(dueNs, refreshDueNs);
     }
 

@@ -29,7 +29,9 @@ final class MigrationArrivals {
     }
 
     void onOffline(long avatarId) {
-        streamNextArrivals().filter(request -> request.avatarId == avatarId).forEach(MigrationPrefetch.Request::onOffline);
+        streamNextArrivals()
+                .filter(request -> request.avatarId == avatarId)
+                .forEach(MigrationPrefetch.Request::onOffline);
     }
 
     long poll(long nowNs, ClusterHealth health, LatenessMonitor lateness, MigrationPacer departures) {
@@ -50,7 +52,8 @@ final class MigrationArrivals {
             // An arrival can depend on the prefetch of an earlier one, so none overtakes another.
             ClientChannel channel = waitingArrivals.firstEntry().getKey();
             if (!channel.isClosed()
-                    && !(waitingArrivals.firstEntry().getValue().isComplete(nowNs) && arrivalBudget.tryTake(1, nowNs))) {
+                    && !(waitingArrivals.firstEntry().getValue().isComplete(nowNs)
+                            && arrivalBudget.tryTake(1, nowNs))) {
                 return nowNs + ARRIVAL_POLL_INTERVAL_NS;
             }
             waitingArrivals.pollFirstEntry();

@@ -64,7 +64,8 @@ final class MigrationPrefetch {
             request.covered = mirror.isCovered(avatar.position);
         }
         if (request.covered) {
-            // The client's versions lag behind the mirror by less than these round trips took. It needs no fetch once they have caught up.
+            // The client's versions lag behind the mirror by less than these round trips took. It needs no fetch once
+            // they have caught up.
             request.completionNs = Math.min(request.completionNs, nowNs + (nowNs - request.startNs));
         }
     }
