@@ -111,6 +111,7 @@ export const action = createUnion({
   LeaveGroup: [14, {}],
   Logout: [15, {}],
   Custom: [16, { payload: bytes }],
+  UseObject: [17, { targetId: int, itemId: int, payload: bytes }],
 });
 
 export const entityEvent = createUnion({

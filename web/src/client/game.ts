@@ -88,6 +88,7 @@ export const actionCodec = unionOf("Action", {
   LeaveGroup: [14, {}],
   Logout: [15, {}],
   Custom: [16, { payload: bytes(0, MAX_CUSTOM_BYTES) }],
+  UseObject: [17, { targetId: long, itemId: long, payload: bytes(0, MAX_CUSTOM_BYTES) }],
 });
 /** What an input does besides moving. */
 export type Action = Decoded<typeof actionCodec>;

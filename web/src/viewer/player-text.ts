@@ -18,6 +18,7 @@ export const ACTION_NAMES: Record<Action["type"], string> = {
   JoinGroup: "Join group",
   LeaveGroup: "Leave group",
   Logout: "Log out",
+  UseObject: "Use",
   Custom: "Action",
 };
 

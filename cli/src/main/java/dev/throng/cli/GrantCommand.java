@@ -20,10 +20,10 @@ final class GrantCommand implements Callable<Integer> {
     String address = "";
 
     @Option(
-            names = "--avatar-id",
+            names = {"--avatar-id", "--object-id"},
             required = true,
             paramLabel = "ID",
-            description = "The recipient, online or offline.")
+            description = "The recipient: an avatar, online or offline, or a shared object.")
     long avatarId;
 
     @Option(names = "--item-id", required = true, paramLabel = "ID", description = "A new identifier in 2^44..2^52-1.")
@@ -31,7 +31,9 @@ final class GrantCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        UsageException.requireRange("--avatar-id", avatarId, 1, Ids.MAX_STUDIO_ID);
+        if (!Ids.isSharedObject(avatarId)) {
+            UsageException.requireRange("--avatar-id", avatarId, 1, Ids.MAX_STUDIO_ID);
+        }
         UsageException.requireRange("--item-id", itemId, Ids.MIN_GRANTED_ITEM_ID, Ids.MIN_ALLOCATED_ID - 1);
         try (var admin = new AdminClient(credentials.getCredentials())) {
             admin.grantItem(address, avatarId, itemId);

@@ -29,6 +29,7 @@ import picocli.CommandLine.Command;
             GrantCommand.class,
             SettingsCommand.class,
             FeedCommand.class,
+            ObjectCommands.class,
             AvatarCommands.class,
             BackupCommand.class,
             RestoreCommand.class,

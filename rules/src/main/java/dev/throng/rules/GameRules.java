@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A studio's own action and avatar state. Implementations are found by {@link java.util.ServiceLoader}.
+ * A studio's own actions, avatar state and shared objects. Implementations are found by {@link java.util.ServiceLoader}.
  *
  * <p>Five replicas run every call, so a result may depend on the arguments alone: no clock, random source, I/O or
  * field. The state is committed, handed off and shown with its avatar, under the same guarantees.
@@ -23,6 +23,59 @@ public interface GameRules {
      */
     record Actor(
             long avatarId, long sequence, int x, int y, int z, boolean performer, List<Long> itemIds, byte[] state) {}
+
+    /** A shared object, such as a stall, as it is after all earlier calls. It gets one call at a time. */
+    record SharedObject(long objectId, int x, int y, int z, List<Long> itemIds, byte[] state) {}
+
+    /**
+     * A {@code UseObject} action, with its avatar as it was at that input.
+     *
+     * @param state the avatar's state
+     * @param itemId the item that the avatar hands over, or 0. The object gets it if the use is accepted, and otherwise it returns
+     */
+    record Use(
+            long avatarId,
+            long sequence,
+            int x,
+            int y,
+            int z,
+            List<String> roles,
+            byte[] state,
+            long itemId,
+            byte[] payload) {}
+
+    /** Gives an item of the object, or that of the {@link Use}, to an avatar, online or offline. {@code avatarId} 0 destroys it. */
+    record Transfer(long itemId, long avatarId) {}
+
+    /**
+     * An object's new state and its effects, which commit together.
+     *
+     * @param timerMs replaces the object's one timer by one with this delay. It can be {@link #KEEP_TIMER} or {@link #CANCEL_TIMER}
+     */
+    record Outcome(byte[] state, List<Transfer> transfers, int timerMs) {
+        public static final int KEEP_TIMER = -1;
+        public static final int CANCEL_TIMER = 0;
+        public static final int MAX_TRANSFER_COUNT = 64;
+
+        public Outcome {
+            state = state.clone();
+            transfers = List.copyOf(transfers);
+        }
+
+        public Outcome(byte[] state, Transfer... transfers) {
+            this(state, List.of(transfers), KEEP_TIMER);
+        }
+    }
+
+    /** Returns the outcome of a use, or nothing to reject it. An exception, an oversized state or an impossible transfer rejects too. */
+    default Optional<Outcome> useObject(SharedObject object, Use use) {
+        return Optional.empty();
+    }
+
+    /** Returns the outcome of the object's expired timer, or nothing for no change and no new timer. */
+    default Optional<Outcome> handleTimer(SharedObject object) {
+        return Optional.empty();
+    }
 
     /** Returns the state of a new avatar. */
     default byte[] createState(long avatarId) {

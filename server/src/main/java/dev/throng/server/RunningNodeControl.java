@@ -17,6 +17,8 @@ import dev.throng.server.registry.Coordination;
 import dev.throng.world.GrantResult;
 import dev.throng.world.admin.AvatarCommand;
 import dev.throng.world.admin.AvatarReport;
+import dev.throng.world.admin.ObjectCommand;
+import dev.throng.world.admin.ObjectReport;
 import dev.throng.world.feed.FeedPage;
 import dev.throng.world.feed.FeedQuery;
 import java.io.IOException;
@@ -145,6 +147,14 @@ record RunningNodeControl(
                 .callWorld(
                         SETTINGS_OWNER,
                         (world, result) -> world.getSettingsClient().proposeSettings(proposal, result));
+    }
+
+    @Override
+    public ObjectReport callObject(long objectId, ObjectCommand command) {
+        return requireStarted()
+                .callWorld(
+                        "the shard that owns the object",
+                        (world, result) -> world.getObjectClient().applyCommand(objectId, command, result));
     }
 
     @Override

@@ -19,6 +19,7 @@ import dev.throng.replication.ShardHost;
 import dev.throng.replication.StateMachine;
 import dev.throng.replication.storage.BlobStore;
 import dev.throng.world.admin.AvatarClient;
+import dev.throng.world.admin.ObjectClient;
 import dev.throng.world.backup.BackupCuts;
 import dev.throng.world.cluster.Advertiser;
 import dev.throng.world.cluster.Gossip;
@@ -68,6 +69,7 @@ public final class WorldNode implements Component {
     private final ItemGrants itemGrants;
     private final SettingsClient settingsClient;
     private final AvatarClient avatarClient;
+    private final ObjectClient objectClient;
     private final FeedClient feedClient;
     private final Map<Integer, Leadership> leaderships = new TreeMap<>();
     private final Set<ShardReplica> newShards = new LinkedHashSet<>();
@@ -104,6 +106,7 @@ public final class WorldNode implements Component {
         this.itemGrants = new ItemGrants(context);
         this.settingsClient = new SettingsClient(context);
         this.avatarClient = new AvatarClient(context);
+        this.objectClient = new ObjectClient(context);
         this.feedClient = new FeedClient(context);
         this.backgroundWindow = new BackgroundWindow(context.nanoTime());
         this.lastTickNs = context.nanoTime() - Limits.TICK_NS;
@@ -282,6 +285,10 @@ public final class WorldNode implements Component {
         return context.getBackupCuts();
     }
 
+    public ObjectClient getObjectClient() {
+        return objectClient;
+    }
+
     public FeedClient getFeedClient() {
         return feedClient;
     }
@@ -361,6 +368,7 @@ public final class WorldNode implements Component {
         settingsClient.onTick();
         avatarClient.onTick();
         context.getBackupCuts().removeExpiredCuts();
+        objectClient.onTick();
         feedClient.onTick();
         context.getRulesVerifier().reportDifferences();
     }
@@ -374,6 +382,7 @@ public final class WorldNode implements Component {
                         leadership.answerFeedRequest(senderNodeId, request);
                     }
                 });
+            case WorldMessage.ObjectReply reply -> objectClient.onReply(reply);
             case WorldMessage.FeedReply reply -> feedClient.onReply(reply);
             case WorldMessage.ForShard forShard -> {
                 Leadership leadership = leaderships.get(forShard.shardId());

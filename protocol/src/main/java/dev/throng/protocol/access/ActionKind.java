@@ -29,7 +29,7 @@ public enum ActionKind {
             case Action.Drop _ -> DROP;
             case Action.Pickup _ -> PICKUP;
             case Action.InviteToGroup _ -> INVITE;
-            case Action.Custom _ -> CUSTOM;
+            case Action.Custom _, Action.UseObject _ -> CUSTOM;
             case Action.Teleport _,
                     Action.DeclineTrade _,
                     Action.CancelTrade _,

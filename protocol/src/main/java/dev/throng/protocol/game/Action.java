@@ -32,6 +32,7 @@ public sealed interface Action {
             }
             case CancelTrade cancel -> Limits.requireSafeInteger("offerSequence", cancel.offerSequence());
             case Drop drop -> Limits.requireSafeInteger("itemId", drop.itemId());
+            case UseObject use -> Limits.requireSafeInteger("itemId", use.itemId());
             case JoinGroup join -> Limits.requireSafeInteger("groupId", join.groupId());
             default -> {}
         }
@@ -115,6 +116,15 @@ public sealed interface Action {
         public Custom {
             Limits.requireRange("payloadBytes", payload.length, 0, Limits.MAX_CUSTOM_BYTES);
             // A client encodes the action again for each resend, when the caller may have reused the array.
+            payload = payload.clone();
+        }
+    }
+
+    /** Asks the rules of a shared object, and hands over {@code itemId} unless that is 0. The item returns unless they accept. */
+    @Tag(17)
+    record UseObject(long targetId, long itemId, byte[] payload) implements Targeted {
+        public UseObject {
+            Limits.requireRange("payloadBytes", payload.length, 0, Limits.MAX_CUSTOM_BYTES);
             payload = payload.clone();
         }
     }

@@ -5,6 +5,11 @@ public final class Ids {
     /** The studio chooses avatar and party identifiers in 1..MAX_STUDIO_ID. */
     public static final long MAX_STUDIO_ID = (1L << 40) - 1;
 
+    /** The studio chooses the identifiers of shared objects in this range. */
+    public static final long MIN_SHARED_OBJECT_ID = 4_000_000_000_000L;
+
+    public static final long MAX_SHARED_OBJECT_ID = 4_999_999_999_999L;
+
     public static final long MIN_GRANTED_ITEM_ID = 1L << 44;
 
     /** Regions allocate the identifiers of ground objects and in-world groups from here up. */
@@ -28,6 +33,15 @@ public final class Ids {
 
     public static boolean isAvatar(long entityId) {
         return entityId >= 1 && entityId <= MAX_STUDIO_ID;
+    }
+
+    public static boolean isSharedObject(long entityId) {
+        return entityId >= MIN_SHARED_OBJECT_ID && entityId <= MAX_SHARED_OBJECT_ID;
+    }
+
+    /** Returns whether a home shard knows where the entity is. */
+    public static boolean hasHomeShard(long entityId) {
+        return isAvatar(entityId) || isSharedObject(entityId);
     }
 
     /** Returns the item at {@code index} in the inventory of a new avatar. */

@@ -30,6 +30,10 @@ public final class Limits {
     public static final int PUSH_REACH = 1_000;
     public static final int PICKUP_REACH = 1_000;
     public static final int MAX_PUSH = 200;
+
+    /** The horizontal range of a use of a shared object. Its rules can demand less. */
+    public static final int USE_REACH = 10_000;
+
     public static final int TRADE_TIMEOUT_MS = 10_000;
 
     /** The most offers that one avatar holds in escrow. */

@@ -100,7 +100,8 @@ final class SessionExamples {
             new Action.JoinGroup(5),
             new Action.LeaveGroup(),
             new Action.Logout(),
-            new Action.Custom(new byte[] {0, -128}));
+            new Action.Custom(new byte[] {0, -128}),
+            new Action.UseObject(Ids.MIN_SHARED_OBJECT_ID + 1, 112, new byte[] {1}));
 
     static final List<EntityEvent> EVENTS = List.of(
             new EntityEvent.Emoted(3),

@@ -9,6 +9,7 @@ import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.NodeDescriptor;
 import dev.throng.server.Json;
 import dev.throng.server.security.Credentials;
+import dev.throng.world.entity.SharedObject;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -44,6 +45,7 @@ public final class AdminApi {
     public Map<String, AdminServer.Route> createRoutes(boolean faultInjection) {
         Map<String, AdminServer.Route> routes = new HashMap<>(new SettingsRoutes(node, waiting).createRoutes());
         routes.putAll(new AvatarRoutes(node, waiting).createRoutes());
+        routes.putAll(new ObjectRoutes(node, waiting).createRoutes());
         routes.putAll(new HealthRoutes(node).createRoutes());
         routes.put("POST " + FeedRoutes.PATH, new FeedRoutes(node));
         routes.put("GET /metrics", _ -> getMetrics().scrape());
@@ -102,7 +104,10 @@ public final class AdminApi {
     }
 
     private void grantItem(AdminMessages.ItemGrant grant) {
-        Limits.requireRange("avatarId", grant.avatarId(), 1, Ids.MAX_STUDIO_ID);
+        boolean toObject = Ids.isSharedObject(grant.avatarId());
+        if (!toObject) {
+            Limits.requireRange("avatarId", grant.avatarId(), 1, Ids.MAX_STUDIO_ID);
+        }
         Limits.requireRange("itemId", grant.itemId(), Ids.MIN_GRANTED_ITEM_ID, Ids.MIN_ALLOCATED_ID - 1);
         switch (waiting.waitForWorld(() -> node.grantItem(grant.avatarId(), grant.itemId()))) {
             case GRANTED -> {}
@@ -112,8 +117,12 @@ public final class AdminApi {
             case INVENTORY_FULL ->
                 throw new ApiException(
                         ApiException.CONFLICT,
-                        "itemId=%d was not granted: the inventory of avatarId=%d has reached the limit of %d items"
-                                .formatted(grant.itemId(), grant.avatarId(), Limits.MAX_GRANTED_INVENTORY_SIZE));
+                        toObject
+                                ? "itemId=%d was not granted: objectId=%d does not exist, or has reached the limit of %d items"
+                                        .formatted(grant.itemId(), grant.avatarId(), SharedObject.MAX_ITEM_COUNT)
+                                : "itemId=%d was not granted: the inventory of avatarId=%d has reached the limit of %d items"
+                                        .formatted(
+                                                grant.itemId(), grant.avatarId(), Limits.MAX_GRANTED_INVENTORY_SIZE));
         }
     }
 

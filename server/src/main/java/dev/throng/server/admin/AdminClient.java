@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.throng.server.Json;
 import dev.throng.server.UsageException;
 import dev.throng.server.security.Credentials;
+import dev.throng.world.admin.ObjectCommand;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -93,6 +94,21 @@ public final class AdminClient implements AutoCloseable {
     /** Returns a page of the feed. An invalid request throws {@link UsageException}. */
     public JsonNode readFeed(String address, Map<String, Object> request) throws IOException {
         return sendChange(address, "POST", FeedRoutes.PATH, Json.MAPPER.writeValueAsBytes(request));
+    }
+
+    public JsonNode fetchObject(String address, long objectId) throws IOException {
+        return Json.MAPPER.readTree(send(createRequest(address, ObjectRoutes.PATH_PREFIX + objectId)));
+    }
+
+    /** Returns the shared object. Repeating the call has no further effect. */
+    public JsonNode createObject(String address, long objectId, ObjectCommand.Definition definition)
+            throws IOException {
+        return sendChange(
+                address, "PUT", ObjectRoutes.PATH_PREFIX + objectId, Json.MAPPER.writeValueAsBytes(definition));
+    }
+
+    public void removeObject(String address, long objectId, ObjectCommand.Remove removal) throws IOException {
+        post(address, ObjectRoutes.PATH_PREFIX + objectId + "/remove", removal);
     }
 
     public JsonNode fetchAvatar(String address, long avatarId) throws IOException {

@@ -7,6 +7,8 @@ import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.world.GrantResult;
 import dev.throng.world.admin.AvatarCommand;
 import dev.throng.world.admin.AvatarReport;
+import dev.throng.world.admin.ObjectCommand;
+import dev.throng.world.admin.ObjectReport;
 import dev.throng.world.feed.FeedPage;
 import dev.throng.world.feed.FeedQuery;
 import java.util.List;
@@ -58,6 +60,8 @@ public interface NodeControl {
 
     /** Commits {@code proposal} if it is the next version, and returns the settings after that. */
     VersionedSettings proposeSettings(VersionedSettings proposal);
+
+    ObjectReport callObject(long objectId, ObjectCommand command);
 
     FeedPage readFeed(FeedQuery query);
 

@@ -1,6 +1,7 @@
 package dev.throng.server.rules;
 
 import dev.throng.rules.GameRules;
+import dev.throng.world.entity.SharedObject;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Optional;
@@ -26,6 +27,16 @@ final class GuardedRules implements GameRules {
     @Override
     public Optional<byte[]> applyAction(Actor actor, byte[] payload) {
         return runGuarded(() -> rules.applyAction(actor, payload));
+    }
+
+    @Override
+    public Optional<Outcome> useObject(SharedObject object, Use use) {
+        return runGuarded(() -> rules.useObject(object, use));
+    }
+
+    @Override
+    public Optional<Outcome> handleTimer(SharedObject object) {
+        return runGuarded(() -> rules.handleTimer(object));
     }
 
     private <T> T runGuarded(Supplier<T> call) {

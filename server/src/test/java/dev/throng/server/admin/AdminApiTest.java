@@ -23,6 +23,8 @@ import dev.throng.world.GrantResult;
 import dev.throng.world.admin.AvatarCommand;
 import dev.throng.world.admin.AvatarReport;
 import dev.throng.world.admin.CommandStatus;
+import dev.throng.world.admin.ObjectCommand;
+import dev.throng.world.admin.ObjectReport;
 import dev.throng.world.feed.FeedPage;
 import dev.throng.world.feed.FeedQuery;
 import java.io.BufferedReader;
@@ -175,6 +177,11 @@ class AdminApiTest {
         public VersionedSettings proposeSettings(VersionedSettings proposal) {
             calls.add("proposeSettings");
             return proposal;
+        }
+
+        @Override
+        public ObjectReport callObject(long objectId, ObjectCommand command) {
+            throw new UnsupportedOperationException();
         }
 
         @Override

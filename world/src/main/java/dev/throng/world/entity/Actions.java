@@ -3,6 +3,7 @@ package dev.throng.world.entity;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.EntityEvent;
+import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.node.InputRecords;
 import dev.throng.rules.GameRules;
 import dev.throng.world.feed.FeedEvent;
@@ -49,7 +50,8 @@ public final class Actions {
         if (status != ActionStatus.PENDING) {
             actor.complete(actor.lastInputSequence(), status);
         } else if (!(action instanceof Action.Logout)) {
-            actor.pendingActions.addAction(actor.lastInputSequence(), action instanceof Action.Pickup);
+            actor.pendingActions.addAction(
+                    actor.lastInputSequence(), action instanceof Action.Pickup || action instanceof Action.UseObject);
         }
     }
 
@@ -91,11 +93,36 @@ public final class Actions {
             case Action.LeaveGroup _ -> memberships.leave(actor);
             case Action.Logout _ -> host.logOut(actor);
             case Action.Custom custom -> applyRules(actor, custom.payload());
+            case Action.UseObject use -> sendUse(actor, use, hint);
         };
     }
 
     private ActionStatus sendPickup(Avatar actor, Action.Pickup pickup, int regionHint) {
         sender.sendToEntity(pickup.targetId(), regionHint, new EntityMessage.Pickup(EntityMessage.Origin.of(actor)));
+        return ActionStatus.PENDING;
+    }
+
+    private ActionStatus sendUse(Avatar actor, Action.UseObject action, int regionHint) {
+        if (!Ids.isSharedObject(action.targetId())) {
+            return ActionStatus.NOT_FOUND;
+        }
+        if (action.itemId() == 0 && actor.isInventoryFull()) {
+            return ActionStatus.INVENTORY_FULL;
+        }
+        if (action.itemId() != 0 && !actor.removeItem(action.itemId())) {
+            return ActionStatus.ITEM_NOT_OWNED;
+        }
+        var use = new GameRules.Use(
+                actor.id,
+                actor.lastInputSequence(),
+                actor.x(),
+                actor.y(),
+                actor.z(),
+                actor.listRoles(),
+                actor.customState(),
+                action.itemId(),
+                action.payload());
+        sender.sendToEntity(action.targetId(), regionHint, new EntityMessage.UseObject(use));
         return ActionStatus.PENDING;
     }
 

@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated state that avatars and ground objects share, and what happened to one in the current tick. */
-public abstract sealed class Entity extends EntityRow permits Avatar, GroundObject {
+/** The replicated state that avatars and objects share, and what happened to one in the current tick. */
+public abstract sealed class Entity extends EntityRow permits Avatar, GroundObject, SharedObject {
     final long id;
     long ownershipEpoch;
     private List<EntityEvent> events = List.of();
@@ -89,7 +89,9 @@ public abstract sealed class Entity extends EntityRow permits Avatar, GroundObje
 
     public static Entity read(ByteReader reader) {
         long id = reader.readVarint();
-        Entity entity = Ids.isAvatar(id) ? new Avatar(id) : new GroundObject(id, 0, 0);
+        Entity entity = Ids.isAvatar(id)
+                ? new Avatar(id)
+                : Ids.isSharedObject(id) ? new SharedObject(id) : new GroundObject(id, 0, 0);
         entity.ownershipEpoch = reader.readVarint();
         entity.readTickFields(reader);
         entity.readDetails(reader);

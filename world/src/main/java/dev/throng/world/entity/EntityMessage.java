@@ -4,7 +4,10 @@ import dev.throng.protocol.codec.Tag;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.game.Trade;
+import dev.throng.rules.GameRules;
 import dev.throng.world.admin.AvatarCall;
+import dev.throng.world.admin.ObjectCommand;
+import java.util.List;
 
 /** A message for an entity, which reaches its owner exactly once wherever the entity moves. */
 public sealed interface EntityMessage {
@@ -19,6 +22,9 @@ public sealed interface EntityMessage {
     sealed interface Request extends EntityMessage {
         Origin origin();
     }
+
+    /** A message that a {@link SharedObject} applies in the order of its queue. Avatars get grants too. */
+    sealed interface ForObject extends EntityMessage {}
 
     @Tag(1)
     record Push(Origin origin, int dx, int dy) implements Request {}
@@ -54,7 +60,7 @@ public sealed interface EntityMessage {
 
     /** A grant that is acknowledged only after the avatar has accepted it. */
     @Tag(75)
-    record GrantOffer(long itemId) implements EntityMessage {}
+    record GrantOffer(long itemId) implements ForObject {}
 
     @Tag(160)
     record AdminCall(AvatarCall call) implements EntityMessage {}
@@ -85,4 +91,20 @@ public sealed interface EntityMessage {
     /** The answer to a {@link GroupMessage.Chat}. */
     @Tag(100)
     record ChatReply(long sequence, ActionStatus status) implements EntityMessage {}
+
+    /** Carries the item of the use, if it has one. */
+    @Tag(170)
+    record UseObject(GameRules.Use use) implements ForObject {}
+
+    /** The final result of a use, with the items that the avatar gets or gets back. */
+    @Tag(171)
+    record UseResult(long sequence, ActionStatus status, List<Long> itemIds) implements EntityMessage {}
+
+    /** An object puts this into its own queue. */
+    @Tag(172)
+    record TimerExpired() implements ForObject {}
+
+    /** An operator's call, which the object's owner answers to {@code nodeId}. */
+    @Tag(173)
+    record ObjectCall(int nodeId, long callId, ObjectCommand command) implements ForObject {}
 }

@@ -197,7 +197,7 @@ public final class EntityTable {
     Entity accessEntity(int offset) {
         Entity entity = peekEntity(offset);
         entity.setFlags(EntityRow.NO_TIMERS_FLAG | EntityRow.DETAILS_HASHED_FLAG, false);
-        if (entity instanceof GroundObject) {
+        if (!(entity instanceof Avatar)) {
             objectHashes[offset / CELL_COUNT] = NO_HASH;
         }
         return entity;

@@ -14,10 +14,12 @@ public final class Interactions {
     private final Memberships memberships;
     private final AccessControl access = new AccessControl();
     private final AvatarCommands commands;
+    private final ObjectReplies objectReplies;
 
     public Interactions(MessageSender sender) {
         this.sender = sender;
         this.trades = new Trades(sender);
+        this.objectReplies = new ObjectReplies(sender);
         this.memberships = new Memberships(sender);
         this.commands = new AvatarCommands(memberships, sender);
     }
@@ -36,6 +38,10 @@ public final class Interactions {
 
     public AvatarCommands getCommands() {
         return commands;
+    }
+
+    public ObjectReplies getObjectReplies() {
+        return objectReplies;
     }
 
     MessageSender getSender() {
@@ -90,6 +96,12 @@ public final class Interactions {
                 requireAvatar(entity, message).addItem(result.itemId());
                 requireAvatar(entity, message).complete(result.sequence(), result.status());
             }
+            case EntityMessage.UseResult result -> {
+                result.itemIds().forEach(requireAvatar(entity, message)::addItem);
+                requireAvatar(entity, message).complete(result.sequence(), result.status());
+            }
+            case EntityMessage.UseObject _, EntityMessage.TimerExpired _, EntityMessage.ObjectCall _ ->
+                throw new IllegalStateException("message=%s must be addressed to a shared object".formatted(message));
             case EntityMessage.CancelMissed missed ->
                 trades.onCancelMissed(requireAvatar(entity, message), missed.offerSequence(), replyHint);
             case EntityMessage.TradeOutcome outcome -> trades.onOutcome(requireAvatar(entity, message), outcome);
@@ -111,7 +123,7 @@ public final class Interactions {
 
     private ActionStatus applyRequest(Entity target, EntityMessage.Request request) {
         EntityMessage.Origin origin = request.origin();
-        if ((request instanceof EntityMessage.Pickup) != (target instanceof GroundObject)) {
+        if (!(request instanceof EntityMessage.Pickup ? target instanceof GroundObject : target instanceof Avatar)) {
             return ActionStatus.NOT_FOUND;
         }
         switch (request) {

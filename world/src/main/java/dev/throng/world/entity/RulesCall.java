@@ -10,6 +10,7 @@ import java.util.List;
 public sealed interface RulesCall {
     RecordCodec<RulesCall> CODEC = RecordCodec.of(RulesCall.class);
 
+    /** Returns the avatar or shared object that the call is about. */
     long avatarId();
 
     /** Runs the call on this thread. Throws what {@code rules} throw, and for a state over {@link GameRules#MAX_BYTES}. */
@@ -55,6 +56,26 @@ public sealed interface RulesCall {
                             itemIds,
                             state),
                     payload);
+        }
+    }
+
+    /**
+     * A call of a shared object. An accepted one has an encoded {@link GameRules.Outcome} as the state of its {@link RulesOutcome}.
+     *
+     * @param uses one use, or none for the timer
+     */
+    @Tag(170)
+    record CallObject(GameRules.SharedObject object, List<GameRules.Use> uses) implements RulesCall {
+        @Override
+        public long avatarId() {
+            return object.objectId();
+        }
+
+        @Override
+        public RulesOutcome invokeRules(GameRules rules) {
+            return (uses.isEmpty() ? rules.handleTimer(object) : rules.useObject(object, uses.getFirst()))
+                    .map(outcome -> ObjectOutcomes.encodeOutcome(this, outcome))
+                    .orElse(RulesOutcome.REJECTED);
         }
     }
 

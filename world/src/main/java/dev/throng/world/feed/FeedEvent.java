@@ -3,6 +3,9 @@ package dev.throng.world.feed;
 import dev.throng.protocol.codec.RecordCodec;
 import dev.throng.protocol.codec.Tag;
 import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Position;
+import dev.throng.rules.GameRules;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -93,6 +96,48 @@ public sealed interface FeedEvent {
         @Override
         public List<ItemMove> listMoves() {
             return List.of(new ItemMove(itemId, objectId, avatarId));
+        }
+    }
+
+    @Tag(12)
+    record ObjectCreated(long objectId, Position position, byte[] state) implements FeedEvent {}
+
+    /** A use that the rules have accepted. {@code itemId} is the item that the avatar handed over, or 0. */
+    @Tag(13)
+    record ObjectUse(
+            long objectId, long avatarId, long itemId, byte[] payload, byte[] state, List<GameRules.Transfer> transfers)
+            implements FeedEvent {
+        /** An item that passes through the object has one move, since two would have the same order. */
+        @Override
+        public List<ItemMove> listMoves() {
+            List<ItemMove> moves = new ArrayList<>();
+            if (itemId != 0 && transfers.stream().noneMatch(transfer -> transfer.itemId() == itemId)) {
+                moves.add(new ItemMove(itemId, avatarId, objectId));
+            }
+            transfers.forEach(transfer -> moves.add(new ItemMove(
+                    transfer.itemId(), transfer.itemId() == itemId ? avatarId : objectId, transfer.avatarId())));
+            return moves;
+        }
+    }
+
+    /** A timer that has changed the object's state or transferred items. */
+    @Tag(14)
+    record ObjectTimer(long objectId, byte[] state, List<GameRules.Transfer> transfers) implements FeedEvent {
+        @Override
+        public List<ItemMove> listMoves() {
+            return transfers.stream()
+                    .map(transfer -> new ItemMove(transfer.itemId(), objectId, transfer.avatarId()))
+                    .toList();
+        }
+    }
+
+    @Tag(15)
+    record ObjectRemoved(long objectId, long recipientId, List<Long> itemIds) implements FeedEvent {
+        @Override
+        public List<ItemMove> listMoves() {
+            return itemIds.stream()
+                    .map(itemId -> new ItemMove(itemId, objectId, recipientId))
+                    .toList();
         }
     }
 }

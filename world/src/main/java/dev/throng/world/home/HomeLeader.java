@@ -104,6 +104,11 @@ public final class HomeLeader implements ShardLeader {
                     pendingCommands.add(new Command.CallAvatar(request.call()));
                 }
             }
+            case WorldMessage.ObjectRequest request -> {
+                if (pendingCommands.size() < MAX_COMMANDS_PER_ENTRY) {
+                    pendingCommands.add(request.command());
+                }
+            }
             case WorldMessage.GrantRequest request -> grantRequests.onRequest(senderNodeId, request);
             case WorldMessage.RegionRequest request -> onRegionRequest(senderNodeId, request.knownShardId());
             default ->

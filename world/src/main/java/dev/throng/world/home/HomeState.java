@@ -5,6 +5,7 @@ import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.ActionStatus;
 import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.Identity;
+import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Position;
 import dev.throng.protocol.game.Roster;
 import dev.throng.protocol.node.ClusterDefinition;
@@ -17,15 +18,18 @@ import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.storage.BlobStore;
 import dev.throng.world.admin.AvatarCall;
 import dev.throng.world.admin.AvatarReport;
+import dev.throng.world.admin.ObjectCommand;
 import dev.throng.world.entity.Avatar;
 import dev.throng.world.entity.Entity;
 import dev.throng.world.entity.EntityMessage;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.entity.Interactions;
 import dev.throng.world.entity.Memberships;
+import dev.throng.world.entity.ObjectReplies;
 import dev.throng.world.entity.Permissions;
 import dev.throng.world.entity.RulesCall;
 import dev.throng.world.entity.RulesOutcome;
+import dev.throng.world.entity.SharedObject;
 import dev.throng.world.feed.FeedEvent;
 import dev.throng.world.shard.ChannelMessage;
 import dev.throng.world.shard.Command;
@@ -54,7 +58,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HomeState implements ShardState {
     /** {@code parked} messages have followed a newer epoch than this one, and wait until it is reported. */
-    record Location(long avatarId, int regionId, long ownershipEpoch, List<ChannelMessage.ToEntity> parked) {}
+    record Location(long avatarId, int regionId, long ownershipEpoch, List<ChannelMessage.ToEntity> parked) {
+        /** A removed shared object keeps such a row, so that its identifier never has a second history. */
+        static Location ofRemovedObject(long objectId) {
+            return new Location(objectId, 0, Long.MAX_VALUE, List.of());
+        }
+    }
 
     private final Outbox outbox;
     private final WorldMetrics metrics;
@@ -160,6 +169,11 @@ public final class HomeState implements ShardState {
                 }
             }
             case ChannelMessage.ToEntity routed -> route(routed);
+            case ChannelMessage.SharedObjectRemoved(long objectId) -> {
+                Location location = Objects.requireNonNull(locations.get(objectId));
+                locations.put(Location.ofRemovedObject(objectId));
+                location.parked.forEach(this::route);
+            }
             case ChannelMessage.ToGroup toGroup -> applyGroupMessage(sourceShardId, toGroup.message());
             case ChannelMessage.GrantOutcome outcome -> grants.applyOutcome(outcome);
             case ChannelMessage.ForChildHome fromParent -> {
@@ -207,6 +221,7 @@ public final class HomeState implements ShardState {
                 case Command.AdoptSettings _, Command.AdvanceFeedOrder _ -> {}
                 case Command.CallAvatar(AvatarCall call) ->
                     outbox.sendToEntity(call.avatarId(), 0, new EntityMessage.AdminCall(call));
+                case Command.CallObject call -> outbox.sendToEntity(call.objectId(), 0, call.call());
                 case Command.Redirect redirect -> split.applyRedirect(redirect);
                 case Command.ForSplit step -> split.applyCommand(step);
             }
@@ -232,6 +247,11 @@ public final class HomeState implements ShardState {
     @Override
     public void setReportListener(BiConsumer<AvatarCall, AvatarReport> listener) {
         interactions.getCommands().setReportListener(listener);
+    }
+
+    @Override
+    public ObjectReplies getObjectReplies() {
+        return interactions.getObjectReplies();
     }
 
     @Override
@@ -567,7 +587,9 @@ public final class HomeState implements ShardState {
 
     private void route(ChannelMessage.ToEntity routed) {
         Location location = locations.get(routed.entityId());
-        if (location == null) {
+        if (Ids.isSharedObject(routed.entityId()) && (location == null || location.regionId == 0)) {
+            deliverToMissingObject(routed, location != null);
+        } else if (location == null) {
             deliverOffline(routed);
         } else if (location.ownershipEpoch > routed.followedEpoch()) {
             outbox.send(location.regionId, routed.follow(location.ownershipEpoch));
@@ -576,6 +598,24 @@ public final class HomeState implements ShardState {
             parked.add(routed);
             locations.put(new Location(location.avatarId, location.regionId, location.ownershipEpoch, parked));
             metrics.increment("messagesParked");
+        }
+    }
+
+    /** Creation is a handoff from here, as a login is. The call then follows the object, whose owner answers it. */
+    private void deliverToMissingObject(ChannelMessage.ToEntity routed, boolean removed) {
+        long objectId = routed.entityId();
+        if (!removed
+                && routed.message() instanceof EntityMessage.ObjectCall call
+                && call.command() instanceof ObjectCommand.Create(ObjectCommand.Definition definition, int regionId)) {
+            SharedObject object = SharedObject.create(objectId, definition);
+            outbox.recordEvent(new FeedEvent.ObjectCreated(objectId, definition.position(), definition.state()));
+            outbox.send(regionId, new ChannelMessage.Handoff(0, 0, object.encodeForHandoff()));
+            locations.put(new Location(objectId, regionId, object.ownershipEpoch() + 1, List.of()));
+            route(routed);
+        } else if (routed.message() instanceof EntityMessage.ForObject message) {
+            interactions.getObjectReplies().rejectMessage(message, routed.replyHint(), removed);
+        } else {
+            interactions.receive(null, routed.message(), routed.replyHint());
         }
     }
 

@@ -83,12 +83,12 @@ public final class ForwardingHints {
 
     /** Returns 0 unless {@code hint} is that of a ground object. */
     private long hashObjectHint(@Nullable Hint hint) {
-        return hint == null || Ids.isAvatar(hint.entityId)
+        return hint == null || Ids.hasHomeShard(hint.entityId)
                 ? 0
                 : hasher.hashEncoding(writer -> CODEC.write(writer, hint));
     }
 
     private LinkedHashMap<Long, Hint> getHints(long entityId) {
-        return Ids.isAvatar(entityId) ? hints : objectHints;
+        return Ids.hasHomeShard(entityId) ? hints : objectHints;
     }
 }

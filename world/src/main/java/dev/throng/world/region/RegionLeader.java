@@ -47,6 +47,7 @@ public final class RegionLeader implements ShardLeader {
     private final SlowCommits slowCommits;
     private final InputBacklog inputs;
     private final RulesEvaluations evaluations;
+    private final ObjectEvaluations objectEvaluations;
     private final List<Command> queuedCommands = new ArrayList<>();
     private final Map<Long, Consumer<Boolean>> callbacksByTransferId = new HashMap<>();
     private final long startNs;
@@ -75,6 +76,7 @@ public final class RegionLeader implements ShardLeader {
                         entity.setDisplaced(!getBounds().isWithin(entity.x(), entity.y(), MovePlanner.BORDER_MARGIN)));
         this.evaluations = new RulesEvaluations(context.getRulesEvaluator());
         listAvatars().forEach(avatar -> evaluations.updateAvatar((Avatar) avatar));
+        this.objectEvaluations = new ObjectEvaluations(context, state.getSharedObjects());
         onOutageEnded(precedingOutageNs);
         state.setLeader(new Observer());
         nodeLoad.add(this);
@@ -134,6 +136,7 @@ public final class RegionLeader implements ShardLeader {
         forwarder.startEntry();
         attachments.collect(commands);
         evaluations.collectCommands(commands);
+        objectEvaluations.collectCommands(commands);
         moves.collect(getBounds(), commands);
         if (uncreditedOutageNs > 0) {
             commands.add(new Command.CreditOutage((int)
@@ -163,6 +166,7 @@ public final class RegionLeader implements ShardLeader {
     public void onInputsCommitted() {
         inputs.onCommitted();
         ledger.onCommitted();
+        objectEvaluations.startCalls();
     }
 
     /** A new leader has two measurements of one outage, the time without a leader and that without entries, so the greater counts. */
@@ -209,6 +213,7 @@ public final class RegionLeader implements ShardLeader {
     public void close() {
         state.setLeader(null);
         evaluations.cancelAll();
+        objectEvaluations.cancelAll();
         nodeLoad.remove(this);
     }
 

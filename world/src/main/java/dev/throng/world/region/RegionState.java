@@ -25,8 +25,11 @@ import dev.throng.world.entity.EntityTable;
 import dev.throng.world.entity.GroundObject;
 import dev.throng.world.entity.Interactions;
 import dev.throng.world.entity.Movements;
+import dev.throng.world.entity.ObjectReplies;
 import dev.throng.world.entity.RulesCall;
 import dev.throng.world.entity.RulesOutcome;
+import dev.throng.world.entity.SharedObject;
+import dev.throng.world.entity.SharedObjects;
 import dev.throng.world.feed.FeedEvent;
 import dev.throng.world.shard.ChannelMessage;
 import dev.throng.world.shard.Command;
@@ -60,6 +63,7 @@ public final class RegionState implements ShardState {
     private final Teleports teleports;
     private final Interactions interactions;
     private final Actions actions;
+    private final SharedObjects sharedObjects;
     private final RegionStreams.Stream stream;
 
     /** The reservations of the entities that the current entry releases. */
@@ -82,6 +86,7 @@ public final class RegionState implements ShardState {
                 new Teleports(entities, outbox, interactions.getAccess(), count -> observer.onTeleportRefused(count));
         interactions.getCommands().setReleaser(this::releaseToHome);
         this.actions = new Actions(actionHost, interactions);
+        this.sharedObjects = new SharedObjects(entities, outbox, interactions.getObjectReplies());
         this.stream = streams.openStream(regionId, entities.getAll());
     }
 
@@ -97,6 +102,7 @@ public final class RegionState implements ShardState {
                 observer.onLeavesInstalled(install);
             }
             case ChannelMessage.Installed _,
+                    ChannelMessage.SharedObjectRemoved _,
                     ChannelMessage.ToGroup _,
                     ChannelMessage.GrantOutcome _,
                     ChannelMessage.ForChildHome _ ->
@@ -117,6 +123,7 @@ public final class RegionState implements ShardState {
         entry.inputs().forEach(this::applyInputs);
         advanceTimers(entry.elapsedMs());
         returnExpiredObjects();
+        sharedObjects.advanceTime(nowMs);
         entry.commands().forEach(command -> applyCommand((Command.ForRegion) command));
         frameNumber++;
         entities.finishVersions(entry.ownerNodeId()).forEach(this::sendDepartedEntity);
@@ -139,6 +146,11 @@ public final class RegionState implements ShardState {
     @Override
     public void setReportListener(BiConsumer<AvatarCall, AvatarReport> listener) {
         interactions.getCommands().setReportListener(listener);
+    }
+
+    @Override
+    public ObjectReplies getObjectReplies() {
+        return interactions.getObjectReplies();
     }
 
     @Override
@@ -203,6 +215,10 @@ public final class RegionState implements ShardState {
         return territory;
     }
 
+    SharedObjects getSharedObjects() {
+        return sharedObjects;
+    }
+
     Teleports getTeleports() {
         return teleports;
     }
@@ -229,6 +245,7 @@ public final class RegionState implements ShardState {
         hints.read(reader);
         entities.read(reader);
         objectExpiries.rebuildIndex(entities.getAll());
+        sharedObjects.rebuildIndexes(nowMs);
     }
 
     private void writeWithoutEntities(ByteWriter writer, Consumer<ByteWriter> hintsEncoder) {
@@ -257,10 +274,13 @@ public final class RegionState implements ShardState {
         } else if (entity instanceof Avatar avatar && ShardIds.isHome(sourceShardId)) {
             // A view of the previous session that is catching up must end before this version.
             avatar.emit(new EntityEvent.SessionStarted(avatar.getSessionEpoch()));
-        } else if (entity instanceof Avatar) {
+        } else if (!ShardIds.isHome(sourceShardId)) {
             outbox.send(
                     outbox.findHomeShardId(entity.id()),
                     new ChannelMessage.Installed(entity.id(), entity.ownershipEpoch()));
+        }
+        if (entity instanceof SharedObject object) {
+            sharedObjects.addObject(object);
         }
         observer.onInstalled(entity, handoff.reservationKey());
     }
@@ -280,9 +300,12 @@ public final class RegionState implements ShardState {
         if (hint != null && hint.ownershipEpoch() > routed.followedEpoch()) {
             outbox.send(hint.shardId(), routed.follow(hint.ownershipEpoch()));
             observer.count("messagesForwardedByHint");
-        } else if (entity == null && Ids.isAvatar(routed.entityId())) {
+        } else if (entity == null && Ids.hasHomeShard(routed.entityId())) {
             outbox.send(outbox.findHomeShardId(routed.entityId()), routed);
             observer.count("messagesForwardedToHome");
+        } else if (entity instanceof SharedObject object
+                && routed.message() instanceof EntityMessage.ForObject message) {
+            sharedObjects.receiveMessage(object, message, routed.replyHint());
         } else {
             interactions.receive(entity, routed.message(), routed.replyHint());
         }
@@ -365,6 +388,7 @@ public final class RegionState implements ShardState {
                         .forEach(traveller -> release(traveller, land.target(), land.reservationKey()));
             case Command.RefuseTeleport refuse -> teleports.refuseEntry(entities.findAvatar(refuse.avatarId()));
             case Command.CompleteCustomAction complete -> completeCustomAction(complete);
+            case Command.CompleteObjectCall complete -> sharedObjects.completeCall(complete, outcomeListener);
             case Command.CreditOutage credit ->
                 forEachAvatar(avatar -> Movements.creditOutage(avatar, credit.outageMs()));
             case Command.CreditHandoffs handoffs -> outbox.send(handoffs.targetRegionId(), handoffs.credit());
@@ -426,6 +450,11 @@ public final class RegionState implements ShardState {
         if (entity instanceof GroundObject object) {
             objectExpiries.removeObject(object, nowMs);
             trackObject(object, targetShardId);
+        } else if (entity instanceof SharedObject object) {
+            sharedObjects.removeObject(object);
+            if (targetShardId == 0) {
+                outbox.send(outbox.findHomeShardId(object.id()), new ChannelMessage.SharedObjectRemoved(object.id()));
+            }
         }
         if (targetShardId != 0) {
             outbox.send(

@@ -80,6 +80,15 @@ public sealed interface ChannelMessage {
     @Tag(8)
     record ObjectRemoved(long objectId) implements ChannelMessage {}
 
+    /** Tells the home shard of a shared object that it is removed for ever. */
+    @Tag(170)
+    record SharedObjectRemoved(long objectId) implements Addressed {
+        @Override
+        public long getSubjectId() {
+            return objectId;
+        }
+    }
+
     /** Leaves that the source has released. The target cannot decline them. */
     @Tag(9)
     record InstallLeaves(long transferId, List<MovedLeaf> leaves) implements ChannelMessage {}

@@ -10,6 +10,7 @@ import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.channel.Channels;
 import dev.throng.world.admin.AvatarCall;
+import dev.throng.world.entity.EntityMessage;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.entity.RulesOutcome;
 import java.util.List;
@@ -106,6 +107,15 @@ public sealed interface Command {
     /** Raises the feed's Lamport clock to that of the sources of the entry's messages, before they apply. */
     @Tag(170)
     record AdvanceFeedOrder(long order) implements ForRegion, ForHome {}
+
+    /** Completes the shared object's first queued message, if that has {@code messageNumber} and the object still has {@code ownershipEpoch}. */
+    @Tag(171)
+    record CompleteObjectCall(long objectId, long ownershipEpoch, long messageNumber, RulesOutcome outcome)
+            implements ForRegion {}
+
+    /** As {@link CallAvatar}, for a shared object. */
+    @Tag(172)
+    record CallObject(long objectId, EntityMessage.ObjectCall call) implements ForHome {}
 
     /** Puts an operator's call into the channels, which lead to the avatar wherever it is. */
     @Tag(161)

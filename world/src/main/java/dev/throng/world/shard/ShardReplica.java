@@ -11,8 +11,10 @@ import dev.throng.replication.channel.Channels;
 import dev.throng.replication.storage.BlobStore;
 import dev.throng.world.admin.AvatarCall;
 import dev.throng.world.admin.AvatarReport;
+import dev.throng.world.admin.ObjectReport;
 import dev.throng.world.backup.ShardCut;
 import dev.throng.world.cluster.ReplicaPlacement;
+import dev.throng.world.entity.EntityMessage;
 import dev.throng.world.entity.RulesCall;
 import dev.throng.world.entity.RulesOutcome;
 import dev.throng.world.migration.LegacyShard;
@@ -85,6 +87,7 @@ public final class ShardReplica implements StateMachine {
         this.gapTimer = new EntryGapTimer(lastApplyNs);
         state.setOutcomeListener(this::verifyOutcome);
         state.setReportListener(this::sendReport);
+        state.getObjectReplies().setReportListener(this::sendObjectReport);
     }
 
     @Override
@@ -275,6 +278,12 @@ public final class ShardReplica implements StateMachine {
     private void sendReport(AvatarCall call, AvatarReport report) {
         if (leadership != null) {
             context.sendToNode(call.nodeId(), new WorldMessage.AvatarReply(call.callId(), report));
+        }
+    }
+
+    private void sendObjectReport(EntityMessage.ObjectCall call, ObjectReport report) {
+        if (leadership != null) {
+            context.sendToNode(call.nodeId(), new WorldMessage.ObjectReply(call.callId(), report));
         }
     }
 

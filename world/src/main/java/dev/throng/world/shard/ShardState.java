@@ -5,6 +5,7 @@ import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.settings.VersionedSettings;
 import dev.throng.world.admin.AvatarCall;
 import dev.throng.world.admin.AvatarReport;
+import dev.throng.world.entity.ObjectReplies;
 import dev.throng.world.entity.RulesCall;
 import dev.throng.world.entity.RulesOutcome;
 import java.util.List;
@@ -34,6 +35,8 @@ public interface ShardState {
 
     /** Sets the listener that gets the answer to each operator's call that an entry applies. */
     void setReportListener(BiConsumer<AvatarCall, AvatarReport> listener);
+
+    ObjectReplies getObjectReplies();
 
     /** Returns whether the shard holds an avatar, and so writes an entry in every tick. */
     default boolean hasAvatars() {

@@ -13,6 +13,7 @@ import dev.throng.replication.ShardDefinition;
 import dev.throng.replication.channel.Channels;
 import dev.throng.world.admin.AvatarCall;
 import dev.throng.world.admin.AvatarReport;
+import dev.throng.world.admin.ObjectReport;
 import dev.throng.world.entity.GroupMessage;
 import dev.throng.world.feed.FeedSlice;
 import java.util.List;
@@ -84,6 +85,12 @@ public sealed interface WorldMessage {
 
     @Tag(171)
     record FeedReply(long requestId, FeedSlice slice) implements WorldMessage {}
+
+    @Tag(172)
+    record ObjectRequest(int shardId, Command.CallObject command) implements ForShard {}
+
+    @Tag(173)
+    record ObjectReply(long callId, ObjectReport report) implements WorldMessage {}
 
     @Tag(162)
     record AvatarRequest(int shardId, AvatarCall call) implements ForShard {}
