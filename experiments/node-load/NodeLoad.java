@@ -12,10 +12,13 @@ import java.net.InetSocketAddress;
 import java.nio.file.*;
 import java.util.*;
 import java.util.concurrent.atomic.*;
+import org.HdrHistogram.*;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Loads real node processes as dedicated gateways would, without clients, mirrors or views: it logs a scenario's avatars in,
- * subscribes to every region, and sends each avatar's dance in two batches per tick. It checks nothing.
+ * subscribes to every region, and sends each avatar's dance in two batches per tick. It checks nothing. A third of the ground is a
+ * field, whose avatars are spread over all gateways, which all cover it. Each other square kilometre belongs to one gateway.
  *
  * <p>Arguments: CLUSTER_DIRECTORY SCENARIO SCALE GATEWAY_COUNT FIRST_PORT
  */
@@ -26,7 +29,11 @@ public final class NodeLoad implements Component {
     private static final int RESEND_TICKS = 6;
     private static final LongAdder APPLIED_COUNT = new LongAdder();
     private static final LongAccumulator MAX_GAP_NS = new LongAccumulator(Math::max, 0);
-    private static final List<Long> FRAME_AGES_NS = new ArrayList<>();
+    private static final LongAdder STREAM_BYTES = new LongAdder();
+    private static final CellSet.Disc REACH = new CellSet.Disc(1_000);
+    /** The times from a tick until its frame was published, until an update arrived, and until one arrived at a town's gateway. */
+    private static final Map<String, Histogram> HISTOGRAMS = new TreeMap<>(Map.of(
+            "1 published", new ConcurrentHistogram(2), "2 received", new ConcurrentHistogram(2), "3 town", new ConcurrentHistogram(2)));
 
     private static final class Dancer {
         long id;
@@ -49,6 +56,9 @@ public final class NodeLoad implements Component {
         long layoutId;
         long frameNumber = -1;
         long frameTimeNs = Long.MAX_VALUE;
+        long term;
+        BitSet coveredSlots = new BitSet();
+        int townCount;
     }
 
     private final NodeDescriptor descriptor;
@@ -57,13 +67,17 @@ public final class NodeLoad implements Component {
     private final List<Dancer> dancers;
     private final Map<Long, Dancer> dancersById = new HashMap<>();
     private final org.agrona.collections.Int2ObjectHashMap<Region> regions = new org.agrona.collections.Int2ObjectHashMap<>();
+    /** Updates are applied before the next batch, so that this process takes little CPU from the nodes while they send. */
+    private final List<Runnable> updates = new ArrayList<>();
     private final VersionRecord record = new VersionRecord();
     private final long startNs = System.nanoTime() + 2_000_000_000L;
+    private final byte[] filter;
     private long tickTimeNs;
     private long dueNs;
     private long batchCount;
 
-    private NodeLoad(NodeDescriptor descriptor, Transport transport, ClusterDefinition cluster, List<Dancer> dancers) {
+    private NodeLoad(NodeDescriptor descriptor, Transport transport, ClusterDefinition cluster, List<Dancer> dancers, byte[] filter) {
+        this.filter = filter;
         this.descriptor = descriptor;
         this.transport = transport;
         this.dancers = dancers;
@@ -95,29 +109,44 @@ public final class NodeLoad implements Component {
                     "wss://127.0.0.1:" + port, "https://127.0.0.1:" + port, 0);
             var addresses = new PeerAddresses();
             cluster.founders().forEach(addresses::update);
-            var loop = new ComponentLoop("gateway", new SkewedClock(), Throwable::printStackTrace);
             var network = new PeerNetwork(
-                    descriptor, new InetSocketAddress("127.0.0.1", port), sockets, addresses, new NetworkCounters(), DuplicateListener.NONE, null, loop);
+                    descriptor, new InetSocketAddress("127.0.0.1", port), sockets, addresses, new NetworkCounters(), DuplicateListener.NONE,
+                    name -> new ComponentLoop(name, new SkewedClock(), Throwable::printStackTrace));
             network.setIdentity(ClusterIdentity.of(cluster, 0));
-            List<Dancer> share = dancers.subList(dancers.size() * index / gatewayCount, dancers.size() * (index + 1) / gatewayCount);
+            List<Dancer> share = new ArrayList<>();
+            var cells = new CellSet();
+            for (Dancer dancer : dancers) {
+                Position spawn = dancer.group.spawn();
+                long key = isOnField(dancer) ? dancer.group.firstAvatarId() : spawn.x() / 100_000 * 64 + spawn.y() / 100_000;
+                boolean own = (key * 0x9E3779B97F4A7C15L >>> 40) % gatewayCount == index;
+                if (own) {
+                    share.add(dancer);
+                }
+                if (own || isOnField(dancer)) {
+                    cells.addDisc(CellSet.findCell(PackedPosition.pack(spawn.x(), spawn.y(), 0)), REACH);
+                }
+            }
+            byte[] filter = new StreamFilter(cells, new LongHashSet()).encode();
             network.getGatewayTransport().startComponent(
-                    () -> new NodeLoad(descriptor, network.getGatewayTransport(), cluster, share),
+                    () -> new NodeLoad(descriptor, network.getGatewayTransport(), cluster, share, filter),
                     load -> new DirectoryTopology(load.directory, new SkewedClock()));
             network.startAccepting();
         }
         for (int second = 10; ; second += 10) {
             Thread.sleep(10_000);
-            synchronized (FRAME_AGES_NS) {
-                FRAME_AGES_NS.add(0L);
-                Collections.sort(FRAME_AGES_NS);
-                System.out.printf("%d s: inputsPerTick=%d regions=%.1f tickToFrameMs p50=%.1f p99=%.1f max=%.1f maxFrameGapMs=%d%n",
-                        second, APPLIED_COUNT.sumThenReset() / 200, FRAME_AGES_NS.size() / 200.0 / gatewayCount,
-                        FRAME_AGES_NS.get(FRAME_AGES_NS.size() / 2) / 1e6,
-                        FRAME_AGES_NS.get(FRAME_AGES_NS.size() * 99 / 100) / 1e6, FRAME_AGES_NS.getLast() / 1e6,
-                        MAX_GAP_NS.getThenReset() / 1_000_000);
-                FRAME_AGES_NS.clear();
-            }
+            System.out.printf("%d s: inputsPerTick=%d streamMBps=%.1f maxFrameGapMs=%d", second, APPLIED_COUNT.sumThenReset() / 200,
+                    STREAM_BYTES.sumThenReset() / 1e7, MAX_GAP_NS.getThenReset() / 1_000_000);
+            HISTOGRAMS.forEach((name, histogram) -> {
+                System.out.printf("; %s p50=%.1f p99=%.1f", name.substring(2),
+                        histogram.getValueAtPercentile(50) / 1e6, histogram.getValueAtPercentile(99) / 1e6);
+                histogram.reset();
+            });
+            System.out.println();
         }
+    }
+
+    private static boolean isOnField(Dancer dancer) {
+        return (dancer.group.spawn().x() / 100_000 + dancer.group.spawn().y() / 100_000) % 3 == 0;
     }
 
     @Override
@@ -129,22 +158,15 @@ public final class NodeLoad implements Component {
                 dancersById.get(challenged.avatarId()).login.withChallenge(challenged.challenge()).sendToLeader(transport, directory);
             case WorldNotice.Fenced fenced -> dancersById.get(fenced.avatarId()).sessionEpoch = fenced.sessionEpoch();
             case StreamReply.Tick tick -> {
-                tickTimeNs = tick.timing().tickTimeNs();
-                synchronized (FRAME_AGES_NS) {
-                    FRAME_AGES_NS.add(System.nanoTime() - tickTimeNs);
-                }
-                applyFrame(new RegionFrame(tick.regionId(), tick.layoutId(), 0, tick.frame()));
+                long receivedNs = System.nanoTime();
+                tickTimeNs = tick.update().timing().tickTimeNs();
+                STREAM_BYTES.add(message.length);
+                HISTOGRAMS.get("1 published").recordValue(tick.update().timing().publishTimeNs() - tickTimeNs);
+                HISTOGRAMS.get("2 received").recordValue(receivedNs - tickTimeNs);
+                HISTOGRAMS.get("3 town").recordValueWithCount(receivedNs - tickTimeNs, regions.get(tick.regionId()).townCount);
+                updates.add(() -> applyUpdate(tick, tick.update()));
             }
-            case StreamReply.Subscribed reply -> {
-                Region region = regions.get(reply.regionId());
-                if (reply.keyframe().first()) {
-                    region.layoutId = reply.layoutId();
-                    region.frameNumber = reply.frameNumber();
-                    Keyframe.decode(reply.keyframe().bytes(), reply.regionId(), reply.layoutId(), (state, _) -> applyState(region, state));
-                }
-                reply.frames().forEach(frame -> applyFrame(new RegionFrame(reply.regionId(), reply.layoutId(), 0, frame.bytes())));
-                region.attemptId += region.frameNumber < reply.frameNumber() ? 1 : 0;
-            }
+            case StreamReply.Subscribed reply -> updates.add(() -> applyUpdate(reply, reply.update()));
             default -> {}
         }
     }
@@ -153,7 +175,9 @@ public final class NodeLoad implements Component {
     public long poll() {
         long nowNs = System.nanoTime();
         if (nowNs >= dueNs) {
-            if (batchCount % 10 == 0) {
+            updates.forEach(Runnable::run);
+            updates.clear();
+            if ((batchCount + descriptor.nodeId()) % 16 == 0) {
                 renewLeases();
             }
             sendBatch((int) (batchCount++ % 2), nowNs - startNs);
@@ -171,15 +195,22 @@ public final class NodeLoad implements Component {
         for (Advertisement.Shard shard : directory.getShards()) {
             if (!ShardIds.isHome(shard.shardId()) && (shard.avatarCount() > 0 || !shard.leaves().isEmpty())) {
                 Region region = regions.computeIfAbsent(shard.shardId(), (int _) -> new Region());
+                region.attemptId += shard.term() == region.term ? 0 : 1;
+                region.term = shard.term();
                 transport.send(shard.leaderNodeId(), Service.STREAM, StreamRequest.CODEC.encode(
-                        new StreamRequest.Subscribe(shard.shardId(), region.attemptId, 0, region.layoutId, region.frameNumber, 0)));
+                        new StreamRequest.Subscribe(shard.shardId(), region.attemptId, 0, region.layoutId, region.frameNumber,
+                                region.coveredSlots.toByteArray(), 1, filter)));
             }
         }
     }
 
     private void sendBatch(int batchIndex, long elapsedNs) {
+        regions.values().forEach(region -> region.townCount = 0);
         for (Dancer dancer : dancers) {
             Region region = regions.get(dancer.regionId);
+            if (region != null && !isOnField(dancer)) {
+                region.townCount++;
+            }
             if (dancer.regionId == 0) {
                 long ageNs = elapsedNs - dancer.group.joinNs();
                 if (ageNs >= 0 && dancer.stalledTickCount++ % 20 == 0) {
@@ -188,12 +219,12 @@ public final class NodeLoad implements Component {
                             dancer.group.spawn(), ageNs / 1_000_000, false);
                     dancer.login.sendToLeader(transport, directory);
                 }
-            } else if (dancer.batchIndex == batchIndex && region != null) {
+            } else if (batchIndex == (isOnField(dancer) ? 1 : dancer.batchIndex) && region != null) {
                 if (++dancer.stalledTickCount % RESEND_TICKS == 0) {
                     dancer.sentSequence = dancer.appliedSequence;
                 }
                 dancer.sentSequence = Math.max(dancer.sentSequence, dancer.appliedSequence) + 1;
-                InputRecords.write(region.records, dancer.id, dancer.sessionEpoch, dancer.sentSequence, createInput(dancer.sentSequence + dancer.id), 0);
+                InputRecords.write(region.records, dancer.id, dancer.sessionEpoch, dancer.sentSequence, createInput(dancer), dancer.regionId);
                 region.inputCount++;
             }
         }
@@ -207,20 +238,34 @@ public final class NodeLoad implements Component {
         });
     }
 
-    /** Walks a square of 80 cm, and emotes at the scenarios' total rate of actions. */
-    private static Input createInput(long phase) {
+    /** Walks a square of 80 cm, and emotes, chats and pushes at the scenarios' total rate of actions. */
+    private static Input createInput(Dancer dancer) {
+        long phase = dancer.sentSequence + 7 * dancer.id;
         int side = (int) (phase / 8 % 4);
-        int step = side < 2 ? 10 : -10;
-        return new Input(side % 2 * step, (1 - side % 2) * step, 0, (int) (phase * 7 % 256),
-                phase % ACTION_INTERVAL_TICKS == 0 ? new Action.Emote(1) : null);
+        int step = (side < 2 ? 1 : -1) * (int) (4 + dancer.id % 8);
+        Action action = phase % ACTION_INTERVAL_TICKS != 0 ? null : switch ((int) (phase / ACTION_INTERVAL_TICKS % 6)) {
+            case 0, 1, 2 -> new Action.Emote(1);
+            case 3, 4 -> new Action.Chat(phase / ACTION_INTERVAL_TICKS % 6 == 3, "A chat message of ordinary length");
+            default -> new Action.Push(dancer.group.firstAvatarId(), 1, -1);
+        };
+        return new Input(side % 2 * step, (1 - side % 2) * step, 0, (int) (phase * 7 % 256), action);
+    }
+
+    private void applyUpdate(StreamReply reply, StreamReply.Update update) {
+        Region region = regions.get(reply.regionId());
+        region.layoutId = reply.layoutId();
+        region.coveredSlots = PartialFrames.applyToggles(
+                update.kind() == StreamReply.Kind.NEXT ? region.coveredSlots : new BitSet(), update.toggledSlots());
+        if (update.kind() != StreamReply.Kind.KEYFRAME) {
+            update.frames().forEach(frame -> applyFrame(new RegionFrame(reply.regionId(), reply.layoutId(), 0, true,
+                    region.coveredSlots, PartialFrames.expandPart(frame.bytes(), region.coveredSlots))));
+        }
+        region.frameNumber = update.frameNumber();
+        StateEntries.decode(update.states(), reply.regionId(), reply.layoutId(), (state, _) -> applyState(region, state));
     }
 
     private void applyFrame(RegionFrame frame) {
         Region region = regions.get(frame.regionId);
-        if (region.frameNumber < 0 || frame.frameNumber != region.frameNumber + 1) {
-            return;
-        }
-        region.frameNumber++;
         MAX_GAP_NS.accumulate(System.nanoTime() - region.frameTimeNs);
         region.frameTimeNs = frame.wordCount > 0 ? System.nanoTime() : Long.MAX_VALUE;
         int wordIndex = 0;
