@@ -6,7 +6,6 @@ import dev.throng.protocol.node.RegionStreams;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.ListIterator;
@@ -168,11 +167,8 @@ final class RegionStream implements RegionStreams.Stream {
         }
     }
 
-    /** The gateways that cover the most slots have the most viewers here, so their updates leave first. */
     private void sortSubscribers() {
-        List<Subscriber> sorted = subscribersByNodeId.values().stream()
-                .sorted(Comparator.comparingInt(subscriber -> -subscriber.coveredSlots.cardinality()))
-                .toList();
+        List<Subscriber> sorted = SendOrder.sortSubscribers(subscribersByNodeId.values());
         subscribersByNodeId.clear();
         sorted.forEach(subscriber -> subscribersByNodeId.put(subscriber.nodeId, subscriber));
     }

@@ -57,8 +57,13 @@ public final class AccessControl {
         return action instanceof Action.Chat ? admitChat(actor) : ActionStatus.OK;
     }
 
-    public static void advanceTime(Avatar avatar, int elapsedMs) {
-        avatar.chatDebtMs = Math.max(0, avatar.chatDebtMs - elapsedMs);
+    public static void advanceTime(EntityRow avatar, int elapsedMs) {
+        int debtMs = avatar.getInt(EntityRow.CHAT_DEBT_MS);
+        if (debtMs > 0) {
+            avatar.setInt(EntityRow.CHAT_DEBT_MS, Math.max(0, debtMs - elapsedMs));
+            // The debt is stored with the fields outside the row.
+            avatar.setFlags(EntityRow.DETAILS_HASHED_FLAG, false);
+        }
     }
 
     boolean canBePushed(Avatar target) {
@@ -88,8 +93,9 @@ public final class AccessControl {
         }
         int intervalMs = MINUTE_MS / settings.chatsPerMinute();
         int maxDebtMs = settings.chatBurst() * intervalMs;
-        boolean admitted = speaker.chatDebtMs + intervalMs <= maxDebtMs;
-        speaker.chatDebtMs = admitted ? speaker.chatDebtMs + intervalMs : Math.min(speaker.chatDebtMs, maxDebtMs);
+        int debtMs = speaker.getInt(EntityRow.CHAT_DEBT_MS);
+        boolean admitted = debtMs + intervalMs <= maxDebtMs;
+        speaker.setInt(EntityRow.CHAT_DEBT_MS, admitted ? debtMs + intervalMs : Math.min(debtMs, maxDebtMs));
         return admitted ? ActionStatus.OK : ActionStatus.RATE_LIMITED;
     }
 

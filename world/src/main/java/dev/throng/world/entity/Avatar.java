@@ -105,9 +105,6 @@ public final class Avatar extends Entity {
     private Permissions permissions = Permissions.NONE;
     CommandHistory commandHistory = CommandHistory.NONE;
 
-    /** The time until the avatar may send a whole burst of chat again. */
-    int chatDebtMs;
-
     private Roster roster = Roster.NONE;
 
     /** The session's recent changes of {@link #roster}, oldest first. A resumed view learns from them who was a member, and when. */
@@ -200,7 +197,7 @@ public final class Avatar extends Entity {
 
     boolean hasTimers() {
 
-        return chatDebtMs > 0 || pendingTeleport != null || !trades.isEmpty() || isLoggingOut();
+        return pendingTeleport != null || !trades.isEmpty() || isLoggingOut();
     }
 
     /** Returns whether a logout waits for results. No later input applies then. */
@@ -393,6 +390,10 @@ public final class Avatar extends Entity {
         membershipChanges = List.of();
         sessionId = 0;
         setInt(SESSION_EPOCH, getSessionEpoch() + 1);
+        if (isOnline()) {
+            setFlags(SESSION_ENDED_FLAG, true);
+            markChanged();
+        }
         setInt(IDLE_MS, 0);
     }
 
@@ -526,7 +527,7 @@ public final class Avatar extends Entity {
                 | (invitations.isEmpty() ? 0 : HAS_INVITATIONS_FLAG)
                 | (hasPermissions ? HAS_PERMISSIONS_FLAG : 0)
                 | (commandHistory.count() == 0 ? 0 : HAS_COMMAND_HISTORY_FLAG)
-                | (chatDebtMs == 0 ? 0 : HAS_CHAT_DEBT_FLAG)
+                | (getInt(CHAT_DEBT_MS) == 0 ? 0 : HAS_CHAT_DEBT_FLAG)
                 | (membershipChanges.isEmpty() ? 0 : HAS_MEMBERSHIP_CHANGES_FLAG)
                 | (pendingActions.isEmpty() ? 0 : HAS_PENDING_ACTIONS_FLAG));
         if (hasClaims) {
@@ -558,8 +559,8 @@ public final class Avatar extends Entity {
         if (commandHistory.count() != 0) {
             CommandHistory.CODEC.write(writer, commandHistory);
         }
-        if (chatDebtMs != 0) {
-            writer.writeVarint(chatDebtMs);
+        if (getInt(CHAT_DEBT_MS) != 0) {
+            writer.writeVarint(getInt(CHAT_DEBT_MS));
         }
         writer.writeBytes(customState);
         LongLists.write(writer, itemIds);
@@ -625,7 +626,7 @@ public final class Avatar extends Entity {
         permissions = (flags & HAS_PERMISSIONS_FLAG) != 0 ? Permissions.CODEC.read(reader) : Permissions.NONE;
         commandHistory =
                 (flags & HAS_COMMAND_HISTORY_FLAG) != 0 ? CommandHistory.CODEC.read(reader) : CommandHistory.NONE;
-        chatDebtMs = (flags & HAS_CHAT_DEBT_FLAG) != 0 ? (int) reader.readVarint() : 0;
+        setInt(CHAT_DEBT_MS, (flags & HAS_CHAT_DEBT_FLAG) != 0 ? (int) reader.readVarint() : 0);
         customState = reader.readBytes();
         LongLists.read(reader, itemIds);
         LongLists.read(reader, endedSessionIds);

@@ -30,7 +30,11 @@ public abstract sealed class EntityRow implements PublishedEntity permits Entity
     static final int CREDIT_REMAINING_MS = 17;
     static final int ACTION_RATE = 18;
     static final int DETAILS_HASH = 19;
-    static final int CELL_COUNT = 20;
+
+    /** The time until the avatar may send a whole burst of chat again. */
+    static final int CHAT_DEBT_MS = 20;
+
+    static final int CELL_COUNT = 21;
 
     static final int PERFORMER_FLAG = 1;
 
@@ -49,6 +53,9 @@ public abstract sealed class EntityRow implements PublishedEntity permits Entity
     static final int DETAILS_HASHED_FLAG = 32;
 
     private static final int DISPLACED_FLAG = 64;
+
+    /** The current version ends a session. */
+    static final int SESSION_ENDED_FLAG = 128;
 
     /** The bits above this flag hold the avatar's role mask for the region's access areas. It is not replicated. */
     static final int ROLE_MASK_VALID_FLAG = 1 << 15;
@@ -118,6 +125,11 @@ public abstract sealed class EntityRow implements PublishedEntity permits Entity
 
     @Override
     public final int getCacheIndex() {
+        return getRowIndex();
+    }
+
+    /** Returns the entity's index in {@link EntityTable#getAll}. */
+    public final int getRowIndex() {
         return offset / CELL_COUNT;
     }
 
@@ -136,6 +148,11 @@ public abstract sealed class EntityRow implements PublishedEntity permits Entity
 
     public final boolean hasDeparted() {
         return hasFlag(DEPARTED_FLAG);
+    }
+
+    /** Returns whether the current entry has neither released the avatar nor ended its session so far. */
+    public final boolean continuesSession() {
+        return !hasFlag(DEPARTED_FLAG | SESSION_ENDED_FLAG);
     }
 
     /** Returns whether repartitioning, and not its own movement, put the entity outside its region's leaves. It is not replicated. */

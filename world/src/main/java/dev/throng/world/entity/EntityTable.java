@@ -130,7 +130,7 @@ public final class EntityTable {
             if (row.hasFlag(EntityRow.ANNOTATED_FLAG)) {
                 row.peekEntity().clearAnnotations();
             }
-            row.setFlags(EntityRow.CHANGED_FLAG | EntityRow.ANNOTATED_FLAG, false);
+            row.setFlags(EntityRow.CHANGED_FLAG | EntityRow.ANNOTATED_FLAG | EntityRow.SESSION_ENDED_FLAG, false);
         }
         changedOffsets.clear();
         departedEntities.forEach(this::remove);

@@ -30,8 +30,7 @@ public final class Movements {
 
     /** Returns the part of the movement budget that {@code input} uses. */
     public static int computeCost(Input input) {
-        int squaredLength = input.dx() * input.dx() + input.dy() * input.dy() + input.dz() * input.dz();
-        return input.action() != null ? Limits.MAX_STEP : Math.max(MIN_INPUT_COST, (int) Math.sqrt(squaredLength));
+        return input.action() != null ? Limits.MAX_STEP : computeStepCost(input.dx(), input.dy(), input.dz());
     }
 
     public static int getBudget(EntityRow avatar) {
@@ -40,17 +39,20 @@ public final class Movements {
 
     /** Applies the movement of the next input, or returns false if the movement budget does not cover it yet. */
     public static boolean applyInput(EntityRow avatar, Input input, AccessControl access) {
-        int cost = computeCost(input);
-        int budget = getBudget(avatar);
-        if (cost > budget) {
-            return false;
+        boolean accepted = tryAcceptInput(avatar, computeCost(input), input.heading());
+        if (accepted) {
+            access.moveAvatar(avatar, input.dx(), input.dy(), input.dz());
         }
-        avatar.setInt(MOVEMENT_BUDGET, budget - cost);
-        avatar.setInt(IDLE_MS, 0);
-        avatar.setLong(LAST_INPUT_SEQUENCE, avatar.lastInputSequence() + 1);
-        avatar.setInt(HEADING, input.heading());
-        access.moveAvatar(avatar, input.dx(), input.dy(), input.dz());
-        return true;
+        return accepted;
+    }
+
+    /** As {@link #applyInput}, for an input without an action. */
+    public static boolean applyStep(EntityRow avatar, int dx, int dy, int dz, int heading, AccessControl access) {
+        boolean accepted = tryAcceptInput(avatar, computeStepCost(dx, dy, dz), heading);
+        if (accepted) {
+            access.moveAvatar(avatar, dx, dy, dz);
+        }
+        return accepted;
     }
 
     /** Lets {@code elapsedMs} pass, and returns whether the avatar has had no input for the logout timeout. */
@@ -98,5 +100,21 @@ public final class Movements {
             avatar.setInt(CREDIT_REMAINING_MS, (int) reader.readVarint());
         }
         avatar.setInt(IDLE_MS, (int) reader.readVarint());
+    }
+
+    private static int computeStepCost(int dx, int dy, int dz) {
+        return Math.max(MIN_INPUT_COST, (int) Math.sqrt(dx * dx + dy * dy + dz * dz));
+    }
+
+    private static boolean tryAcceptInput(EntityRow avatar, int cost, int heading) {
+        int budget = getBudget(avatar);
+        if (cost > budget) {
+            return false;
+        }
+        avatar.setInt(MOVEMENT_BUDGET, budget - cost);
+        avatar.setInt(IDLE_MS, 0);
+        avatar.setLong(LAST_INPUT_SEQUENCE, avatar.lastInputSequence() + 1);
+        avatar.setInt(HEADING, heading);
+        return true;
     }
 }

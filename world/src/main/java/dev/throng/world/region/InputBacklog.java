@@ -2,6 +2,7 @@ package dev.throng.world.region;
 
 import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Ids;
+import dev.throng.protocol.game.Input;
 import dev.throng.protocol.node.InputRecords;
 import dev.throng.replication.Replica;
 import dev.throng.world.entity.Avatar;
@@ -10,6 +11,7 @@ import dev.throng.world.entity.EntityTable;
 import dev.throng.world.entity.Movements;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.PackedInputs;
+import dev.throng.world.shard.PackedSteps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,6 +23,9 @@ import org.agrona.collections.Long2ObjectHashMap;
  * The inputs that a region's leader has received and not yet applied. An entry gets only those that it will apply, so repeats, inputs
  * after a gap and inputs above the speed limit cost the log and the followers nothing. When more are applicable than fit, every session
  * gets an equal number.
+ *
+ * <p>A punctual input without an action goes into the {@link StepTable} on arrival. The others wait in their {@link SessionInputs}, as all
+ * do while an overdue commit leaves the state before the next entry unknown.
  */
 final class InputBacklog {
     interface FenceListener {
@@ -40,14 +45,30 @@ final class InputBacklog {
     /** A session is dropped after this many entries without an applicable record. Its gateway resends what it still needs. */
     private static final int MAX_IDLE_ENTRY_COUNT = 20;
 
+    /** Further batches do not wait for the commit, which bounds the memory of a leader that cannot commit. */
+    private static final int MAX_DEFERRED_BYTES = 1 << 20;
+
+    private static final byte[] NO_STEPS = {};
     private static final int AVATAR_ID_BITS = Long.bitCount(Ids.MAX_STUDIO_ID);
 
+    private record Batch(int gatewayNodeId, byte[] records) {}
+
     private final EntityTable entities;
+    private final StepTable steps = new StepTable();
     private final FenceListener fenceListener;
     private final Long2ObjectHashMap<SessionInputs> sessionsByKey = new Long2ObjectHashMap<>();
     private final List<SessionInputs> sessions = new ArrayList<>();
     private final List<SessionInputs> selectedSessions = new ArrayList<>();
     private final ByteWriter writer = new ByteWriter();
+
+    /** The batches that have arrived while {@link #stepsInFlight}. The commit will show which of their inputs are next. */
+    private final List<Batch> deferredBatches = new ArrayList<>();
+
+    private int deferredBytes;
+
+    /** Whether {@link #steps} has been proposed, in the only entry in flight. */
+    private boolean stepsInFlight;
+
     private long entryNumber;
     private long committedEntryNumber;
     private boolean batchReceived;
@@ -67,26 +88,98 @@ final class InputBacklog {
     /** {@code gatewayNodeId} is 0 for records that another region has forwarded. */
     void addBatch(int gatewayNodeId, byte[] records) {
         batchReceived = true;
-        InputRecords.readRecords(records, (avatarId, sessionEpoch, sequence, input, offset, length) -> {
-            SessionInputs session = getSession(avatarId, sessionEpoch);
-            if (gatewayNodeId == 0) {
-                session.discardEarlierStay();
-            }
-            if (session.isEmpty()) {
-                session.activeEntryNumber = entryNumber;
-            }
-            session.addRecord(
-                    new SessionInputs.InputRecord(sequence, Movements.computeCost(input), records, offset, length));
-            if (gatewayNodeId != 0) {
-                session.gatewayNodeId = gatewayNodeId;
-            }
-        });
+        if (stepsInFlight && deferredBytes < MAX_DEFERRED_BYTES) {
+            deferredBatches.add(new Batch(gatewayNodeId, records));
+            deferredBytes += records.length;
+        } else {
+            addRecords(gatewayNodeId, records);
+        }
     }
 
     /** Adds the inputs of the next entry. Each call is followed by one {@link #onCommitted}, in the same order. */
     void collectInputs(List<Entry.InputBatch> entryInputs) {
+        if (stepsInFlight) {
+            moveStepsToSessions();
+            releaseSteps();
+        }
+        stepsInFlight = entryNumber == committedEntryNumber;
         entryNumber++;
         batchReceived = false;
+        byte[] packedSteps = stepsInFlight ? steps.encodeSteps() : NO_STEPS;
+        byte[] packedRecords = collectRecords();
+        if (packedSteps.length + packedRecords.length > 0) {
+            entryInputs.add(new Entry.InputBatch(packedSteps, packedRecords));
+        }
+    }
+
+    void onCommitted() {
+        committedEntryNumber++;
+        if (stepsInFlight) {
+            releaseSteps();
+        }
+    }
+
+    private void addRecords(int gatewayNodeId, byte[] records) {
+        boolean stateKnown = entryNumber == committedEntryNumber;
+        EntityCursor row = entities.createCursor();
+        InputRecords.readRecords(records, (avatarId, sessionEpoch, sequence, input, offset, length) -> {
+            if (!(stateKnown
+                    && input.action() == null
+                    && Ids.isAvatar(avatarId)
+                    && row.moveToEntity(avatarId)
+                    && row.getSessionEpoch() == sessionEpoch
+                    && steps.tryAddStep(row, sequence, input))) {
+                var record =
+                        new SessionInputs.InputRecord(sequence, Movements.computeCost(input), records, offset, length);
+                addRecord(gatewayNodeId, avatarId, sessionEpoch, record);
+            }
+        });
+    }
+
+    private void addRecord(int gatewayNodeId, long avatarId, int sessionEpoch, SessionInputs.InputRecord record) {
+        SessionInputs session = getSession(avatarId, sessionEpoch);
+        if (gatewayNodeId == 0) {
+            session.discardEarlierStay();
+        }
+        if (session.isEmpty()) {
+            session.activeEntryNumber = entryNumber;
+        }
+        session.addRecord(record);
+        if (gatewayNodeId != 0) {
+            session.gatewayNodeId = gatewayNodeId;
+        }
+    }
+
+    /** Records the steps in flight like other proposed inputs, so that the next entry can continue after them. */
+    private void moveStepsToSessions() {
+        EntityCursor row = entities.createCursor();
+        long sequence = 0;
+        for (var proposed = new PackedSteps(steps.encodeSteps()); proposed.hasNextStep(); ) {
+            int step = proposed.readStep();
+            if (proposed.getRowIndex() != row.getRowIndex()) {
+                row.moveToRow(proposed.getRowIndex());
+                sequence = row.lastInputSequence();
+            }
+            Input input = PackedSteps.decodeStep(step);
+            writer.clear();
+            InputRecords.write(writer, row.id(), row.getSessionEpoch(), ++sequence, input, 0);
+            var record = new SessionInputs.InputRecord(
+                    sequence, Movements.computeCost(input), writer.toByteArray(), 0, writer.size());
+            record.entryNumber = entryNumber;
+            addRecord(0, row.id(), row.getSessionEpoch(), record);
+        }
+    }
+
+    private void releaseSteps() {
+        steps.clear();
+        stepsInFlight = false;
+        deferredBatches.forEach(batch -> addRecords(batch.gatewayNodeId, batch.records));
+        deferredBatches.clear();
+        deferredBytes = 0;
+    }
+
+    /** Returns the {@link PackedInputs} that follow the steps. */
+    private byte[] collectRecords() {
         if (sessionAdded) {
             sessionAdded = false;
             sessions.sort(Comparator.comparingLong(session -> session.avatarId));
@@ -111,13 +204,7 @@ final class InputBacklog {
             writeRound();
         }
         selectedSessions.clear();
-        if (writer.size() > 0) {
-            entryInputs.add(new Entry.InputBatch(PackedInputs.packRecords(writer)));
-        }
-    }
-
-    void onCommitted() {
-        committedEntryNumber++;
+        return PackedInputs.packRecords(writer);
     }
 
     /** Returns false if the session is to be dropped. */
@@ -130,11 +217,14 @@ final class InputBacklog {
                     fenceListener.onInputFenced(session.gatewayNodeId, (Avatar) row.peekEntity());
                 }
                 return false;
-            } else if (session.selectApplicable(row, committedEntryNumber)) {
+            } else if (session.selectApplicable(
+                    row.lastInputSequence() + steps.countSteps(row),
+                    Movements.getBudget(row) - steps.getCost(row),
+                    committedEntryNumber)) {
                 session.activeEntryNumber = entryNumber;
             }
         }
-        return entryNumber - session.activeEntryNumber <= MAX_IDLE_ENTRY_COUNT;
+        return !session.isEmpty() && entryNumber - session.activeEntryNumber <= MAX_IDLE_ENTRY_COUNT;
     }
 
     /** Writes one record of each selected session. */

@@ -36,6 +36,7 @@ import dev.throng.world.shard.Command;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.Outbox;
 import dev.throng.world.shard.PackedInputs;
+import dev.throng.world.shard.PackedSteps;
 import dev.throng.world.shard.ShardState;
 import dev.throng.world.shard.StateHash;
 import java.util.List;
@@ -120,7 +121,10 @@ public final class RegionState implements ShardState {
                 replaceSession(replace);
             }
         }
-        entry.inputs().forEach(this::applyInputs);
+        for (Entry.InputBatch batch : entry.inputs()) {
+            applySteps(new PackedSteps(batch.steps()));
+            applyInputs(new PackedInputs(batch.records()));
+        }
         advanceTimers(entry.elapsedMs());
         returnExpiredObjects();
         sharedObjects.advanceTime(nowMs);
@@ -311,8 +315,34 @@ public final class RegionState implements ShardState {
         }
     }
 
-    private void applyInputs(Entry.InputBatch batch) {
-        var inputs = new PackedInputs(batch.records());
+    /** The entry's messages have only appended rows, so each step's row is still that of the state before the entry. */
+    private void applySteps(PackedSteps steps) {
+        EntityCursor row = entities.createCursor();
+        AccessControl access = interactions.getAccess();
+        int rejectedRowIndex = -1;
+        while (steps.hasNextStep()) {
+            int step = steps.readStep();
+            row.moveToRow(steps.getRowIndex());
+            if (steps.getRowIndex() == rejectedRowIndex
+                    || !row.continuesSession()
+                    || isLoggingOut(row)
+                    || !Movements.applyStep(
+                            row,
+                            PackedSteps.getDx(step),
+                            PackedSteps.getDy(step),
+                            PackedSteps.getDz(step),
+                            PackedSteps.getHeading(step),
+                            access)) {
+                rejectedRowIndex = steps.getRowIndex();
+            }
+        }
+    }
+
+    private static boolean isLoggingOut(EntityCursor row) {
+        return row.findAvatarWithTimers() instanceof Avatar avatar && avatar.isLoggingOut();
+    }
+
+    private void applyInputs(PackedInputs inputs) {
         EntityCursor row = entities.createCursor();
         while (inputs.hasNextInput()) {
             Input input = inputs.readInput();
@@ -321,7 +351,7 @@ public final class RegionState implements ShardState {
             boolean applied = present
                     && inputs.getSessionEpoch() == row.getSessionEpoch()
                     && inputs.getSequence() == row.lastInputSequence() + 1
-                    && !(row.findAvatarWithTimers() instanceof Avatar avatar && avatar.isLoggingOut())
+                    && !isLoggingOut(row)
                     && !(action instanceof Action.Custom
                             && ((Avatar) row.peekEntity())
                                     .getPendingRulesCalls()
@@ -349,8 +379,8 @@ public final class RegionState implements ShardState {
         if (timed != null) {
             interactions.getTrades().advanceTime(timed, elapsedMs);
             teleports.advanceTime(timed, elapsedMs);
-            AccessControl.advanceTime(timed, elapsedMs);
         }
+        AccessControl.advanceTime(row, elapsedMs);
         row.removeOldMembershipChanges();
         boolean timedOut = Movements.advanceTime(row, elapsedMs);
         if (timed != null && timed.isLoggingOut() && (timedOut || !timed.hasPendingActions())) {

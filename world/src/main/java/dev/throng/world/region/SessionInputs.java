@@ -1,8 +1,6 @@
 package dev.throng.world.region;
 
 import dev.throng.protocol.codec.ByteWriter;
-import dev.throng.world.entity.EntityRow;
-import dev.throng.world.entity.Movements;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -86,20 +84,20 @@ final class SessionInputs {
     }
 
     /**
-     * Drops the applied records, and selects those that the next entry would apply: they follow without a gap, the movement budget
+     * Drops the records up to {@code lastSequence}, and selects those that the next entry would apply: they follow without a gap, the movement budget
      * covers them, and no entry after {@code committedEntryNumber} applies them. Returns whether any record is applicable.
      */
-    boolean selectApplicable(EntityRow avatar, long committedEntryNumber) {
+    boolean selectApplicable(long lastSequence, int movementBudget, long committedEntryNumber) {
         int appliedCount = 0;
-        while (appliedCount < records.size() && records.get(appliedCount).sequence <= avatar.lastInputSequence()) {
+        while (appliedCount < records.size() && records.get(appliedCount).sequence <= lastSequence) {
             appliedCount++;
         }
         records.subList(0, appliedCount).clear();
         speculationCount = 0;
-        int budget = Movements.getBudget(avatar);
+        int budget = movementBudget;
         endIndex = 0;
         while (endIndex < records.size()
-                && records.get(endIndex).sequence == avatar.lastInputSequence() + 1 + endIndex
+                && records.get(endIndex).sequence == lastSequence + 1 + endIndex
                 && records.get(endIndex).cost <= budget) {
             budget -= records.get(endIndex++).cost;
         }

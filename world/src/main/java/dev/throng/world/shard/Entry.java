@@ -44,8 +44,8 @@ public record Entry(
             List<Command> commands,
             List<InputBatch> inputs) {}
 
-    /** {@code records} holds {@link PackedInputs}. */
-    public record InputBatch(byte[] records) {}
+    /** {@code steps} holds {@link PackedSteps}, which apply first, and {@code records} holds {@link PackedInputs}. */
+    public record InputBatch(byte[] steps, byte[] records) {}
 
     /** Returns whether the entry's custom actions stay pending until a later entry carries their outcomes. */
     public boolean defersRulesCalls() {
@@ -87,7 +87,7 @@ public record Entry(
     byte[] encode() {
         int estimatedBytes = ESTIMATED_OTHER_BYTES;
         for (InputBatch batch : inputs) {
-            estimatedBytes += batch.records.length + Long.BYTES;
+            estimatedBytes += batch.steps.length + batch.records.length + Long.BYTES;
         }
         var writer = new ByteWriter(estimatedBytes);
         writer.writeByte(HEADER_MARKER);

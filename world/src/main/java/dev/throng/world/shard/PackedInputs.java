@@ -7,7 +7,7 @@ import dev.throng.protocol.game.Input;
 import dev.throng.protocol.node.InputRecords;
 
 /**
- * The inputs of a log entry, which are sent to four followers before any commit. Each is a byte of flags, the fields that these name in
+ * The inputs of a log entry that are not among its {@link PackedSteps}. Each is a byte of flags, the fields that these name in
  * their order, and the heading. An action and its hint follow that. Differences refer to the previous input, or to zeros, so an entry
  * needs no state to be read, and is smallest in the order of avatars.
  *

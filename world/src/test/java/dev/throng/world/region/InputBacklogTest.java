@@ -7,6 +7,7 @@ import dev.throng.protocol.codec.ByteWriter;
 import dev.throng.protocol.game.Action;
 import dev.throng.protocol.game.Input;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.FrameReference;
 import dev.throng.protocol.node.GatewayRequest;
 import dev.throng.protocol.node.InputRecords;
 import dev.throng.replication.Replica;
@@ -16,6 +17,7 @@ import dev.throng.world.entity.EntityTable;
 import dev.throng.world.entity.Movements;
 import dev.throng.world.shard.Entry;
 import dev.throng.world.shard.PackedInputs;
+import dev.throng.world.shard.PackedSteps;
 import dev.throng.world.shard.WorldMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -159,6 +161,72 @@ class InputBacklogTest {
                 .containsExactly(encodeRecords(1, 7), encodeRecords(2, 7));
     }
 
+    @Test
+    void punctualStepsTakeFourBytesAndNoRecord() {
+        for (long avatarId = 1; avatarId <= 64; avatarId++) {
+            addAvatar(avatarId);
+            addSteps(avatarId, 1, 1);
+        }
+
+        Entry.InputBatch batch = collectEntry().getFirst();
+
+        assertThat(batch.records()).isEmpty();
+        assertThat(batch.steps()).hasSize(64 * 4 + 2 * 9);
+    }
+
+    @Test
+    void stepsAndActionsKeepTheirOrderAcrossOverdueCommits() {
+        addAvatar(6);
+        addAvatar(7);
+        addSteps(7, 1, 2);
+        addInputs(7, 3, 3);
+        addSteps(7, 1, 4);
+        assertThat(collectSequences(7)).containsExactly(1L, 2L, 3L, 4L);
+
+        addSteps(7, 2, 5);
+        assertThat(collectSequences(7)).containsExactly(5L);
+        addSteps(7, 6, 6);
+        assertThat(collectSequences(7)).containsExactly(6L);
+    }
+
+    @Test
+    void stepThatArrivesBeforeTheCommitFollowsItsAvatarToAnotherRow() {
+        Avatar leaving = addAvatar(6);
+        Avatar staying = addAvatar(7);
+        addSteps(7, 1, 1);
+        collectEntry();
+        addSteps(7, 2, 2);
+
+        Movements.applyInput(staying, new Input(0, 0, 0, 0, null), new AccessControl());
+        leaving.markDeparted(new FrameReference(TARGET_REGION_ID, 0));
+        entities.finishVersions(1);
+        entities.endTick();
+        backlog.onCommitted();
+
+        List<Entry.InputBatch> batches = collectEntry();
+        assertThat(staying.getRowIndex()).isZero();
+        assertThat(batches.getFirst().records()).isEmpty();
+        assertThat(listSequences(batches, 7)).containsExactly(2L);
+    }
+
+    @Test
+    void stepsOfAnEarlierSessionAreAnsweredAndNotLogged() {
+        addAvatar(7).startSession(2);
+        addSteps(7, 1, 1);
+
+        assertThat(collectEntry()).isEmpty();
+        assertThat(fencedGatewayIds).containsExactly(GATEWAY_ID);
+    }
+
+    /** Adds inputs without actions, whose headings are their sequences. */
+    private void addSteps(long avatarId, int firstSequence, int lastSequence) {
+        var writer = new ByteWriter();
+        for (int sequence = firstSequence; sequence <= lastSequence; sequence++) {
+            InputRecords.write(writer, avatarId, 1, sequence, new Input(1, -1, 0, sequence, null), 0);
+        }
+        backlog.addBatch(GATEWAY_ID, writer.toByteArray());
+    }
+
     private Avatar addAvatar(long avatarId) {
         Avatar avatar = Avatar.create(avatarId, new byte[0]);
         avatar.startSession(1);
@@ -197,9 +265,15 @@ class InputBacklogTest {
         return listSequences(batches, avatarId);
     }
 
-    private static List<Long> listSequences(List<Entry.InputBatch> batches, long avatarId) {
+    private List<Long> listSequences(List<Entry.InputBatch> batches, long avatarId) {
         List<Long> sequences = new ArrayList<>();
         for (Entry.InputBatch batch : batches) {
+            for (var steps = new PackedSteps(batch.steps()); steps.hasNextStep(); ) {
+                int step = steps.readStep();
+                if (entities.getAll().get(steps.getRowIndex()).id() == avatarId) {
+                    sequences.add((long) PackedSteps.getHeading(step));
+                }
+            }
             for (var inputs = new PackedInputs(batch.records()); inputs.hasNextInput(); ) {
                 inputs.readInput();
                 if (inputs.getAvatarId() == avatarId) {

@@ -243,7 +243,10 @@ final class TestWorld {
         var records = new ByteWriter();
         InputRecords.write(records, avatarId, sessionEpoch, sequence, input, regionHint);
         commitEntry(
-                regionId, Limits.TICK_MS, List.of(), List.of(new Entry.InputBatch(PackedInputs.packRecords(records))));
+                regionId,
+                Limits.TICK_MS,
+                List.of(),
+                List.of(new Entry.InputBatch(new byte[0], PackedInputs.packRecords(records))));
     }
 
     void commitCommand(int shardId, Command command) {
