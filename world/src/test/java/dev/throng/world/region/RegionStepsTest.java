@@ -34,9 +34,8 @@ class RegionStepsTest {
                     .mapToObj(nodeId -> new NodeDescriptor(nodeId, nodeId, "domain-" + nodeId, "", "", "", 100))
                     .toList());
     private final RegionState state = new RegionState(
-            new InitialLayout(cluster),
-            new Outbox(ShardIds.of(2, 1), cluster),
-            new UnretainedStreams((_, _) -> (_, _, _) -> {}));
+            new InitialLayout(cluster), new Outbox(ShardIds.of(2, 1), cluster), new UnretainedStreams((_, _) ->
+                    (_, _, _) -> {}));
     private final InputBacklog backlog = new InputBacklog(state.getEntities(), (_, _) -> {});
 
     @Test
@@ -59,7 +58,8 @@ class RegionStepsTest {
 
     @Test
     void stepKeepsItsAvatarWhenItsEntryInstallsOthers() {
-        List<Avatar> avatars = IntStream.rangeClosed(1, 100).mapToObj(this::installAvatar).toList();
+        List<Avatar> avatars =
+                IntStream.rangeClosed(1, 100).mapToObj(this::installAvatar).toList();
         commitEntry(collectInputs());
         addStep(avatars.get(70));
         List<Entry.InputBatch> inputs = collectInputs();
@@ -67,7 +67,9 @@ class RegionStepsTest {
         IntStream.rangeClosed(101, 300).forEach(this::installAvatar);
         commitEntry(inputs);
 
-        assertThat(state.getEntities().getAll()).filteredOn(entity -> entity.x() != SPAWN_X).containsExactly(avatars.get(70));
+        assertThat(state.getEntities().getAll())
+                .filteredOn(entity -> entity.x() != SPAWN_X)
+                .containsExactly(avatars.get(70));
     }
 
     private Avatar installAvatar(long avatarId) {
@@ -80,7 +82,13 @@ class RegionStepsTest {
 
     private void addStep(Avatar avatar) {
         var records = new ByteWriter();
-        InputRecords.write(records, avatar.id(), avatar.getSessionEpoch(), avatar.lastInputSequence() + 1, new Input(-7, 0, 0, 0, null), 0);
+        InputRecords.write(
+                records,
+                avatar.id(),
+                avatar.getSessionEpoch(),
+                avatar.lastInputSequence() + 1,
+                new Input(-7, 0, 0, 0, null),
+                0);
         backlog.addBatch(9, records.toByteArray());
     }
 
