@@ -1,5 +1,6 @@
 package dev.throng.client;
 
+import java.util.List;
 import dev.throng.protocol.node.Clock;
 
 /** One thread and its clients: a Netty event loop over real sockets, or the simulator. */
@@ -12,6 +13,19 @@ public interface ClientLoop extends Clock {
 
     /** Returns how long a message that has arrived may have waited for this thread, or 0 if it is not behind. */
     default long getReadBacklogNs() {
+        return 0;
+    }
+
+    /**
+     * On a loop with polled sockets, delivers the datagrams that have reached {@code clients}, runs {@code task}, and then sends each
+     * client's messages together. Call it on this loop's thread, every tick for each open client. Any other loop only runs the task.
+     */
+    default void runBatch(List<ThrongClient> clients, Runnable task) {
+        task.run();
+    }
+
+    /** Returns how long the message that is being delivered has waited in a polled socket, and otherwise 0. */
+    default long getReadDelayNs() {
         return 0;
     }
 }

@@ -31,7 +31,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The client's end of a session: what must survive a change of connection. {@link LinkSelector} makes those changes. */
-final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.Owner {
+final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.Owner, ClientTimer.Task {
     /** A pending login replaces an older session only after a ping, which shows that its client still awaits it. */
     private static final long LOGIN_CONFIRMATION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
@@ -45,6 +45,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     private final UplinkMonitor uplink = new UplinkMonitor(silence);
     private final SilenceAdjustment silenceAdjustment;
     private final LinkSelector links;
+    private final ClientTimer timer;
     private final InputQueue inputs = new InputQueue();
 
     /** The send times of the latest inputs, by sequence number modulo the length. */
@@ -68,7 +69,6 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     private long attachRequestNs;
     private long voiceSequence;
     private long logoutSequence;
-    private long pollDueNs = Long.MAX_VALUE;
     private boolean pendingReported;
     private boolean resetRequired;
     private boolean loggedOut;
@@ -88,11 +88,27 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         startNs = loop.nanoTime();
         silenceAdjustment = new SilenceAdjustment(startNs);
         sessionId = random.nextLong(1, Ids.MAX_ID + 1);
+        timer = new ClientTimer(loop, this);
         links = new LinkSelector(this, loop, connector, random, options, silence, uplink);
     }
 
     void start() {
         requestPoll(links.poll(loop.nanoTime()));
+    }
+
+    /** As {@link DatagramSockets.Socket#requestRead}. */
+    void requestRead() {
+        if (findActiveConnection() instanceof Connector.Connection connection) {
+            connection.requestRead();
+        }
+    }
+
+    /** As {@link ClientTimer#onVisit}. */
+    void onVisit(long nowNs) {
+        if (findActiveConnection() instanceof Connector.Connection connection) {
+            connection.onVisit(nowNs);
+        }
+        timer.onVisit(nowNs);
     }
 
     @Override
@@ -220,7 +236,7 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         if (decoder == null || resetRequired) {
             throw new MalformedMessageException("view frame precedes Attached");
         }
-        long nowNs = loop.nanoTime();
+        long nowNs = loop.nanoTime() - loop.getReadDelayNs();
         decoder.decodeFrame(bytes, offset, length, nowNs);
         adjustSilenceTimeout(decoder.getGatewayClock(), nowNs);
         boolean probeDue = monitorUplink(decoder.getGatewayClock(), nowNs);
@@ -320,18 +336,24 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
 
     @Override
     public void requestPoll(long timeNs) {
-        if (!closed && timeNs < pollDueNs) {
-            pollDueNs = timeNs;
-            loop.schedule(timeNs, () -> {
-                if (!closed && pollDueNs == timeNs) {
-                    try {
-                        poll();
-                    } catch (RuntimeException | Error e) {
-                        onException(e);
-                        throw e;
-                    }
-                }
-            });
+        if (!closed) {
+            timer.requestRun(timeNs);
+        }
+    }
+
+    @Override
+    public void onTimer(boolean socketRead) {
+        if (!socketRead && findActiveConnection() instanceof Connector.Connection connection) {
+            connection.readSocket();
+        }
+        if (closed) {
+            return;
+        }
+        try {
+            poll();
+        } catch (RuntimeException | Error e) {
+            onException(e);
+            throw e;
         }
     }
 
@@ -392,7 +414,6 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
     }
 
     private void poll() {
-        pollDueNs = Long.MAX_VALUE;
         long nowNs = loop.nanoTime();
         long backlogNs = loop.getReadBacklogNs();
         long overdueNs = nowNs - silence.getDeadlineNs();
@@ -474,6 +495,11 @@ final class ClientSession implements ThrongClient, LinkSelector.Owner, ViewTap.O
         if (link != null) {
             link.sendMessage(message);
         }
+    }
+
+    private Connector.@Nullable Connection findActiveConnection() {
+        GatewayLink link = links.getActiveLink();
+        return link == null ? null : link.getConnection();
     }
 
     private OwnAvatar requireLoggedIn() {

@@ -31,6 +31,20 @@ public interface Connector {
         /** Reports that the gateway is late, so that missing datagrams are no sign of a failed path for a time. */
         default void onGatewayLate() {}
 
+        /** As {@link DatagramSockets.Socket#requestRead}. */
+        default void requestRead() {}
+
+        /** Delivers the datagrams that wait in a polled socket. */
+        default void readSocket() {}
+
+        /** As {@link ClientTimer#onVisit}. */
+        default void onVisit(long nowNs) {}
+
+        /** As {@link ClientLoop#getReadDelayNs}. */
+        default long getReadDelayNs() {
+            return 0;
+        }
+
         /** Closes the connection, or abandons the attempt. The client ignores later calls to the listener. */
         void close();
     }

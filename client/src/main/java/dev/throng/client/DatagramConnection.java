@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * probes until UDP works, and falls back to the WebSocket when UDP stops working.
  */
 final class DatagramConnection
-        implements Connector.Connection, Connector.Listener, DatagramSockets.Receiver, DatagramEndpoint.Owner {
+        implements Connector.Connection, Connector.Listener, DatagramSockets.Receiver, DatagramEndpoint.Owner, ClientTimer.Task {
     /** More than two of the gateway's heartbeat intervals, and less than the timeout of {@link SilenceTimer}. */
     private static final long SILENCE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(170);
 
@@ -38,6 +38,8 @@ final class DatagramConnection
     private final ClientLoop loop;
     private final DatagramContext context;
     private final DatagramSockets sockets;
+    private final ClientBatch batch;
+    private final ClientTimer timer;
     private final Connector.Listener listener;
     private final Connector.Connection webSocket;
     private @Nullable DatagramOffer offer;
@@ -48,7 +50,7 @@ final class DatagramConnection
     private long lateUntilNs = Long.MIN_VALUE;
     private long probeIntervalNs;
     private long probeDueNs;
-    private long pollDueNs = NEVER;
+    private boolean flushRequested;
     private boolean active;
     private boolean reading = true;
     private boolean offerRequested;
@@ -62,12 +64,15 @@ final class DatagramConnection
             ClientLoop loop,
             DatagramContext context,
             DatagramSockets sockets,
+            ClientBatch batch,
             Connector.Listener listener,
             Function<Connector.Listener, Connector.Connection> openWebSocket) {
         this.loop = loop;
         this.context = context;
         this.sockets = sockets;
+        this.batch = batch;
         this.listener = listener;
+        timer = new ClientTimer(loop, this);
         webSocket = openWebSocket.apply(this);
     }
 
@@ -77,8 +82,53 @@ final class DatagramConnection
             webSocket.send(bytes, offset, length);
         } else if (!closed) {
             endpoint.queueMessage(bytes, offset, length);
+            if (!batch.isRunning()) {
+                flushMessages();
+            } else if (!flushRequested) {
+                flushRequested = true;
+                batch.requestFlush(this);
+            }
+        }
+    }
+
+    void flushMessages() {
+        flushRequested = false;
+        if (endpoint != null && !closed) {
             endpoint.flushMessages(loop.nanoTime());
         }
+    }
+
+    @Override
+    public void requestRead() {
+        if (socket != null) {
+            socket.requestRead();
+        }
+    }
+
+    @Override
+    public void readSocket() {
+        if (socket != null && !batch.isRunning()) {
+            socket.requestRead();
+            sockets.readRequestedSockets();
+        }
+    }
+
+    @Override
+    public void onVisit(long nowNs) {
+        timer.onVisit(nowNs);
+    }
+
+    @Override
+    public long getReadDelayNs() {
+        return loop.getReadDelayNs();
+    }
+
+    @Override
+    public void onTimer(boolean socketRead) {
+        if (!socketRead) {
+            readSocket();
+        }
+        checkTimeouts();
     }
 
     @Override
@@ -127,6 +177,9 @@ final class DatagramConnection
 
     @Override
     public void close() {
+        if (flushRequested) {
+            flushMessages();
+        }
         closed = true;
         updateSocket();
         webSocket.close();
@@ -139,6 +192,7 @@ final class DatagramConnection
 
     @Override
     public void onMessage(byte[] bytes, int offset, int length) {
+        readSocket();
         if (closed) {
             return;
         }
@@ -161,6 +215,7 @@ final class DatagramConnection
 
     @Override
     public void onClosed(int code, String reason) {
+        readSocket();
         closed = true;
         updateSocket();
         listener.onClosed(code, reason);
@@ -168,7 +223,7 @@ final class DatagramConnection
 
     @Override
     public void onDatagram(byte[] datagram, int length) {
-        long nowNs = loop.nanoTime();
+        long nowNs = loop.nanoTime() - loop.getReadDelayNs();
         try {
             boolean wasUdpActive = isUdpActive();
             if (socket != null
@@ -270,14 +325,8 @@ final class DatagramConnection
     }
 
     private void requestPoll(long timeNs) {
-        if (socket != null && timeNs < pollDueNs) {
-            pollDueNs = timeNs;
-            loop.schedule(timeNs, () -> {
-                if (pollDueNs == timeNs) {
-                    pollDueNs = NEVER;
-                    checkTimeouts();
-                }
-            });
+        if (socket != null) {
+            timer.requestRun(timeNs);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.throng.client;
 
+import java.util.List;
 import dev.throng.protocol.datagram.DatagramContext;
 
 /** Adds the UDP transport to the WebSocket connections of one {@link ClientLoop}. */
@@ -8,16 +9,23 @@ public final class DatagramConnector implements Connector {
     private final Connector webSockets;
     private final DatagramSockets sockets;
     private final DatagramContext context;
+    private final ClientBatch batch;
 
     public DatagramConnector(ClientLoop loop, Connector webSockets, DatagramSockets sockets) {
         this.loop = loop;
         this.webSockets = webSockets;
         this.sockets = sockets;
         context = new DatagramContext(loop);
+        batch = new ClientBatch(loop, sockets);
+    }
+
+    /** Implements {@link ClientLoop#runBatch} for polled sockets. */
+    public void runBatch(List<ThrongClient> clients, Runnable task) {
+        batch.run(clients, task);
     }
 
     @Override
     public Connector.Connection connect(String address, Connector.Listener listener) {
-        return new DatagramConnection(loop, context, sockets, listener, events -> webSockets.connect(address, events));
+        return new DatagramConnection(loop, context, sockets, batch, listener, events -> webSockets.connect(address, events));
     }
 }

@@ -5,10 +5,16 @@ public interface DatagramSockets {
     /** Opens a socket that exchanges datagrams with one address. If that fails, the socket drops what it is given. */
     Socket openSocket(String host, int port, Receiver receiver);
 
+    /** Delivers what waits in the sockets that have had a {@link Socket#requestRead}. Do not call it during a delivery. */
+    default void readRequestedSockets() {}
+
     /** One socket. No method calls its receiver. */
     interface Socket {
         /** Sends or drops a datagram. The bytes are valid during the call. */
         void sendDatagram(byte[] datagram, int length);
+
+        /** A polled socket delivers datagrams only after this request. Any other socket ignores it. */
+        default void requestRead() {}
 
         void close();
     }

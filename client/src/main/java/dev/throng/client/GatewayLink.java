@@ -81,6 +81,11 @@ final class GatewayLink implements Connector.Listener {
         }
     }
 
+    /** Returns null once the link is closed. */
+    Connector.@Nullable Connection getConnection() {
+        return connection;
+    }
+
     boolean isPongAwaited() {
         return connection != null && connection.isPongAwaited();
     }
@@ -192,8 +197,8 @@ final class GatewayLink implements Connector.Listener {
 
     @Override
     public void onMessage(byte[] bytes, int offset, int length) {
-        if (isOpen()) {
-            lastReceiveNs = clock.nanoTime();
+        if (connection != null) {
+            lastReceiveNs = Math.max(lastReceiveNs, clock.nanoTime() - connection.getReadDelayNs());
             owner.onMessage(this, bytes, offset, length);
         }
     }

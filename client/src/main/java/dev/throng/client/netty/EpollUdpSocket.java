@@ -37,21 +37,27 @@ final class EpollUdpSocket implements DatagramSockets.Socket, EpollIoHandle {
     private final DatagramBuffer buffer;
     private final ReadBacklog backlog;
     private final DatagramSockets.Receiver receiver;
+    private final @Nullable SocketPoller poller;
     private @Nullable IoRegistration registration;
 
+    /** When the poller last read the socket. */
+    long lastReadNs = System.nanoTime();
+
     private EpollUdpSocket(
-            Socket socket, DatagramBuffer buffer, ReadBacklog backlog, DatagramSockets.Receiver receiver) {
+            Socket socket, DatagramBuffer buffer, ReadBacklog backlog, @Nullable SocketPoller poller, DatagramSockets.Receiver receiver) {
         this.socket = socket;
         this.buffer = buffer;
         this.backlog = backlog;
+        this.poller = poller;
         this.receiver = receiver;
     }
 
-    /** Call it on the thread of {@code eventLoop}, where a registration completes at once. */
+    /** Call it on the thread of {@code eventLoop}, where a registration completes at once. With a {@code poller}, epoll does not watch the socket. */
     static DatagramSockets.Socket openSocket(
             IoEventLoop eventLoop,
             DatagramBuffer buffer,
             ReadBacklog backlog,
+            @Nullable SocketPoller poller,
             String host,
             int port,
             DatagramSockets.Receiver receiver) {
@@ -59,9 +65,13 @@ final class EpollUdpSocket implements DatagramSockets.Socket, EpollIoHandle {
         try {
             InetAddress address = InetAddress.getByName(host);
             var opened = new EpollUdpSocket(
-                    LinuxSocket.newSocketDgram(address instanceof Inet6Address), buffer, backlog, receiver);
+                    LinuxSocket.newSocketDgram(address instanceof Inet6Address), buffer, backlog, poller, receiver);
             result = opened;
             opened.socket.connect(new InetSocketAddress(address, port));
+            if (poller != null) {
+                SocketPoller.enableTimestamps(opened.socket);
+                return opened;
+            }
             opened.registration =
                     eventLoop.register(opened).syncUninterruptibly().getNow();
             opened.registration.submit(EpollIoOps.EPOLLIN);
@@ -85,6 +95,20 @@ final class EpollUdpSocket implements DatagramSockets.Socket, EpollIoHandle {
             } catch (IOException _) {
                 // The datagram is lost.
             }
+        }
+    }
+
+    @Override
+    public void requestRead() {
+        if (poller != null) {
+            poller.requestRead(this);
+        }
+    }
+
+    /** Passes the first {@code length} bytes of the thread's buffer to the receiver, unless the socket is closed. */
+    void deliverDatagram(int length) {
+        if (socket.isOpen()) {
+            buffer.deliverDatagram(receiver, length);
         }
     }
 

@@ -48,6 +48,15 @@ public final class NettyClientGroup implements AutoCloseable {
 
     /** As {@link #NettyClientGroup(int, Path)}, with the transport of all its clients. */
     public NettyClientGroup(int threadCount, @Nullable Path trustCertificate, ClientTransport transport) {
+        this(threadCount, trustCertificate, transport, false);
+    }
+
+    /**
+     * As {@link #NettyClientGroup(int, Path, ClientTransport)}. With {@code polled}, UDP sockets on Linux are read in {@link
+     * ClientLoop#runBatch}, which saves a load generator about a third of its CPU time (journal/bot-cost.md). It is off by default because a
+     * listener then learns of a frame, and a gateway of a loss, up to a tick later.
+     */
+    public NettyClientGroup(int threadCount, @Nullable Path trustCertificate, ClientTransport transport, boolean polled) {
         Limits.requireRange("threadCount", threadCount, 1, 1024);
         this.trustCertificate = trustCertificate;
         if (trustCertificate != null) {
@@ -71,7 +80,7 @@ public final class NettyClientGroup implements AutoCloseable {
                     .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
                     .option(ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator())
                     .option(ChannelOption.TCP_NODELAY, true);
-            loops.add(new NettyClientLoop(eventLoop, bootstrap, backlog, this::getSslContext, transport));
+            loops.add(new NettyClientLoop(eventLoop, bootstrap, backlog, this::getSslContext, transport, polled));
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.throng.client.netty;
 
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import dev.throng.client.ClientListener;
 import dev.throng.client.ClientLoop;
 import dev.throng.client.ClientTransport;
@@ -21,7 +23,7 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 
 /** One Netty event loop as a {@link ClientLoop}. */
-final class NettyClientLoop implements ClientLoop, Connector {
+final class NettyClientLoop implements ClientLoop, Connector, DatagramSockets {
     private final IoEventLoop eventLoop;
     private final Bootstrap bootstrap;
     private final Supplier<SslContext> sslContext;
@@ -31,6 +33,7 @@ final class NettyClientLoop implements ClientLoop, Connector {
     private final TimerQueue timers;
     private final Connector connector;
     private final ReadBacklog backlog;
+    private final @Nullable SocketPoller poller;
 
     /** Netty refuses to return it once the loop is shutting down, when a UDP offer can still arrive. */
     private final AddressResolver<InetSocketAddress> resolver;
@@ -42,7 +45,7 @@ final class NettyClientLoop implements ClientLoop, Connector {
             Bootstrap bootstrap,
             ReadBacklog backlog,
             Supplier<SslContext> sslContext,
-            ClientTransport transport) {
+            ClientTransport transport, boolean polled) {
         this.backlog = backlog;
         this.eventLoop = eventLoop;
         this.bootstrap = bootstrap;
@@ -50,7 +53,9 @@ final class NettyClientLoop implements ClientLoop, Connector {
         resolver = BackgroundResolver.SYSTEM.getResolver(eventLoop);
         timers = new TimerQueue(eventLoop);
         backlog.setTimers(timers);
-        connector = transport == ClientTransport.UDP ? new DatagramConnector(this, this, this::openUdpSocket) : this;
+        boolean udp = transport == ClientTransport.UDP;
+        connector = udp ? new DatagramConnector(this, this, this) : this;
+        poller = polled && udp && Epoll.isAvailable() ? new SocketPoller(datagramBuffer) : null;
     }
 
     @Override
@@ -78,13 +83,35 @@ final class NettyClientLoop implements ClientLoop, Connector {
     }
 
     @Override
+    public void runBatch(List<ThrongClient> clients, Runnable task) {
+        if (poller != null && connector instanceof DatagramConnector datagrams) {
+            datagrams.runBatch(clients, task);
+        } else {
+            task.run();
+        }
+    }
+
+    @Override
+    public long getReadDelayNs() {
+        return poller == null ? 0 : poller.getReadDelayNs();
+    }
+
+    @Override
+    public void readRequestedSockets() {
+        if (poller != null) {
+            poller.readRequestedSockets();
+        }
+    }
+
+    @Override
     public Connection connect(String address, Listener listener) {
         var connection = new WebSocketConnection(this, listener);
         connection.open(bootstrap, address, sslContext);
         return connection;
     }
 
-    private DatagramSockets.Socket openUdpSocket(String host, int port, DatagramSockets.Receiver receiver) {
+    @Override
+    public DatagramSockets.Socket openSocket(String host, int port, DatagramSockets.Receiver receiver) {
         return ResolvingUdpSocket.openSocket(
                 resolver.resolve(InetSocketAddress.createUnresolved(host, port)),
                 address -> openResolvedUdpSocket(address, port, receiver));
@@ -92,7 +119,7 @@ final class NettyClientLoop implements ClientLoop, Connector {
 
     private DatagramSockets.Socket openResolvedUdpSocket(String host, int port, DatagramSockets.Receiver receiver) {
         return Epoll.isAvailable()
-                ? EpollUdpSocket.openSocket(eventLoop, datagramBuffer, backlog, host, port, receiver)
+                ? EpollUdpSocket.openSocket(eventLoop, datagramBuffer, backlog, poller, host, port, receiver)
                 : new NioUdpSocket(eventLoop, datagramBuffer, host, port, receiver);
     }
 

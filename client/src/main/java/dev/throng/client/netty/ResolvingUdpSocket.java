@@ -40,6 +40,13 @@ final class ResolvingUdpSocket implements DatagramSockets.Socket {
     }
 
     @Override
+    public void requestRead() {
+        if (socket != null) {
+            socket.requestRead();
+        }
+    }
+
+    @Override
     public void close() {
         closed = true;
         if (socket != null) {

@@ -1,5 +1,6 @@
 package dev.throng.loadtest.bots;
 
+import dev.throng.client.ThrongClient;
 import dev.throng.client.ClientListener;
 import dev.throng.client.LoginOptions;
 import dev.throng.loadtest.history.BotRecorder;
@@ -46,6 +47,7 @@ final class Bot implements ClientListener {
     private final ActionGenerator actions;
     private final TradeResponder trades;
     private @Nullable BotSession session;
+    private @Nullable ThrongClient client;
     private State state = State.NOT_STARTED;
     private long tick;
     private int separatedTickCount;
@@ -69,6 +71,12 @@ final class Bot implements ClientListener {
 
     Steering getSteering() {
         return steering;
+    }
+
+    /** Returns null before the login and after the session. */
+    @Nullable
+    ThrongClient findOpenClient() {
+        return state == State.CLOSED ? null : client;
     }
 
     boolean isLoggingIn() {
@@ -194,8 +202,9 @@ final class Bot implements ClientListener {
         String token = environment.tokenIssuer().apply(identity);
         var options = new LoginOptions(environment.gatewayAddresses(), () -> token, steering.getAssignedPosition());
         state = State.LOGGING_IN;
-        var client = environment.loop().login(options, new RecordingListener(recorder, this));
+        client = environment.loop().login(options, new RecordingListener(recorder, this));
         recorder.setView(ClientView.of(client));
+        recorder.setLoop(environment.loop());
         session = new BotSession(context, identity.avatarId(), client, recorder, slowReader, tick, random);
     }
 

@@ -72,12 +72,15 @@ final class BotGroup {
         return queuedDestination != null || sentDestination != null;
     }
 
-    /** Brings the group to {@code newTick}. The member with the earliest phase does the work. */
+    /** Brings the group to {@code newTick}. The first member to reach a tick does the work, and on a late thread the others trail it. */
     void advanceTo(long newTick) {
-        if (newTick == tick) {
-            return;
+        while (tick < newTick) {
+            tick = Math.max(tick + 1, joinTick);
+            advancePlan();
         }
-        tick = newTick;
+    }
+
+    private void advancePlan() {
         path.advance(tick);
         List<PlannedStep> steps = planned.steps();
         while (tick < context.endTick().get()

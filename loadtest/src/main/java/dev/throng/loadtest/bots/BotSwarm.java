@@ -1,5 +1,6 @@
 package dev.throng.loadtest.bots;
 
+import dev.throng.client.ThrongClient;
 import dev.throng.client.ClientLoop;
 import dev.throng.loadtest.scenario.Plan;
 import dev.throng.loadtest.scenario.PlannedGroup;
@@ -16,8 +17,9 @@ import org.agrona.collections.MutableLong;
  * The bots of one {@link ClientLoop}. They use no thread, clock or I/O but the loop's, and their
  * random choices depend only on the scenario's seed.
  *
- * <p>A timing wheel with one revolution per tick gives each bot a fixed random phase. A late loop runs the slots that
- * it missed with their original due times, so the offered load never depends on the server's answers.
+ * <p>A timing wheel with one revolution per tick gives each bot a fixed random phase. A slot's bots run as one
+ * {@link ClientLoop#runBatch batch}. On a late loop they play all their overdue ticks in it, with the original due times, so the offered load never
+ * depends on the server's answers, and a late tick costs less than a punctual one.
  */
 public final class BotSwarm {
     private static final int SLOT_COUNT = Limits.TICK_MS;
@@ -25,6 +27,9 @@ public final class BotSwarm {
 
     /** A late loop alternates between inputs and its sockets. Unread clients would probe their gateways, at more cost. */
     private static final int MAX_OVERDUE_BOTS_PER_TASK = 32;
+
+    /** A member that trails its group's path by this many ticks is still well within its distance of separation. */
+    private static final int MAX_TICKS_PER_BATCH = 10;
 
     /** Time for the last offers of other swarms to arrive. */
     private static final int MIN_SETTLE_TICKS = 2 * Ticks.PER_SECOND;
@@ -38,8 +43,17 @@ public final class BotSwarm {
     private final List<List<Bot>> slots = new ArrayList<>();
     private final MutableLong endTick;
     private final Runnable dueSlotTask = this::runDueSlots;
+    private final Runnable slotTask = this::playSlot;
+    private final List<ThrongClient> slotClients = new ArrayList<>();
+
+    /** For each slot, the first tick that it has not played. */
+    private final long[] nextTicks = new long[SLOT_COUNT];
+
     private Runnable onFinished = () -> {};
+
+    /** The tick up to which the current slot plays. */
     private long tick;
+
     private int slotIndex;
     private boolean waitingForBacklog;
     private long previousBacklog;
@@ -90,25 +104,40 @@ public final class BotSwarm {
     }
 
     private void runDueSlots() {
-        long nowNs = environment.loop().nanoTime();
+        ClientLoop loop = environment.loop();
+        long nowNs = loop.nanoTime();
         int botCount = 0;
         do {
+            tick = nextTicks[slotIndex] + Math.clamp((nowNs - getDueNs()) / Limits.TICK_NS, 0, MAX_TICKS_PER_BATCH - 1);
             if (slotIndex == 0 && isFinished(nowNs)) {
                 bots.forEach(Bot::finish);
                 onFinished.run();
                 return;
             }
             List<Bot> slot = slots.get(slotIndex);
-            long dueNs = getDueNs();
+            slotClients.clear();
             for (int index = 0; index < slot.size(); index++) {
-                slot.get(index).onTick(tick, dueNs);
+                if (slot.get(index).findOpenClient() instanceof ThrongClient client) {
+                    slotClients.add(client);
+                }
             }
+            loop.runBatch(slotClients, slotTask);
             botCount += slot.size();
-            stages.recordDuration(Stage.BOT_LAG, nowNs - dueNs, slot.size());
             advanceSlot();
         } while (getDueNs() - nowNs <= 0 && botCount < MAX_OVERDUE_BOTS_PER_TASK);
-        stages.recordDuration(Stage.BOT_READ, environment.loop().getReadBacklogNs(), botCount);
-        environment.loop().schedule(getDueNs(), dueSlotTask);
+        stages.recordDuration(Stage.BOT_READ, loop.getReadBacklogNs(), botCount);
+        loop.schedule(getDueNs(), dueSlotTask);
+    }
+
+    private void playSlot() {
+        List<Bot> slot = slots.get(slotIndex);
+        for (; nextTicks[slotIndex] <= tick; nextTicks[slotIndex]++) {
+            long dueNs = getDueNs();
+            for (int index = 0; index < slot.size(); index++) {
+                slot.get(index).onTick(nextTicks[slotIndex], dueNs);
+            }
+            stages.recordDuration(Stage.BOT_LAG, environment.loop().nanoTime() - dueNs, slot.size());
+        }
     }
 
     /** Skips empty slots, except the first of each tick. */
@@ -116,10 +145,7 @@ public final class BotSwarm {
         do {
             slotIndex++;
         } while (slotIndex < SLOT_COUNT && slots.get(slotIndex).isEmpty());
-        if (slotIndex == SLOT_COUNT) {
-            slotIndex = 0;
-            tick++;
-        }
+        slotIndex %= SLOT_COUNT;
     }
 
     /**
@@ -150,6 +176,6 @@ public final class BotSwarm {
     }
 
     private long getDueNs() {
-        return environment.startNs() + tick * Limits.TICK_NS + slotIndex * SLOT_NS;
+        return environment.startNs() + nextTicks[slotIndex] * Limits.TICK_NS + slotIndex * SLOT_NS;
     }
 }

@@ -1,5 +1,6 @@
 package dev.throng.loadtest.history;
 
+import dev.throng.client.ClientLoop;
 import dev.throng.client.ClientListener;
 import dev.throng.protocol.client.CrowdSummary;
 import dev.throng.protocol.client.EntityView;
@@ -40,6 +41,7 @@ public final class BotRecorder implements ClientListener {
     private final ArrivalSampler arrivals;
     private final boolean viewAudited;
     private final long avatarId;
+    private @Nullable ClientLoop loop;
     private long frameTimeUs = NO_TIME;
     private boolean reconnecting;
     private long reconnectDeadlineUs;
@@ -71,6 +73,11 @@ public final class BotRecorder implements ClientListener {
     /** Sets the view of the bot's client. Call it directly after the login has started. */
     public void setView(ClientView clientView) {
         session.setView(clientView);
+    }
+
+    /** Sets the loop of the bot's client, which tells how long each message has waited in its socket. */
+    public void setLoop(ClientLoop clientLoop) {
+        loop = clientLoop;
     }
 
     /** Records an input that was due at {@code dueNs}. It also drives the periodic checks, so call it at 20 Hz. */
@@ -159,7 +166,7 @@ public final class BotRecorder implements ClientListener {
             session.reportViolation(Promise.P1, "was given an extra or foreign avatar %d", state.avatarId());
             return;
         }
-        long nowUs = history.getTimeUs();
+        long nowUs = getEventTimeUs();
         history.append(new HistoryRecord.LoggedIn(session.sessionId, state));
         history.counters.avatarCount.increment();
         session.onTick(nowUs, nowUs);
@@ -179,7 +186,7 @@ public final class BotRecorder implements ClientListener {
     @Override
     public void onStateReset(AvatarState state) {
         if (session.online) {
-            long nowUs = history.getTimeUs();
+            long nowUs = getEventTimeUs();
             history.append(new HistoryRecord.StateReset(state));
             activity.advance(nowUs, inputs.isCurrent(nowUs));
             inputs.onReset(state, nowUs);
@@ -193,28 +200,28 @@ public final class BotRecorder implements ClientListener {
     public void onActionResult(long sequence, ActionStatus status) {
         if (session.online) {
             actions.onResult(sequence, status);
-            groupChats.onResult(sequence, status, history.getTimeUs());
+            groupChats.onResult(sequence, status, getEventTimeUs());
         }
     }
 
     @Override
     public void onGroupChat(EntityView speaker, EntityEvent.Chatted chat) {
         if (session.online) {
-            groupChats.onChat(speaker.id(), chat, history.getTimeUs());
+            groupChats.onChat(speaker.id(), chat, getEventTimeUs());
         }
     }
 
     @Override
     public void onGroupChatGap(long groupId) {
         if (session.online) {
-            groupChats.onGap(groupId, history.getTimeUs());
+            groupChats.onGap(groupId, getEventTimeUs());
         }
     }
 
     @Override
     public void onVoice(long speakerId, byte[] frame) {
         if (session.online) {
-            voice.onFrame(speakerId, frame, history.getTimeUs());
+            voice.onFrame(speakerId, frame, getEventTimeUs());
         }
     }
 
@@ -301,7 +308,7 @@ public final class BotRecorder implements ClientListener {
     @Override
     public void onStaleChange(EntityView entity) {
         if (viewAudited && session.online) {
-            view.onStaleChange(entity, history.getTimeUs());
+            view.onStaleChange(entity, getEventTimeUs());
         }
     }
 
@@ -324,7 +331,7 @@ public final class BotRecorder implements ClientListener {
     @Override
     public void onViewReset() {
         if (session.online) {
-            long nowUs = history.getTimeUs();
+            long nowUs = getEventTimeUs();
             view.onReset(reading, nowUs);
             latency.onViewReset(nowUs);
             members.startView(nowUs);
@@ -335,7 +342,9 @@ public final class BotRecorder implements ClientListener {
     @Override
     public void onFrameEnd() {
         view.onFrameEnd(getFrameTimeUs());
-        latency.onFrameEnd(frameTimeUs);
+        if (latency.hasProbes()) {
+            latency.onFrameEnd(getEventTimeUs());
+        }
         arrivals.onFrameEnd(frameTimeUs);
         frameTimeUs = NO_TIME;
     }
@@ -358,10 +367,15 @@ public final class BotRecorder implements ClientListener {
         return (viewAudited || entity.id() == avatarId) && session.online;
     }
 
+    /** Returns the time at which a client that had read its socket at once would have made the current callback. */
+    private long getEventTimeUs() {
+        return history.getTimeUs() - (loop == null ? 0 : loop.getReadDelayNs() / 1000);
+    }
+
     /** Returns the time at which the current frame began; its first callback starts it. */
     private long getFrameTimeUs() {
         if (frameTimeUs == NO_TIME) {
-            frameTimeUs = history.getTimeUs();
+            frameTimeUs = getEventTimeUs();
             if (viewAudited && session.online) {
                 view.onFrameStart(frameTimeUs);
             }

@@ -31,7 +31,11 @@ final class LatencySampler {
         this.random = random;
     }
 
-    /** Notes the subjects' versions after a frame that arrived at {@code frameUs}. */
+    boolean hasProbes() {
+        return !probes.isEmpty();
+    }
+
+    /** Notes the subjects' versions after a frame that was decoded at {@code frameUs}. */
     void onFrameEnd(long frameUs) {
         for (int index = 0; index < probes.size(); index++) {
             LatencyProbe probe = probes.get(index);

@@ -17,4 +17,14 @@ public record BotSettings(
         Credentials credentials,
         Path historyDirectory,
         int clientRoundTripMs,
-        ClientTransport transport) {}
+        ClientTransport transport) {
+    private static final int MIN_POLLED_AVATAR_COUNT = 1_000;
+
+    /**
+     * Returns whether the bots read their UDP sockets once per tick. Small runs test the library as an application uses it, and on a long
+     * path a report of loss must not wait for the next tick.
+     */
+    boolean isPolled() {
+        return clientRoundTripMs == 0 && source.load().getAvatarCount() > MIN_POLLED_AVATAR_COUNT;
+    }
+}

@@ -52,7 +52,8 @@ public final class BotWorker {
             int processCount,
             int shardIndex,
             int shardCount,
-            int threadCount) {
+            int threadCount,
+            boolean polled) {
         static Assignment create(BotSettings settings, WorkerLayout layout, int processIndex) {
             return new Assignment(
                     settings,
@@ -61,13 +62,14 @@ public final class BotWorker {
                     layout.processCount(),
                     layout.firstShardIndex() + processIndex,
                     layout.shardCount(),
-                    layout.threadCount());
+                    layout.threadCount(),
+                    settings.isPolled());
         }
 
         /** Returns this process's assignment in a run of this machine alone. */
         Assignment toWarmUp(BotSettings warmUpSettings) {
             return new Assignment(
-                    warmUpSettings, Machine.ONLY, processIndex, processCount, processIndex, processCount, threadCount);
+                    warmUpSettings, Machine.ONLY, processIndex, processCount, processIndex, processCount, threadCount, polled);
         }
     }
 
