@@ -13,6 +13,9 @@ final class ClientBatch {
     private final List<DatagramConnection> unflushedConnections = new ArrayList<>();
     private boolean running;
 
+    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+    private long prefetchChecksum;
+
     ClientBatch(ClientLoop loop, DatagramSockets sockets) {
         this.loop = loop;
         this.sockets = sockets;
@@ -23,6 +26,9 @@ final class ClientBatch {
         try {
             for (int index = 0; index < clients.size(); index++) {
                 ((ClientSession) clients.get(index)).requestRead();
+            }
+            for (int index = 0; index < clients.size(); index++) {
+                prefetchChecksum += ((ClientSession) clients.get(index)).prefetchState();
             }
             sockets.readRequestedSockets();
             long nowNs = loop.nanoTime();

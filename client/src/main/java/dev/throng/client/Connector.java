@@ -1,12 +1,13 @@
 package dev.throng.client;
 
+import dev.throng.protocol.node.Prefetchable;
 /** Opens WebSocket connections for the clients of one {@link ClientLoop}. Every call is made on that loop's thread. */
 public interface Connector {
     /** Starts connecting to the URL {@code address}. No method calls {@code listener} before it returns. */
     Connection connect(String address, Listener listener);
 
     /** The client's end of one connection. */
-    interface Connection {
+    interface Connection extends Prefetchable {
         /** Sends and flushes one binary message, after {@link Listener#onOpen}. The bytes are valid during the call. */
         void send(byte[] bytes, int offset, int length);
 

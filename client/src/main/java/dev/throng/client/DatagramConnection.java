@@ -1,5 +1,6 @@
 package dev.throng.client;
 
+import static dev.throng.protocol.codec.CacheLines.prefetchObject;
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.MalformedMessageException;
@@ -96,6 +97,11 @@ final class DatagramConnection
         if (endpoint != null && !closed) {
             endpoint.flushMessages(loop.nanoTime());
         }
+    }
+
+    @Override
+    public long prefetchState() {
+        return prefetchObject(timer) + (endpoint == null ? 0 : endpoint.prefetchDecryption() + endpoint.prefetchSendState());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.throng.loadtest.bots;
 
+import static dev.throng.protocol.codec.CacheLines.prefetchObject;
 import dev.throng.client.ThrongClient;
 import dev.throng.client.ClientListener;
 import dev.throng.client.LoginOptions;
@@ -71,6 +72,11 @@ final class Bot implements ClientListener {
 
     Steering getSteering() {
         return steering;
+    }
+
+    /** As {@link dev.throng.protocol.node.Prefetchable#prefetchState}. */
+    long prefetchState() {
+        return steering.prefetchState() + trades.prefetchState() + prefetchObject(actions) + (group.isTeleporting() ? 1 : 0) + (session == null ? 0 : session.getRecorder().prefetchState());
     }
 
     /** Returns null before the login and after the session. */

@@ -59,6 +59,9 @@ public final class BotSwarm {
     private long previousBacklog;
     private long postponedTicks;
 
+    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+    private long prefetchChecksum;
+
     public BotSwarm(BotEnvironment environment, Plan plan, List<PlannedGroup> groups) {
         this.environment = environment;
         stages = environment.recorder().getBotStages().createChild();
@@ -120,6 +123,9 @@ public final class BotSwarm {
                 if (slot.get(index).findOpenClient() instanceof ThrongClient client) {
                     slotClients.add(client);
                 }
+            }
+            for (int index = 0; index < slot.size(); index++) {
+                prefetchChecksum += slot.get(index).prefetchState();
             }
             loop.runBatch(slotClients, slotTask);
             botCount += slot.size();

@@ -58,6 +58,10 @@ final class Steering {
         poseIndex = random.nextInt(POSE_COUNT);
     }
 
+    long prefetchState() {
+        return (unacknowledgedSteps.isEmpty() ? 0 : unacknowledgedSteps.peekInt()) + path.getHeading() + (long) path.getX();
+    }
+
     /** Returns where the member belongs in its group. */
     Position getAssignedPosition() {
         return getAssignedPosition(path.getX(), path.getY());

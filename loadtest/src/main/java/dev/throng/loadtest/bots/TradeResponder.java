@@ -26,6 +26,10 @@ final class TradeResponder {
         this.random = random;
     }
 
+    long prefetchState() {
+        return replies.size();
+    }
+
     /** Plans a reply. A view reset may report a trade again. */
     void onTradeOpened(Trade trade, long tick) {
         onTradeClosed(trade.offererId(), trade.offerSequence());

@@ -116,6 +116,10 @@ final class ActionAudit {
         }
     }
 
+    long prefetchState() {
+        return acceptedChats.size();
+    }
+
     void onOwnUpdate(long version, List<EntityEvent> events, long nowUs) {
         for (int index = 0; index < events.size(); index++) {
             EntityEvent event = events.get(index);

@@ -23,6 +23,10 @@ final class ActivityLog {
         this.session = session;
     }
 
+    long prefetchState() {
+        return byteCount + coordinates.length;
+    }
+
     void start(long nowUs) {
         nextSlot = Math.floorDiv(nowUs, 1_000_000) * SLOTS_PER_SECOND;
         advance(nowUs, false);

@@ -1,5 +1,7 @@
 package dev.throng.loadtest.history;
 
+import dev.throng.protocol.node.Prefetchable;
+import static dev.throng.protocol.codec.CacheLines.prefetchObject;
 import dev.throng.client.ClientLoop;
 import dev.throng.client.ClientListener;
 import dev.throng.protocol.client.CrowdSummary;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * thread. It owns {@link EntityView#attachment()}. In a large run most bots audit only their own avatar among the entities of
  * their view; see {@link Sampling#isViewAudited}.
  */
-public final class BotRecorder implements ClientListener {
+public final class BotRecorder implements ClientListener, Prefetchable {
     private static final long NO_TIME = Long.MIN_VALUE;
 
     /** A poll costs about ten cache misses, and no audit but that of the view needs one every tick. */
@@ -78,6 +80,11 @@ public final class BotRecorder implements ClientListener {
     /** Sets the loop of the bot's client, which tells how long each message has waited in its socket. */
     public void setLoop(ClientLoop clientLoop) {
         loop = clientLoop;
+    }
+
+    @Override
+    public long prefetchState() {
+        return session.prefetchState() + activity.prefetchState() + inputs.prefetchState() + actions.prefetchState() + view.prefetchState() + (latency.hasProbes() ? 1 : 0) + prefetchObject(arrivals) + prefetchObject(relations) + prefetchObject(voice);
     }
 
     /** Records an input that was due at {@code dueNs}. It also drives the periodic checks, so call it at 20 Hz. */

@@ -48,6 +48,11 @@ final class InputAudit {
         this.activity = activity;
     }
 
+    long prefetchState() {
+        PendingInput oldest = pendingInputs.peek();
+ return verticalTravel + (oldest == null ? 0 : oldest.dueUs + oldest.input.dx());
+    }
+
     long getAcknowledgedSequence() {
         return acknowledgedSequence;
     }

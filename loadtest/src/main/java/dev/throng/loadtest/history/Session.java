@@ -76,6 +76,10 @@ final class Session {
         this.slowReader = slowReader;
     }
 
+    long prefetchState() {
+        return versionTimesUs[(int) ((version + 1) & (RETAINED_VERSIONS - 1))] + (view == null ? 0 : 1);
+    }
+
     void setView(ClientView view) {
         this.view = view;
     }

@@ -51,6 +51,10 @@ final class ViewAudit {
         sampling = session.history.sampling;
     }
 
+    long prefetchState() {
+        return table.prefetchOwnAvatar();
+    }
+
     Collection<EntityView> getEntities() {
         return entities.values();
     }

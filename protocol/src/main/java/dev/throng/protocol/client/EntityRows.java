@@ -116,6 +116,10 @@ final class EntityRows {
         }
     }
 
+    long prefetchHeaders() {
+        return fields.length + motions.length + attachments.length;
+    }
+
     /** Reads each cache line of the rows in a short loop, so that the misses overlap. */
     void prefetchRows() {
         long checksum = 0;

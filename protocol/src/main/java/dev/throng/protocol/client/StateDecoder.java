@@ -1,5 +1,6 @@
 package dev.throng.protocol.client;
 
+import static dev.throng.protocol.codec.CacheLines.prefetchObject;
 import dev.throng.protocol.codec.BitReader;
 import dev.throng.protocol.codec.BitWriter;
 import dev.throng.protocol.codec.MalformedMessageException;
@@ -19,6 +20,10 @@ final class StateDecoder {
 
     StateDecoder(BitReader bits) {
         this.bits = bits;
+    }
+
+    long prefetchState() {
+        return prefetchObject(regionIds) + prefetchObject(ownerNodeIds);
     }
 
     void beginFrame() {

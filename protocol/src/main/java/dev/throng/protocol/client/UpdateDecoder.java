@@ -1,5 +1,6 @@
 package dev.throng.protocol.client;
 
+import static dev.throng.protocol.codec.CacheLines.prefetchObject;
 import dev.throng.protocol.codec.BitReader;
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.EntityEvent;
@@ -30,6 +31,10 @@ final class UpdateDecoder {
         this.states = states;
         this.listener = listener;
         this.hiddenUpdateHandler = hiddenUpdateHandler;
+    }
+
+    long prefetchState() {
+        return prefetchObject(cursor) + prefetchObject(batch);
     }
 
     void decodeList(EntityRows list, boolean isFirstTier) {

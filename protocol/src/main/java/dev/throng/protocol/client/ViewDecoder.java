@@ -1,5 +1,7 @@
 package dev.throng.protocol.client;
 
+import static dev.throng.protocol.codec.CacheLines.prefetchObject;
+import dev.throng.protocol.node.Prefetchable;
 import dev.throng.protocol.codec.BitReader;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.MalformedMessageException;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Applies a gateway's view frames to the client's copy of the world. One instance serves a session on one thread. The
  * listener may read from the decoder, but must not decode, reset or export a cursor within a call.
  */
-public final class ViewDecoder {
+public final class ViewDecoder implements Prefetchable {
     /** The promised 250 ms, less the tolerance of {@link SenderClock} and an allowance for a late timer. */
     private static final long STALENESS_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -44,6 +46,9 @@ public final class ViewDecoder {
 
     private boolean timedOut;
 
+    /** The second-tier list that the next frame probably updates. */
+    private int nextListIndex;
+
     private EntityRows firstTier;
 
     /** Receives the rows of entities that leave a list, so that their objects stay readable. It is replaced when full. */
@@ -60,6 +65,11 @@ public final class ViewDecoder {
     /** Returns the clock that dates the frames. The caller restarts it for each view, and passes it the clock replies. */
     public SenderClock getGatewayClock() {
         return gatewayClock;
+    }
+
+    @Override
+    public long prefetchState() {
+        return prefetchObject(reader) + prefetchObject(bits) + prefetchObject(gatewayClock) + states.prefetchState() + updates.prefetchState() + firstTier.prefetchHeaders() + lists[nextListIndex].prefetchHeaders();
     }
 
     /** Applies one WebSocket message, including its leading byte 0. Throws {@link MalformedMessageException}. */
@@ -152,10 +162,18 @@ public final class ViewDecoder {
             case ViewFormat.PROMOTE -> decodePromote(getSecondTierList(listIndex));
             case ViewFormat.DEMOTE -> decodeDemote(getSecondTierList(listIndex));
             case ViewFormat.MARK_STALE, ViewFormat.MARK_FRESH -> decodeMark(command == ViewFormat.MARK_STALE);
-            case ViewFormat.UPDATE -> updates.decodeList(lists[listIndex], listIndex == ViewFormat.FIRST_TIER_LIST);
+            case ViewFormat.UPDATE -> decodeUpdate(listIndex);
             case ViewFormat.CROWD -> decodeCrowd();
             case ViewFormat.END_RESUME -> dropDetachedEntities();
             default -> throw new MalformedMessageException("unknown view command=%d".formatted(command));
+        }
+    }
+
+    private void decodeUpdate(int listIndex) {
+        boolean isFirstTier = listIndex == ViewFormat.FIRST_TIER_LIST;
+        updates.decodeList(lists[listIndex], isFirstTier);
+        if (!isFirstTier) {
+            nextListIndex = listIndex % ViewFormat.SECOND_TIER_LIST_COUNT + 1;
         }
     }
 
