@@ -1,7 +1,7 @@
 package dev.throng.client;
 
-import java.util.List;
 import dev.throng.protocol.node.Clock;
+import java.util.List;
 
 /** One thread and its clients: a Netty event loop over real sockets, or the simulator. */
 public interface ClientLoop extends Clock {

@@ -1,6 +1,7 @@
 package dev.throng.client;
 
 import static dev.throng.protocol.codec.CacheLines.prefetchObject;
+
 import dev.throng.protocol.client.CloseCode;
 import dev.throng.protocol.client.SessionLimits;
 import dev.throng.protocol.codec.MalformedMessageException;
@@ -19,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  * probes until UDP works, and falls back to the WebSocket when UDP stops working.
  */
 final class DatagramConnection
-        implements Connector.Connection, Connector.Listener, DatagramSockets.Receiver, DatagramEndpoint.Owner, ClientTimer.Task {
+        implements Connector.Connection,
+                Connector.Listener,
+                DatagramSockets.Receiver,
+                DatagramEndpoint.Owner,
+                ClientTimer.Task {
     /** More than two of the gateway's heartbeat intervals, and less than the timeout of {@link SilenceTimer}. */
     private static final long SILENCE_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(170);
 
@@ -101,7 +106,8 @@ final class DatagramConnection
 
     @Override
     public long prefetchState() {
-        return prefetchObject(timer) + (endpoint == null ? 0 : endpoint.prefetchDecryption() + endpoint.prefetchSendState());
+        return prefetchObject(timer)
+                + (endpoint == null ? 0 : endpoint.prefetchDecryption() + endpoint.prefetchSendState());
     }
 
     @Override

@@ -1,7 +1,7 @@
 package dev.throng.client;
 
-import java.util.List;
 import dev.throng.protocol.datagram.DatagramContext;
+import java.util.List;
 
 /** Adds the UDP transport to the WebSocket connections of one {@link ClientLoop}. */
 public final class DatagramConnector implements Connector {
@@ -26,6 +26,7 @@ public final class DatagramConnector implements Connector {
 
     @Override
     public Connector.Connection connect(String address, Connector.Listener listener) {
-        return new DatagramConnection(loop, context, sockets, batch, listener, events -> webSockets.connect(address, events));
+        return new DatagramConnection(
+                loop, context, sockets, batch, listener, events -> webSockets.connect(address, events));
     }
 }

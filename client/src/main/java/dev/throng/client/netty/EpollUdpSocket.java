@@ -44,7 +44,11 @@ final class EpollUdpSocket implements DatagramSockets.Socket, EpollIoHandle {
     long lastReadNs = System.nanoTime();
 
     private EpollUdpSocket(
-            Socket socket, DatagramBuffer buffer, ReadBacklog backlog, @Nullable SocketPoller poller, DatagramSockets.Receiver receiver) {
+            Socket socket,
+            DatagramBuffer buffer,
+            ReadBacklog backlog,
+            @Nullable SocketPoller poller,
+            DatagramSockets.Receiver receiver) {
         this.socket = socket;
         this.buffer = buffer;
         this.backlog = backlog;

@@ -56,7 +56,8 @@ public final class NettyClientGroup implements AutoCloseable {
      * ClientLoop#runBatch}, which saves a load generator about a third of its CPU time (journal/bot-cost.md). It is off by default because a
      * listener then learns of a frame, and a gateway of a loss, up to a tick later.
      */
-    public NettyClientGroup(int threadCount, @Nullable Path trustCertificate, ClientTransport transport, boolean polled) {
+    public NettyClientGroup(
+            int threadCount, @Nullable Path trustCertificate, ClientTransport transport, boolean polled) {
         Limits.requireRange("threadCount", threadCount, 1, 1024);
         this.trustCertificate = trustCertificate;
         if (trustCertificate != null) {

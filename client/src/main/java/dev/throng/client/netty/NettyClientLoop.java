@@ -1,7 +1,5 @@
 package dev.throng.client.netty;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import dev.throng.client.ClientListener;
 import dev.throng.client.ClientLoop;
 import dev.throng.client.ClientTransport;
@@ -19,8 +17,10 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.resolver.AddressResolver;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One Netty event loop as a {@link ClientLoop}. */
 final class NettyClientLoop implements ClientLoop, Connector, DatagramSockets {
@@ -45,7 +45,8 @@ final class NettyClientLoop implements ClientLoop, Connector, DatagramSockets {
             Bootstrap bootstrap,
             ReadBacklog backlog,
             Supplier<SslContext> sslContext,
-            ClientTransport transport, boolean polled) {
+            ClientTransport transport,
+            boolean polled) {
         this.backlog = backlog;
         this.eventLoop = eventLoop;
         this.bootstrap = bootstrap;

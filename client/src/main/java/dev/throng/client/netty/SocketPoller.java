@@ -121,13 +121,15 @@ final class SocketPoller {
         if (datagramCount == 0) {
             return;
         }
-        // The timestamps are of the wall clock. A delay between these two readings makes the arrivals later, never earlier.
+        // The timestamps are of the wall clock. A delay between these two readings makes the arrivals later, never
+        // earlier.
         Instant wallTime = Instant.now();
         long wallClockOffsetNs = System.nanoTime() - toNanos(wallTime.getEpochSecond(), wallTime.getNano());
         for (int index = 0; index < datagramCount; index++) {
             int header = index * HEADER_BYTES;
             int control = getControlOffset(index);
-            long timestampNs = toNanos(memory.getLong(control + TV_SEC_OFFSET), memory.getLong(control + TV_NSEC_OFFSET));
+            long timestampNs =
+                    toNanos(memory.getLong(control + TV_SEC_OFFSET), memory.getLong(control + TV_NSEC_OFFSET));
             long arrivalNs = Math.max(previousReadTimesNs[index], timestampNs + wallClockOffsetNs);
             boolean stamped = memory.getLong(header + MSG_CONTROLLEN_OFFSET) == CONTROL_BYTES;
             memory.putLong(header + MSG_CONTROLLEN_OFFSET, CONTROL_BYTES);

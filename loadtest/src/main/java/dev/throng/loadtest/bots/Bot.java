@@ -1,9 +1,10 @@
 package dev.throng.loadtest.bots;
 
 import static dev.throng.protocol.codec.CacheLines.prefetchObject;
-import dev.throng.client.ThrongClient;
+
 import dev.throng.client.ClientListener;
 import dev.throng.client.LoginOptions;
+import dev.throng.client.ThrongClient;
 import dev.throng.loadtest.history.BotRecorder;
 import dev.throng.loadtest.history.ClientView;
 import dev.throng.loadtest.history.RecordingListener;
@@ -76,7 +77,11 @@ final class Bot implements ClientListener {
 
     /** As {@link dev.throng.protocol.node.Prefetchable#prefetchState}. */
     long prefetchState() {
-        return steering.prefetchState() + trades.prefetchState() + prefetchObject(actions) + (group.isTeleporting() ? 1 : 0) + (session == null ? 0 : session.getRecorder().prefetchState());
+        return steering.prefetchState()
+                + trades.prefetchState()
+                + prefetchObject(actions)
+                + (group.isTeleporting() ? 1 : 0)
+                + (session == null ? 0 : session.getRecorder().prefetchState());
     }
 
     /** Returns null before the login and after the session. */

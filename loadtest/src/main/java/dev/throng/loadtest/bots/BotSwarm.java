@@ -1,7 +1,7 @@
 package dev.throng.loadtest.bots;
 
-import dev.throng.client.ThrongClient;
 import dev.throng.client.ClientLoop;
+import dev.throng.client.ThrongClient;
 import dev.throng.loadtest.scenario.Plan;
 import dev.throng.loadtest.scenario.PlannedGroup;
 import dev.throng.loadtest.scenario.Scenario;

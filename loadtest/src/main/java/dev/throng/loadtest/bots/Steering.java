@@ -59,7 +59,9 @@ final class Steering {
     }
 
     long prefetchState() {
-        return (unacknowledgedSteps.isEmpty() ? 0 : unacknowledgedSteps.peekInt()) + path.getHeading() + (long) path.getX();
+        return (unacknowledgedSteps.isEmpty() ? 0 : unacknowledgedSteps.peekInt())
+                + path.getHeading()
+                + (long) path.getX();
     }
 
     /** Returns where the member belongs in its group. */

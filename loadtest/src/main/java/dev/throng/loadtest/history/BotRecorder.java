@@ -1,9 +1,9 @@
 package dev.throng.loadtest.history;
 
-import dev.throng.protocol.node.Prefetchable;
 import static dev.throng.protocol.codec.CacheLines.prefetchObject;
-import dev.throng.client.ClientLoop;
+
 import dev.throng.client.ClientListener;
+import dev.throng.client.ClientLoop;
 import dev.throng.protocol.client.CrowdSummary;
 import dev.throng.protocol.client.EntityView;
 import dev.throng.protocol.client.UpdateBatch;
@@ -13,6 +13,7 @@ import dev.throng.protocol.game.AvatarState;
 import dev.throng.protocol.game.EntityEvent;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Input;
+import dev.throng.protocol.node.Prefetchable;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +85,15 @@ public final class BotRecorder implements ClientListener, Prefetchable {
 
     @Override
     public long prefetchState() {
-        return session.prefetchState() + activity.prefetchState() + inputs.prefetchState() + actions.prefetchState() + view.prefetchState() + (latency.hasProbes() ? 1 : 0) + prefetchObject(arrivals) + prefetchObject(relations) + prefetchObject(voice);
+        return session.prefetchState()
+                + activity.prefetchState()
+                + inputs.prefetchState()
+                + actions.prefetchState()
+                + view.prefetchState()
+                + (latency.hasProbes() ? 1 : 0)
+                + prefetchObject(arrivals)
+                + prefetchObject(relations)
+                + prefetchObject(voice);
     }
 
     /** Records an input that was due at {@code dueNs}. It also drives the periodic checks, so call it at 20 Hz. */

@@ -50,7 +50,7 @@ final class InputAudit {
 
     long prefetchState() {
         PendingInput oldest = pendingInputs.peek();
- return verticalTravel + (oldest == null ? 0 : oldest.dueUs + oldest.input.dx());
+        return verticalTravel + (oldest == null ? 0 : oldest.dueUs + oldest.input.dx());
     }
 
     long getAcknowledgedSequence() {

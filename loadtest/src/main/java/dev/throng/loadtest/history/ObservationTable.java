@@ -43,7 +43,10 @@ final class ObservationTable {
 
     /** Loads what the next version of the first entity needs, which is normally the own avatar. */
     long prefetchOwnAvatar() {
-        return endIndex == 0 ? 0 : SharedEntity.getRecentVersion(recentVersions[0], getVersion(0) + 1) + (observations[0] instanceof Observation own ? own.entity.id : 0);
+        return endIndex == 0
+                ? 0
+                : SharedEntity.getRecentVersion(recentVersions[0], getVersion(0) + 1)
+                        + (observations[0] instanceof Observation own ? own.entity.id : 0);
     }
 
     /** Returns the index after the last one that was ever used. An unused index has no flag. */

@@ -69,7 +69,14 @@ public final class BotWorker {
         /** Returns this process's assignment in a run of this machine alone. */
         Assignment toWarmUp(BotSettings warmUpSettings) {
             return new Assignment(
-                    warmUpSettings, Machine.ONLY, processIndex, processCount, processIndex, processCount, threadCount, polled);
+                    warmUpSettings,
+                    Machine.ONLY,
+                    processIndex,
+                    processCount,
+                    processIndex,
+                    processCount,
+                    threadCount,
+                    polled);
         }
     }
 

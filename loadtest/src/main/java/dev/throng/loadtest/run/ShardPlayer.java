@@ -47,7 +47,10 @@ final class ShardPlayer {
                 .get(assignment.processIndex());
         tokens = new JwtTokens(settings.credentials().readTokenKey(), InstantSource.system());
         clients = new NettyClientGroup(
-                assignment.threadCount(), settings.credentials().getAuthorityFile(), settings.transport(), assignment.polled());
+                assignment.threadCount(),
+                settings.credentials().getAuthorityFile(),
+                settings.transport(),
+                assignment.polled());
     }
 
     int getBotCount() {

@@ -1,6 +1,7 @@
 package dev.throng.protocol.client;
 
 import static dev.throng.protocol.codec.CacheLines.prefetchObject;
+
 import dev.throng.protocol.codec.BitReader;
 import dev.throng.protocol.codec.BitWriter;
 import dev.throng.protocol.codec.MalformedMessageException;

@@ -1,12 +1,13 @@
 package dev.throng.protocol.client;
 
 import static dev.throng.protocol.codec.CacheLines.prefetchObject;
-import dev.throng.protocol.node.Prefetchable;
+
 import dev.throng.protocol.codec.BitReader;
 import dev.throng.protocol.codec.ByteReader;
 import dev.throng.protocol.codec.MalformedMessageException;
 import dev.throng.protocol.game.Ids;
 import dev.throng.protocol.game.Limits;
+import dev.throng.protocol.node.Prefetchable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -69,7 +70,13 @@ public final class ViewDecoder implements Prefetchable {
 
     @Override
     public long prefetchState() {
-        return prefetchObject(reader) + prefetchObject(bits) + prefetchObject(gatewayClock) + states.prefetchState() + updates.prefetchState() + firstTier.prefetchHeaders() + lists[nextListIndex].prefetchHeaders();
+        return prefetchObject(reader)
+                + prefetchObject(bits)
+                + prefetchObject(gatewayClock)
+                + states.prefetchState()
+                + updates.prefetchState()
+                + firstTier.prefetchHeaders()
+                + lists[nextListIndex].prefetchHeaders();
     }
 
     /** Applies one WebSocket message, including its leading byte 0. Throws {@link MalformedMessageException}. */

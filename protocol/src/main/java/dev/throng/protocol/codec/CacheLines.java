@@ -1,6 +1,7 @@
 package dev.throng.protocol.codec;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * Loads a cold array in sequence, which costs far less than the cache misses of a random order. The caller stores the result in a
  * field, so that the compiler keeps the loads.
